@@ -1,6 +1,5 @@
 package com.lumendome.bench;
 
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
@@ -9,6 +8,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.origin.Publisher;
@@ -73,7 +73,7 @@ final class OriginLoad implements Callable<Integer> {
       }
     } finally {
       origin.destroyForcibly();
-      Tool.delete(folder);
+      Folders.delete(folder);
     }
     return 0;
   }

@@ -8,6 +8,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.KeyMaker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -70,7 +71,7 @@ final class PeerHealing implements Callable<Integer> {
             cutMs, ms[repeats / 2], ms[repeats - 1]);
       }
     } finally {
-      Tool.delete(folder);
+      Folders.delete(folder);
     }
     return 0;
   }

@@ -10,6 +10,7 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.KeyMaker;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -94,7 +95,7 @@ final class Registrars implements Callable<Integer> {
       warmUp();
       System.out.printf("%,d seats held with no lapse%n", climb());
     } finally {
-      Tool.run(List.of(), "rm -r '" + folder + "'");
+      Folders.delete(folder);
     }
     return 0;
   }

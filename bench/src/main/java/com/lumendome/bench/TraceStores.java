@@ -1,7 +1,7 @@
 package com.lumendome.bench;
 
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.stores.StoreRig;
+import com.lumendome.node.files.Folders;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -65,7 +65,7 @@ final class TraceStores implements Callable<Integer> {
       }
       return right ? 0 : 1;
     } finally {
-      Tool.delete(folder);
+      Folders.delete(folder);
     }
   }
 
@@ -119,7 +119,7 @@ final class TraceStores implements Callable<Integer> {
       bytes = files.mapToLong(file -> file.toFile().length()).sum();
     }
     if (empty) {
-      Tool.delete(disk);
+      Folders.delete(disk);
     }
     long startNs = System.nanoTime();
     rig.start(List.of(store));

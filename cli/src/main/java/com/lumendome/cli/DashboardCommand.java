@@ -8,17 +8,16 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "dashboard", description = "Serves a live view of a cluster, until stopped.")
 final class DashboardCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
-  @Parameters(paramLabel = "CLUSTER.yaml", description = "The cluster file.")
-  private Path clusterFile;
+  @Mixin private ClusterArgument clusterFile;
 
   @Option(
       names = "--listen",
@@ -36,7 +35,8 @@ final class DashboardCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Dashboard dashboard =
-        Dashboard.start(clusterFile, Address.parse(listen), Optional.ofNullable(certificate))) {
+        Dashboard.start(
+            clusterFile.path(), Address.parse(listen), Optional.ofNullable(certificate))) {
       spec.commandLine().getOut().println("Dashboard: " + dashboard.link());
       Thread.currentThread().join();
     }

@@ -5,9 +5,9 @@ import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.os.ExitHook;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -41,7 +41,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     Path folder = Files.createTempDirectory("lumen-demo");
-    try (ExitHook _ = new ExitHook(() -> Tool.delete(folder))) {
+    try (ExitHook _ = new ExitHook(() -> Folders.delete(folder))) {
       return play(folder, out);
     }
   }

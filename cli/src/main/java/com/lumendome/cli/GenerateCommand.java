@@ -4,6 +4,7 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,12 +69,11 @@ final class GenerateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    requireEmptyFolder();
     String head =
         "name: %s\nseed: %d\nduration_s: %d\nbyte_scale: %s\n"
             .formatted(quoted(name), seed, durationS, byteScale);
     Path file =
-        Files.writeString(Files.createDirectories(out).resolve("scenario.yaml"), head + block());
+        Files.writeString(Folders.createEmpty(out).resolve("scenario.yaml"), head + block());
     Scenario scenario;
     try {
       scenario = ScenarioReader.read(file);
@@ -92,19 +92,6 @@ final class GenerateCommand implements Callable<Integer> {
             "%s: viewers %d, sites %d, shows %d%n",
             file, scenario.viewers().size(), scenario.sites().size(), scenario.shows().size());
     return Lumen.OK;
-  }
-
-  private void requireEmptyFolder() throws IOException {
-    if (Files.isDirectory(out)) {
-      try (Stream<Path> entries = Files.list(out)) {
-        if (entries.findAny().isEmpty()) {
-          return;
-        }
-      }
-    }
-    if (Files.exists(out)) {
-      throw new BadInputException(out + " is not an empty folder; choose another --out");
-    }
   }
 
   private String block() {

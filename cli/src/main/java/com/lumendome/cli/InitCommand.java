@@ -3,11 +3,11 @@ package com.lumendome.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.AtomicFiles;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Security;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.ops.StarterFile;
 import java.io.IOException;

@@ -1,16 +1,14 @@
 package com.lumendome.cli;
 
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code lumen traces delete}. */
@@ -20,8 +18,7 @@ import picocli.CommandLine.Spec;
 final class TracesDeleteCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(paramLabel = "CLUSTER.yaml", description = "The cluster file.")
-  Path cluster;
+  @Mixin ClusterArgument clusterFile;
 
   @Option(
       names = "--viewer",
@@ -35,7 +32,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (TraceClient client = new TraceClient(ClusterFile.read(cluster))) {
+    try (TraceClient client = new TraceClient(clusterFile.read())) {
       client.delete(new DeleteRequest(viewer, show));
     }
     spec.commandLine()

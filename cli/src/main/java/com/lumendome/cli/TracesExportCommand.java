@@ -1,15 +1,14 @@
 package com.lumendome.cli;
 
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code lumen traces export}. */
@@ -19,8 +18,7 @@ import picocli.CommandLine.Spec;
 final class TracesExportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Parameters(paramLabel = "CLUSTER.yaml", description = "The cluster file.")
-  Path cluster;
+  @Mixin ClusterArgument clusterFile;
 
   @Option(
       names = "--out",
@@ -32,7 +30,7 @@ final class TracesExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Export export;
-    try (TraceClient client = new TraceClient(ClusterFile.read(cluster))) {
+    try (TraceClient client = new TraceClient(clusterFile.read())) {
       export = Export.write(client.readAll(), out);
     }
     spec.commandLine()

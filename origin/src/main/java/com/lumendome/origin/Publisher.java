@@ -10,7 +10,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.config.AtomicFiles;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
@@ -20,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -29,7 +29,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Writes synthetic shows. A show is built in a hidden folder and renamed into place once it is all
@@ -98,12 +97,12 @@ public final class Publisher {
     }
 
     Manifest run() throws IOException {
-      deleteTree(draft.path());
+      Folders.delete(draft.path());
       try {
         Optional<Catalog> earlier = findEarlier();
         return earlier.isPresent() ? repair(earlier.get()) : create();
       } finally {
-        deleteTree(draft.path());
+        Folders.delete(draft.path());
       }
     }
 
@@ -137,7 +136,7 @@ public final class Publisher {
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
       stamp(draft);
       Path place = shelf.folder(catalog.manifest().id()).path();
-      deleteTree(place);
+      Folders.delete(place);
       Files.move(draft.path(), place, StandardCopyOption.ATOMIC_MOVE);
       AtomicFiles.sync(shelf.path());
       return catalog.manifest();
@@ -149,7 +148,7 @@ public final class Publisher {
           segment -> {
             if (!new SegmentFiles(show, segment).isIntact(catalog.indexDigest(segment))) {
               write(segment);
-              deleteTree(show.segment(segment));
+              Folders.delete(show.segment(segment));
               Files.move(draft.segment(segment), show.segment(segment));
             }
             return segment;
@@ -194,15 +193,5 @@ public final class Publisher {
 
   private static void stamp(ShowFolder show) throws IOException {
     AtomicFiles.write(show.published(), (Instant.now() + "\n").getBytes(UTF_8));
-  }
-
-  private static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> tree = Files.walk(root)) {
-        for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

@@ -6,7 +6,7 @@ import static com.lumendome.media.Grid.TILES;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.config.AtomicFiles;
+import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -9,10 +9,10 @@ import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.Children;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
@@ -110,7 +110,7 @@ public final class Nginx implements Callable<Integer> {
       }
       return right ? 0 : 1;
     } finally {
-      Tool.delete(scratch);
+      Folders.delete(scratch);
     }
   }
 

@@ -1,11 +1,11 @@
 package com.lumendome.lab.crowd;
 
 import com.lumendome.lab.policy.Policy;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -47,7 +47,7 @@ public final class Rehearsal {
       Path scratch = out.resolve("data").resolve(part.name());
       new Crowd(of(scenario, part), cluster, policy, new Crowd.Part(1, 1))
           .play(Instant.now(), threads, scratch, _ -> {});
-      Tool.delete(scratch);
+      Folders.delete(scratch);
     }
   }
 

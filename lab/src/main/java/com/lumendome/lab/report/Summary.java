@@ -2,8 +2,8 @@ package com.lumendome.lab.report;
 
 import static com.lumendome.lab.report.Table.cell;
 import static com.lumendome.lab.report.Table.percent;
+import static com.lumendome.media.Decimals.plain;
 
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
@@ -127,9 +127,5 @@ record Summary(Report report) {
     return ms == null
         ? "never"
         : String.format(Locale.ROOT, "%.0f / %.0f / %.0f ms", ms.p50(), ms.p99(), ms.max());
-  }
-
-  private static String plain(double value) {
-    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 }

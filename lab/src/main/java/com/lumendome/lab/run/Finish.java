@@ -6,9 +6,9 @@ import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.report.Scores;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.files.Folders;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +58,7 @@ final class Finish {
             break;
           } catch (IOException e) {
             if (Instant.now().isAfter(deadline)) {
-              Tool.delete(folder.root().resolve("record").resolve(store + ".store"));
+              Folders.delete(folder.root().resolve("record").resolve(store + ".store"));
               note("The traces on " + store + " could not be read back: " + e.getMessage() + "\n");
               break;
             }

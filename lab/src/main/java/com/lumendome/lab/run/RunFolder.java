@@ -1,7 +1,7 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -62,7 +62,7 @@ public record RunFolder(Path root) {
       mark.close();
       throw new BadInputException(root + ": another run is using this folder");
     }
-    CONTENTS.forEach(name -> Tool.delete(root.resolve(name)));
+    CONTENTS.forEach(name -> Folders.delete(root.resolve(name)));
     Files.createDirectories(root.resolve("logs"));
     Files.createDirectories(root.resolve("record"));
     return mark;

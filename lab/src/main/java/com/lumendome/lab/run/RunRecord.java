@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import static com.lumendome.media.Decimals.plain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.lab.scenario.Fault;
@@ -8,7 +9,6 @@ import com.lumendome.media.Digest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Writer;
-import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,9 +111,5 @@ public final class RunRecord {
     return names.stream()
         .map(name -> " " + URLEncoder.encode(name, UTF_8))
         .collect(Collectors.joining());
-  }
-
-  private static String plain(double number) {
-    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
   }
 }

@@ -6,9 +6,9 @@ import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import java.io.Closeable;
 import java.io.IOException;
@@ -126,6 +126,6 @@ public final class Runner {
   private void cleanUp() {
     alarm.raise("interrupted");
     children.close();
-    Tool.delete(folder.disks());
+    Folders.delete(folder.disks());
   }
 }

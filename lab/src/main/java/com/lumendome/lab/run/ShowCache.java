@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
+import com.lumendome.node.files.Folders;
 import com.lumendome.origin.Publisher;
 import java.io.Closeable;
 import java.io.IOException;
@@ -80,7 +80,7 @@ final class ShowCache implements Closeable {
         steps.accept("Publishing " + show.id() + " (" + bytesOf(key) / 1_000_000 + " MB)");
         evictFor(bytesOf(key));
         Path draft = folder.resolve("draft-" + key);
-        Tool.delete(draft);
+        Folders.delete(draft);
         new Publisher(draft).publish(show.id(), show.seed(), show.seconds(), byteScale, _ -> {});
         Files.move(draft, entry);
       }
@@ -100,7 +100,7 @@ final class ShowCache implements Closeable {
       Digest recipe = Digest.of((maker + " " + show.seconds() + " " + byteScale).getBytes(UTF_8));
       return recipe + "-" + Publisher.diskBytes(show.seconds(), byteScale);
     } finally {
-      Tool.delete(scratch);
+      Folders.delete(scratch);
     }
   }
 
@@ -118,7 +118,7 @@ final class ShowCache implements Closeable {
           if (locks.tryLock(0, 1, false) != null && Files.exists(entry)) {
             // Renamed first, so that a show that is half deleted is never taken for a whole one.
             Path draft = folder.resolve("draft-" + key);
-            Tool.delete(entry.equals(draft) ? draft : Files.move(entry, draft));
+            Folders.delete(entry.equals(draft) ? draft : Files.move(entry, draft));
             total -= bytesOf(key);
           }
         }

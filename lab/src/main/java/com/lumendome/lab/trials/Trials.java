@@ -1,12 +1,12 @@
 package com.lumendome.lab.trials;
 
 import com.lumendome.lab.policy.Policy;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Settings;
 import com.lumendome.lab.sim.Simulation;
 import com.lumendome.lab.trials.Outcomes.Outcome;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,7 +56,7 @@ public final class Trials {
       if (keep || !outcome.objections().isEmpty()) {
         Files.write(own.resolve("trial.txt"), trial.description());
       } else {
-        Tool.delete(own);
+        Folders.delete(own);
       }
       return outcome;
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.config;
 
+import com.lumendome.node.files.AtomicFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

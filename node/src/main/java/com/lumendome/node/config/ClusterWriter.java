@@ -2,6 +2,7 @@ package com.lumendome.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -1,5 +1,7 @@
 package com.lumendome.node.config;
 
+import static com.lumendome.media.Decimals.plain;
+
 import com.lumendome.media.BadInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -217,9 +219,5 @@ public final class YamlValue {
 
   private static String where(Path file, Optional<Mark> mark) {
     return file + mark.map(at -> ":" + (at.getLine() + 1)).orElse("") + ": ";
-  }
-
-  private static String plain(double number) {
-    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
   }
 }

@@ -3,19 +3,15 @@ package com.lumendome.node.keys;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Member;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import javax.net.ssl.TrustManagerFactory;
 
 /** TLS 1.3 contexts for each end of each kind of connection. Netty's run on BoringSSL. */
 public final class Tls {
@@ -51,17 +47,9 @@ public final class Tls {
   /** For the JDK's own clients. Trusts the cluster's authority alone. */
   public static SSLContext jdkClient(Keys keys) {
     try {
-      KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-      trusted.load(null, null);
-      for (X509Certificate authority : keys.authorities()) {
-        trusted.setCertificateEntry(authority.getSerialNumber().toString(), authority);
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException | IOException e) {
+      SslContextBuilder builder = SslContextBuilder.forClient().trustManager(keys.authorities());
+      return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+    } catch (SSLException e) {
       throw unusable(e);
     }
   }

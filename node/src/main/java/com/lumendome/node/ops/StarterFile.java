@@ -1,11 +1,11 @@
 package com.lumendome.node.ops;
 
+import static com.lumendome.media.Decimals.plain;
 import static java.util.stream.Collectors.joining;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 
@@ -86,9 +86,5 @@ public final class StarterFile {
     return members.stream()
         .map(member -> "- {id: %s, address: \"%s\"}".formatted(member.id(), member.address()))
         .collect(joining("\n"));
-  }
-
-  private static String plain(double number) {
-    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
   }
 }

@@ -1,9 +1,9 @@
 package com.lumendome.traces.disk;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -67,7 +67,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       Files.createDirectories(this.folder);
       // The engine syncs its own folder, but not the entries that lead to it.
       for (Path made = this.folder; !made.equals(existing); made = made.resolve("..").normalize()) {
-        fsync(made.resolve(".."));
+        AtomicFiles.sync(made.resolve(".."));
       }
       this.disk = Files.getFileStore(this.folder);
       this.db = open();
@@ -195,10 +195,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
     // A killed process leaves log records that are readable but were never synced.
     try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*.log")) {
       for (Path log : logs) {
-        fsync(log);
+        AtomicFiles.sync(log);
       }
     }
-    fsync(folder);
+    AtomicFiles.sync(folder);
     writable = false;
     long freeBytes = disk.getUsableSpace();
     if (freeBytes >= reserveBytes || !Files.exists(folder.resolve("CURRENT"))) {
@@ -235,11 +235,5 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private UncheckedIOException unreadable(Exception e) {
     return new UncheckedIOException(
         folder + ": cannot read the trace store: " + e.getMessage(), new IOException(e));
-  }
-
-  private static void fsync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 }

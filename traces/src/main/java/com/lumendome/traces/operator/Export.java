@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.files.Folders;
 import com.lumendome.traces.wire.Entry.Chunk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * What an export wrote: {@code SHOW/VIEWER-VIEWING.csv} for each viewing, and {@code chunks.csv}.
@@ -61,7 +60,8 @@ public record Export(long viewings, long chunks, List<String> gaps) {
   }
 
   public static Export write(MergedRead read, Path folder) throws IOException {
-    makeEmpty(folder);
+    // Files of an earlier export could hold traces that have since been deleted.
+    Folders.createEmpty(folder);
     Files.writeString(folder.resolve(INCOMPLETE), "the export did not finish\n");
     long viewings = 0;
     long chunks = 0;
@@ -115,18 +115,6 @@ public record Export(long viewings, long chunks, List<String> gaps) {
       throw new UncheckedIOException(file + ": " + e.getMessage(), e);
     }
     return begins;
-  }
-
-  /** Files of an earlier export could hold traces that have since been deleted. */
-  private static void makeEmpty(Path folder) throws IOException {
-    if (Files.exists(folder) && !Files.isDirectory(folder)) {
-      throw new BadInputException(folder + " is not a folder");
-    }
-    try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
-      if (files.findAny().isPresent()) {
-        throw new BadInputException(folder + " is not empty; export into a new folder");
-      }
-    }
   }
 
   /** Percent-encoded, so that no name is a path, an option, a wildcard or a spreadsheet formula. */

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,13 +31,6 @@ public final class Tool {
       return output;
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
-    }
-  }
-
-  /** Deletes a file or a folder, if it is there. Links are deleted, not followed. */
-  public static void delete(Path path) {
-    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-      run(List.of("env", "DOOMED=" + path.toAbsolutePath()), "rm -rf \"$DOOMED\"");
     }
   }
 

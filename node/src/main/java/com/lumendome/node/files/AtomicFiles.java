@@ -1,4 +1,4 @@
-package com.lumendome.node.config;
+package com.lumendome.node.files;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
