@@ -29,10 +29,10 @@ final class RunOptions {
   @Option(names = "--plain", description = "No TLS on any connection. For benchmarks.")
   boolean plain;
 
-  RunPlan plan() {
+  RunPlan plan(double slowdown) {
     if (!(linkScale >= 0.01 && linkScale <= 100)) {
       throw new BadInputException("--link-scale is from 0.01 to 100, not " + linkScale);
     }
-    return new RunPlan(scenario, policy, policies.jars, linkScale, plain);
+    return new RunPlan(scenario, policy, policies.jars, linkScale, plain, slowdown);
   }
 }

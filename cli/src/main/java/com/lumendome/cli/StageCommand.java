@@ -58,7 +58,7 @@ final class StageCommand {
       throws IOException {
     Placement placement =
         new Placement(hosts, Objects.requireNonNullElse(pinned, Map.of()), firstPort);
-    ClusterFile cluster = Staging.prepare(options.plan(), options.out, placement);
+    ClusterFile cluster = Staging.prepare(options.plan(1), options.out, placement);
     cluster.members().stream()
         .collect(
             Collectors.groupingBy(

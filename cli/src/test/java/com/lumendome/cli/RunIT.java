@@ -69,6 +69,32 @@ class RunIT {
   }
 
   @Test
+  void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
+    Files.writeString(
+        folder.resolve("scenario.yaml"),
+        """
+        name: test
+        seed: 1
+        duration_s: 8
+        byte_scale: 0.1
+        generate: {site_viewers: [2, 2, 2], real_size_sites: 1, site_link_mbps: [20], history: 5}
+        faults: [{at_s: 4, do: crash, target: s2}]
+        """);
+
+    try (Launched runner = run("kernel", "--slowdown=2")) {
+      runner.awaitOutput("viewers ready");
+      Instant beforePlay = Instant.now();
+      assertThat(runner.exitsWith(0)).contains("clocks slowed 2 times", "Every promise held.");
+      assertThat(Duration.between(beforePlay, Instant.now())).isGreaterThan(Duration.ofSeconds(16));
+    }
+
+    JsonNode report = json("report.json");
+    assertThat(report.at("/failover/moved").asInt()).isEqualTo(2);
+    assertThat(report.at("/sites/s1/sent_gbps").asDouble()).isBetween(0.005, 0.021);
+    assertThat(report.at("/sites/s3/sent_gbps").asDouble()).isBetween(0.0005, 0.0021);
+  }
+
+  @Test
   void aBrokenPromiseGivesStatus1() throws Exception {
     scenario();
 
@@ -116,6 +142,8 @@ class RunIT {
     scenario();
     assertThat(run("loopback", "--policy=oracle").exitsWith(2)).contains("knows the future");
     assertThat(run("loopback", "--link-scale=0").exitsWith(2)).contains("--link-scale");
+    assertThat(run("loopback", "--slowdown=0.5").exitsWith(2)).contains("from 1 to 100");
+    assertThat(run("loopback", "--slowdown=2").exitsWith(2)).contains("needs the kernel network");
     assertThat(folder.resolve("out")).doesNotExist();
 
     Path precious = Files.createDirectories(folder.resolve("out/keys")).resolve("mine");

@@ -109,6 +109,7 @@ final class LiveConfig {
     if (self.role() == Role.EDGE) {
       fixed.put("viewer_listen", cluster.site(id).viewerListen());
       fixed.put("link_mbps", cluster.site(id).linkMbps());
+      fixed.put("real_size", cluster.site(id).realSize());
       fixed.put("capacity", cluster.site(id).capacity());
       fixed.put("cache_memory_mb", cluster.site(id).cacheMemoryMb());
       fixed.put("cache_disk_mb", cluster.site(id).cacheDiskMb());

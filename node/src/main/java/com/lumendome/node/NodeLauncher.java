@@ -100,7 +100,7 @@ public final class NodeLauncher {
   }
 
   public static boolean isSmallEdge(ClusterFile cluster, String id) {
-    return cluster.site(id).linkMbps() * cluster.settings().byteScale() <= SMALL_LINK_MBPS
+    return cluster.site(id).linkMbps() * cluster.byteScaleAt(id) <= SMALL_LINK_MBPS
         && cluster.site(id).cacheMemoryMb() <= SMALL_CACHE_MB;
   }
 

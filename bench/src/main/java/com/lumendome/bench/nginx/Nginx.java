@@ -123,7 +123,7 @@ public final class Nginx implements Callable<Integer> {
     Map<String, Long> link = Map.of(SITE, (long) (viewers * MBPS_A_VIEWER * 1e6));
     boolean right = true;
     try (Children children = new Children();
-        Network network = new KernelNetwork(List.of(SITE), link, children)) {
+        Network network = new KernelNetwork(List.of(SITE), link, 1, children)) {
       NginxSite nginx =
           new NginxSite(network, children, scratch, root, keys.identityFile(SITE), workers);
       for (Way way : ways) {

@@ -145,7 +145,7 @@ public final class EdgeServer {
   }
 
   private static SiteConfig config(ClusterFile cluster, SiteSpec spec) {
-    double byteScale = cluster.settings().byteScale();
+    double byteScale = cluster.byteScaleAt(spec.id());
     return new SiteConfig(
         spec.id(),
         new SecureRandom().nextLong(),

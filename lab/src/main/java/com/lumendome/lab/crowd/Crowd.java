@@ -145,8 +145,8 @@ public final class Crowd {
 
   /** Whether compiling it well would cost more CPU than playing it, which matters on two cores. */
   public static boolean isLight(Scenario scenario) {
-    double linksMbps = scenario.sites().stream().mapToDouble(Scenario.Site::linkMbps).sum();
-    return scenario.peakViewers() <= 100 && linksMbps * scenario.byteScale() <= 200;
+    double linksMbps = scenario.sites().stream().mapToDouble(scenario::scaledMbps).sum();
+    return scenario.peakViewers() <= 100 && linksMbps <= 200;
   }
 
   /** How many crowds play a scenario on one machine. */

@@ -30,7 +30,7 @@ public final class Rehearsal {
 
   /** The scenario with the site to rehearse on, if it has enough viewers to need one. */
   public static Scenario withSite(Scenario scenario) {
-    if (scenario.peakViewers() < FROM_VIEWERS) {
+    if (scenario.peakViewers() < FROM_VIEWERS || models(scenario).isEmpty()) {
       return scenario;
     }
     List<Site> sites =
@@ -53,9 +53,17 @@ public final class Rehearsal {
 
   /** Viewers like the scenario's first ones come and go, so that joining and leaving warm too. */
   private static Scenario of(Scenario scenario, Crowd.Part part) {
+    List<Viewer> models = models(scenario);
     List<Viewer> viewers =
-        IntStream.range(0, VIEWERS).mapToObj(i -> extra(scenario, part, i)).toList();
+        IntStream.range(0, VIEWERS)
+            .mapToObj(i -> extra(models.get(i % models.size()), part, i))
+            .toList();
     return recast(scenario, JOIN_OVER_US + WATCH_US, List.of(site(1)), viewers);
+  }
+
+  /** The viewers whose shows suit the rehearsal's site, which is at the scenario's byte scale. */
+  private static List<Viewer> models(Scenario scenario) {
+    return scenario.viewers().stream().filter(v -> !scenario.show(v.show()).realSize()).toList();
   }
 
   /** It has room for all the viewers that are present at once. */
@@ -77,8 +85,7 @@ public final class Rehearsal {
         scenario.backend());
   }
 
-  private static Viewer extra(Scenario scenario, Crowd.Part part, int number) {
-    Viewer model = scenario.viewers().get(number % scenario.viewers().size());
+  private static Viewer extra(Viewer model, Crowd.Part part, int number) {
     return new Viewer(
         SITE + "-" + part.number() + "-" + number,
         SITE,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the runner or the simulator knows of a run, and its viewers do not.
  *
  * @param mode {@code run} or {@code simulate}
+ * @param slowdown how many seconds each of a real run's seconds took
  * @param faults as they happened, with the times at which they took effect
  * @param sites by id; a site may be missing
  */
@@ -19,6 +20,7 @@ public record RunFacts(
     String policy,
     String network,
     double linkScale,
+    double slowdown,
     List<Fault> faults,
     Map<String, Site> sites) {
 

@@ -21,14 +21,15 @@ record Summary(Report report) {
   private String title() {
     return String.format(
         Locale.ROOT,
-        "%s: %,d viewers for %s s, policy %s, %s network%s%s\n",
+        "%s: %,d viewers for %s s, policy %s, %s network%s%s%s\n",
         report.scenario(),
         report.viewers(),
         plain(report.durationS()),
         report.policy(),
         report.network(),
         report.linkScale() == 1 ? "" : ", link scale " + plain(report.linkScale()),
-        report.byteScale() == 1 ? "" : ", byte scale " + plain(report.byteScale()));
+        report.byteScale() == 1 ? "" : ", byte scale " + plain(report.byteScale()),
+        report.slowdown() == 1 ? "" : ", clocks slowed " + plain(report.slowdown()) + " times");
   }
 
   private String quality() {

@@ -90,20 +90,21 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         place.viewers(),
         place.viewersListen(),
         site.linkMbps() * plan.linkScale(),
+        site.realSize(),
         OptionalInt.of(site.capacity()),
         site.neighbors(),
         cache.memoryMb().orElse(memoryMb(site)),
-        cache.diskMb().orElse(scaledMb(SiteSpec.DEFAULT_CACHE_DISK_MB)));
+        cache.diskMb().orElse(scaledMb(site, SiteSpec.DEFAULT_CACHE_DISK_MB)));
   }
 
   /** A thin link gets a small cache, and with it a small JVM, so that many fit on a machine. */
   private int memoryMb(Scenario.Site site) {
-    int megabytes = scaledMb(SiteSpec.DEFAULT_CACHE_MEMORY_MB);
-    boolean thin = site.linkMbps() * scenario.byteScale() <= NodeLauncher.SMALL_LINK_MBPS;
+    int megabytes = scaledMb(site, SiteSpec.DEFAULT_CACHE_MEMORY_MB);
+    boolean thin = scenario.scaledMbps(site) <= NodeLauncher.SMALL_LINK_MBPS;
     return thin ? Math.min(megabytes, NodeLauncher.SMALL_CACHE_MB) : megabytes;
   }
 
-  private int scaledMb(int megabytes) {
-    return Math.max(LEAST_CACHE_MB, (int) (megabytes * scenario.byteScale()));
+  private int scaledMb(Scenario.Site site, int megabytes) {
+    return Math.max(LEAST_CACHE_MB, (int) (megabytes * scenario.byteScaleOf(site)));
   }
 }

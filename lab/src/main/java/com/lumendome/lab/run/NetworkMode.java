@@ -54,14 +54,14 @@ public enum NetworkMode {
     }
   }
 
-  Network build(Scenario scenario, double linkScale, Children children) throws IOException {
+  Network build(Scenario scenario, RunPlan plan, Children children) throws IOException {
     Map<String, Long> linkBitsPerS = new HashMap<>();
     for (Scenario.Site site : scenario.sites()) {
-      double mbps = site.linkMbps() * linkScale * scenario.byteScale();
+      double mbps = scenario.scaledMbps(site) * plan.linkScale();
       linkBitsPerS.put(site.id(), Math.max(1_000, Math.round(mbps * 1e6)));
     }
     return switch (this) {
-      case KERNEL -> new KernelNetwork(scenario.nodes(), linkBitsPerS, children);
+      case KERNEL -> new KernelNetwork(scenario.nodes(), linkBitsPerS, plan.slowdown(), children);
       case LOOPBACK -> new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
     };
   }

@@ -14,9 +14,15 @@ import java.util.stream.Stream;
  *
  * @param policyJars hold policies from outside the project
  * @param plain whether connections go without TLS
+ * @param slowdown how many seconds each of the run's seconds takes
  */
 public record RunPlan(
-    Path scenarioFile, String policy, List<Path> policyJars, double linkScale, boolean plain) {
+    Path scenarioFile,
+    String policy,
+    List<Path> policyJars,
+    double linkScale,
+    boolean plain,
+    double slowdown) {
 
   /** Reads the scenario, and refuses anything wrong with it, its trace files or the policy. */
   Scenario checkedScenario() {

@@ -44,7 +44,9 @@ public final class RunRecord {
         out.write("mode " + mode + "\nbyte_scale " + plain(scenario.byteScale()) + "\n");
         out.write("shows" + names(List.of(shows.toString())) + "\nplayers " + players + "\n");
         for (Scenario.Site site : scenario.sites()) {
-          String link = plain(site.linkMbps() * linkScale);
+          // The record has one byte scale, so a site at real size is given as a faster link.
+          double exemption = scenario.byteScaleOf(site) / scenario.byteScale();
+          String link = plain(site.linkMbps() * linkScale * exemption);
           out.write("site " + site.id() + " " + link + names(site.neighbors()) + "\n");
         }
         out.write("origins" + names(scenario.backend().origins()) + "\n");

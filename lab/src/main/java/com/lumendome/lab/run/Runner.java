@@ -80,7 +80,7 @@ public final class Runner {
       shows.linkInto(shelves, scenario, listener::step);
       listener.step(
           "Starting " + scenario.nodes().size() + " nodes on the " + mode.label() + " network");
-      try (Network network = mode.build(staged, plan.linkScale(), children)) {
+      try (Network network = mode.build(staged, plan, children)) {
         ClusterLayout layout = new ClusterLayout(plan, staged, folder);
         ClusterFile cluster = layout.write(network::place);
         Map<String, NodeProcess> nodes = new LinkedHashMap<>();
@@ -118,6 +118,7 @@ public final class Runner {
             plan.policy(),
             mode.label(),
             plan.linkScale(),
+            plan.slowdown(),
             seen.faults(),
             seen.sites()),
         List.of(folder.root()));

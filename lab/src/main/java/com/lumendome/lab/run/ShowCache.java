@@ -56,7 +56,7 @@ final class ShowCache implements Closeable {
   /** Puts a link to each of the scenario's shows into each folder, publishing those not cached. */
   void linkInto(List<Path> folders, Scenario scenario, Consumer<String> steps) throws IOException {
     for (Scenario.Show show : scenario.shows()) {
-      Path published = get(show, scenario.byteScale(), steps);
+      Path published = get(show, scenario.byteScaleOf(show), steps);
       for (Path shows : folders) {
         Path link = Files.createDirectories(shows).resolve(published.getFileName());
         Files.deleteIfExists(link);

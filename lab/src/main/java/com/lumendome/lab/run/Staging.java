@@ -62,7 +62,8 @@ public final class Staging {
     this.listener = listener;
     Choices choices = read("plan.json", new TypeReference<>() {}, "prepare");
     List<Path> jars = choices.policyJars().stream().map(Path::of).toList();
-    plan = new RunPlan(scenarioFile, choices.policy(), jars, choices.linkScale(), choices.plain());
+    plan =
+        new RunPlan(scenarioFile, choices.policy(), jars, choices.linkScale(), choices.plain(), 1);
     scenario = ScenarioReader.read(scenarioFile);
   }
 
@@ -151,6 +152,7 @@ public final class Staging {
               plan.policy(),
               "machines",
               plan.linkScale(),
+              plan.slowdown(),
               scenario.faults(),
               sites);
       return new Finish(folder).judge(facts, folders.stream().distinct().toList());

@@ -45,8 +45,11 @@ final class Generator {
     List<Sitting> sittings = makeShows(random.split());
     List<Site> homes = makeSites(block, random.split());
     Collections.shuffle(sittings, random);
+    List<Sitting> atRealSize = recipe.realSizeSites() > 0 ? realSizeCopy(sittings) : List.of();
     for (int i = 0; i < recipe.viewers(); i++) {
-      viewers.add(viewer("v" + (i + 1), homes.get(i), sittings.get(i), random));
+      Site home = homes.get(i);
+      List<Sitting> choice = home.realSize() ? atRealSize : sittings;
+      viewers.add(viewer("v" + (i + 1), home, choice.get(i % choice.size()), random));
     }
   }
 
@@ -81,6 +84,18 @@ final class Generator {
       }
     }
     return sittings;
+  }
+
+  /** Sites at real size play only the first show, since each takes 18 MB a second on disk. */
+  private List<Sitting> realSizeCopy(List<Sitting> sittings) {
+    Show first = shows.getFirst();
+    Show copy =
+        new Show(first.id() + "-real", first.seconds(), first.seed(), first.history(), true);
+    shows.add(copy);
+    return sittings.stream()
+        .filter(sitting -> sitting.show().id().equals(first.id()))
+        .map(sitting -> new Sitting(copy, sitting.startUs(), sitting.trace()))
+        .toList();
   }
 
   private List<Sitting> syntheticShow(String id, long seed, int audience, SplittableRandom random) {
@@ -126,16 +141,10 @@ final class Generator {
     int count = recipe.sites();
     double usualMbps = count == 1 ? recipe.viewers() * MBPS_PER_VIEWER : SITE_LINK_MBPS;
     Range links = recipe.siteLinkMbps().orElse(new Range(usualMbps, usualMbps));
+    int real = recipe.realSizeSites();
     for (int i = 0; i < count; i++) {
-      int site = i;
-      List<String> neighbors =
-          IntStream.of(1, -1, 2, -2)
-              .map(step -> Math.floorMod(site + step, count))
-              .filter(other -> other != site)
-              .distinct()
-              .mapToObj(other -> "s" + (other + 1))
-              .toList();
-      sites.add(new Site("s" + (i + 1), links.draw(random), neighbors));
+      List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
+      sites.add(new Site("s" + (i + 1), links.draw(random), neighbors, i < real));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());
@@ -150,6 +159,16 @@ final class Generator {
               .formatted(room, recipe.viewers()));
     }
     return homes(bySize, apportion(limits, SITE_SKEW));
+  }
+
+  /** A site's four nearest among those numbered {@code from} up to, but not, {@code to}. */
+  private static List<String> onRing(int site, int from, int to) {
+    return IntStream.of(1, -1, 2, -2)
+        .map(step -> from + Math.floorMod(site - from + step, to - from))
+        .filter(other -> other != site)
+        .distinct()
+        .mapToObj(other -> "s" + (other + 1))
+        .toList();
   }
 
   private static List<Site> homes(List<Site> sites, int[] crowds) {

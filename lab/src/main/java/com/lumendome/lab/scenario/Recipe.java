@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param siteLinkMbps if absent, one site is exactly full, and several have 10 Gbps each
  * @param siteViewers each site's audience; if empty, sizes follow Zipf's law
+ * @param realSizeSites how many sites, from the first, are exempt from the byte scale
  * @param videos recorded traces, one show for each; if empty, heads are synthetic
  * @param history how many earlier viewers each show has
  */
@@ -20,6 +21,7 @@ record Recipe(
     int viewers,
     int sites,
     List<Integer> siteViewers,
+    int realSizeSites,
     int shows,
     int showSeconds,
     Timing timing,
@@ -73,6 +75,7 @@ record Recipe(
         "viewers",
         "sites",
         "site_viewers",
+        "real_size_sites",
         "shows",
         "show_seconds",
         "timing",
@@ -105,10 +108,12 @@ record Recipe(
     boolean mirrored = block.find("mirror_history").map(YamlValue::flag).orElse(false);
     List<Integer> siteViewers = siteViewers(block);
     int listed = siteViewers.stream().mapToInt(Integer::intValue).sum();
+    int sites = integer(block, "sites", 1, MAX_SITES, Math.max(1, siteViewers.size()));
     return new Recipe(
         integer(block, "viewers", 1, MAX_VIEWERS, listed > 0 ? listed : 2_000),
-        integer(block, "sites", 1, MAX_SITES, Math.max(1, siteViewers.size())),
+        sites,
         siteViewers,
+        integer(block, "real_size_sites", 0, sites, 0),
         videos.isEmpty() ? integer(block, "shows", 1, MAX_SHOWS, 1) : videos.size(),
         integer(block, "show_seconds", 1, Manifest.MAX_SEGMENTS, runSeconds),
         block.find("timing").map(timing -> timing.choice(Timing.class)).orElse(Timing.ALIGNED),

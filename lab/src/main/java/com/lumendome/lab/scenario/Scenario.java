@@ -34,13 +34,27 @@ public record Scenario(
    * A synthetic show.
    *
    * @param history traces of earlier viewers
+   * @param realSize whether it is exempt from the byte scale
    */
-  public record Show(String id, int seconds, long seed, List<TraceSource> history) {}
+  public record Show(
+      String id, int seconds, long seed, List<TraceSource> history, boolean realSize) {
+    public Show(String id, int seconds, long seed, List<TraceSource> history) {
+      this(id, seconds, seed, history, false);
+    }
+  }
 
-  /** An edge site and its viewer link, whose rate is the rate on the wire. */
-  public record Site(String id, double linkMbps, List<String> neighbors) {
+  /**
+   * An edge site and its viewer link, whose rate is the rate on the wire.
+   *
+   * @param realSize whether it is exempt from the byte scale, as its neighbors and shows then are
+   */
+  public record Site(String id, double linkMbps, List<String> neighbors, boolean realSize) {
     /** A site normally admits one viewer for this much of its link. */
     public static final double MBPS_PER_VIEWER = 5;
+
+    public Site(String id, double linkMbps, List<String> neighbors) {
+      this(id, linkMbps, neighbors, false);
+    }
 
     public int capacity() {
       return Math.max(1, (int) (linkMbps / MBPS_PER_VIEWER));
@@ -124,6 +138,24 @@ public record Scenario(
 
   public Site site(String id) {
     return sites.stream().filter(site -> site.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  public double byteScaleOf(Show show) {
+    return show.realSize() ? 1 : byteScale;
+  }
+
+  public double byteScaleOf(Site site) {
+    return site.realSize() ? 1 : byteScale;
+  }
+
+  /** A site's link as it is shaped, after the byte scale. */
+  public double scaledMbps(Site site) {
+    return site.linkMbps() * byteScaleOf(site);
+  }
+
+  /** A viewer's own link as it is shaped, after the byte scale. */
+  public double scaledMbps(Viewer viewer) {
+    return viewer.linkMbps() * byteScaleOf(show(viewer.show()));
   }
 
   public boolean isSite(String node) {

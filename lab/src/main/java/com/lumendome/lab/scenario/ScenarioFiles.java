@@ -34,24 +34,33 @@ public final class ScenarioFiles {
         files.put("%s/%04d.csv".formatted(history, i + 1), show.history().get(i));
       }
       yaml.append(
-          "  - {id: %s, seconds: %d, seed: %d%s}\n"
+          "  - {id: %s, seconds: %d, seed: %d%s%s}\n"
               .formatted(
                   show.id(),
                   show.seconds(),
                   show.seed(),
-                  show.history().isEmpty() ? "" : ", history: " + history));
+                  show.history().isEmpty() ? "" : ", history: " + history,
+                  realSize(show.realSize())));
     }
     yaml.append("sites:\n");
     for (Site site : scenario.sites()) {
       yaml.append(
-          "  - {id: %s, link_mbps: %s, neighbors: %s}\n"
-              .formatted(site.id(), plain(BigDecimal.valueOf(site.linkMbps())), site.neighbors()));
+          "  - {id: %s, link_mbps: %s, neighbors: %s%s}\n"
+              .formatted(
+                  site.id(),
+                  plain(BigDecimal.valueOf(site.linkMbps())),
+                  site.neighbors(),
+                  realSize(site.realSize())));
     }
     writeViewers(scenario, folder.resolve("viewers.csv"))
         .forEach((trace, name) -> files.put(name, trace));
     files.entrySet().parallelStream()
         .forEach(file -> write(file.getValue(), folder.resolve(file.getKey())));
     return yaml.append("viewers: viewers.csv\n").toString();
+  }
+
+  private static String realSize(boolean realSize) {
+    return realSize ? ", real_size: true" : "";
   }
 
   /** Returns the name that each trace was given. */

@@ -14,8 +14,10 @@ import com.lumendome.node.config.YamlValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -108,7 +110,7 @@ public final class ScenarioReader {
     List<Show> shows = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     for (YamlValue show : list.items()) {
-      show.only("id", "seconds", "seed", "history");
+      show.only("id", "seconds", "seed", "history", "real_size");
       YamlValue id = show.get("id");
       if (!ids.add(id.text())) {
         throw id.error("there is already a show '" + id.text() + "'");
@@ -119,7 +121,8 @@ public final class ScenarioReader {
               id.text(),
               show.get("seconds").integer(1, Manifest.MAX_SEGMENTS),
               seed(show),
-              show.find("history").map(path -> history(path, folder)).orElse(List.of())));
+              show.find("history").map(path -> history(path, folder)).orElse(List.of()),
+              realSize(show)));
     }
     return shows;
   }
@@ -134,30 +137,39 @@ public final class ScenarioReader {
   }
 
   private static List<Site> sites(YamlValue list, Backend backend) {
-    Set<String> ids = new HashSet<>();
+    Map<String, YamlValue> byId = new HashMap<>();
     for (YamlValue site : list.items()) {
-      site.only("id", "link_mbps", "neighbors");
+      site.only("id", "link_mbps", "neighbors", "real_size");
       YamlValue id = site.get("id");
-      if (backend.nodes().contains(id.text()) || !ids.add(id.as(Member::checkId))) {
+      if (backend.nodes().contains(id.text()) || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
       }
     }
-    return list.items().stream().map(site -> site(site, ids)).toList();
+    return list.items().stream().map(site -> site(site, byId)).toList();
   }
 
-  private static Site site(YamlValue site, Set<String> ids) {
+  private static Site site(YamlValue site, Map<String, YamlValue> byId) {
     String id = site.get("id").text();
     List<String> neighbors = new ArrayList<>();
     for (YamlValue neighbor : site.items("neighbors")) {
       String name = neighbor.text();
-      if (!ids.contains(name) || name.equals(id)) {
+      YamlValue other = byId.get(name);
+      if (other == null || name.equals(id)) {
         throw neighbor.error("'" + name + "' is not another site of the scenario");
       }
       if (neighbors.contains(name)) {
         throw neighbor.error("'" + name + "' is listed twice");
       }
+      if (realSize(other) != realSize(site)) {
+        throw neighbor.error("'" + name + "' is a neighbor, so it needs the same real_size");
+      }
       neighbors.add(name);
     }
-    return new Site(id, positive(site.get("link_mbps"), MAX_LINK_MBPS), List.copyOf(neighbors));
+    return new Site(
+        id, positive(site.get("link_mbps"), MAX_LINK_MBPS), List.copyOf(neighbors), realSize(site));
+  }
+
+  private static boolean realSize(YamlValue showOrSite) {
+    return showOrSite.find("real_size").map(YamlValue::flag).orElse(false);
   }
 }

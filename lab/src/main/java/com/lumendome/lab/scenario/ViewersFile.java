@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -32,7 +31,7 @@ final class ViewersFile {
   private final Path folder;
   private final long durationUs;
   private final Map<String, Show> shows;
-  private final Set<String> sites;
+  private final Map<String, Site> sites;
   private final Map<String, Long> lineOfViewer = new HashMap<>();
   private final Map<String, TraceSource> traces = new HashMap<>();
 
@@ -41,7 +40,7 @@ final class ViewersFile {
     this.folder = folder;
     this.durationUs = durationUs;
     this.shows = shows.stream().collect(Collectors.toMap(Show::id, Function.identity()));
-    this.sites = sites.stream().map(Site::id).collect(Collectors.toSet());
+    this.sites = sites.stream().collect(Collectors.toMap(Site::id, Function.identity()));
   }
 
   List<Viewer> read(Path file) {
@@ -56,12 +55,16 @@ final class ViewersFile {
   private Viewer viewer(Row row) {
     String name = name(row);
     String site = row.text("site");
-    if (!sites.contains(site)) {
+    Site home = sites.get(site);
+    if (home == null) {
       throw row.error("the scenario has no site '" + site + "'");
     }
     Show show = shows.get(row.text("show"));
     if (show == null) {
       throw row.error("the scenario has no show '" + row.text("show") + "'");
+    }
+    if (show.realSize() != home.realSize()) {
+      throw row.error("'" + show.id() + "' and '" + site + "' need the same real_size");
     }
     long joinUs = microseconds(row, "join_s");
     if (joinUs >= durationUs) {

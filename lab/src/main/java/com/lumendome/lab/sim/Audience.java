@@ -57,7 +57,7 @@ final class Audience {
       Settings settings = world.settings();
       PhantomShow show = world.show(row.show());
       Trace trace = world.assets().trace(row.trace());
-      double linkMbps = row.linkMbps() * world.scenario().byteScale();
+      double linkMbps = world.scenario().scaledMbps(row);
       List<Antic> deafness = antics(row, Antic.Kind.STOPS_READING);
       caller = new Pipe.Caller(row.id(), show.id(), lane, linkMbps, deafness, this::setAlarm);
       var predictor =

@@ -152,7 +152,8 @@ public final class Simulation {
     world.edges().forEach((id, edge) -> sites.put(id, edge.finish()));
     String policy = settings.policy().name();
     return new Played(
-        new RunFacts(scenario, MODE, policy, "simulated", settings.linkScale(), world.met(), sites),
+        new RunFacts(
+            scenario, MODE, policy, "simulated", settings.linkScale(), 1, world.met(), sites),
         scores,
         world.edges().values().stream().flatMap(edge -> edge.grantTimes().stream()).toList());
   }

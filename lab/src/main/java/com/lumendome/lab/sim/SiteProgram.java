@@ -37,7 +37,7 @@ final class SiteProgram implements Program, SiteLog {
     this.world = world;
     this.spec = spec;
     this.runFolder = runFolder;
-    linkMbps = spec.linkMbps() * world.settings().linkScale() * world.scenario().byteScale();
+    linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
     link = new Line(linkMbps);
   }
 
@@ -67,7 +67,7 @@ final class SiteProgram implements Program, SiteLog {
             spec.id(),
             host.random().nextLong(),
             linkMbps * 1e6 / 8,
-            scenario.byteScale(),
+            scenario.byteScaleOf(spec),
             spec.capacity(),
             neighbors,
             world.seatMap(),
@@ -78,7 +78,7 @@ final class SiteProgram implements Program, SiteLog {
     ModelLibrary library =
         new ModelLibrary(
             world.published(),
-            new OriginPath(host, origins, scenario.byteScale()),
+            new OriginPath(host, origins, scenario.byteScaleOf(spec)),
             scenario.backend().cache().warm() && starts.isEmpty());
     starts.add(new GrantTimes(spec.id()));
     site =

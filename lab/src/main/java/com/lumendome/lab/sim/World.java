@@ -52,7 +52,7 @@ final class World {
     random = new SplittableRandom(scenario.seed());
     faults = scenario.faults().stream().collect(groupingBy(Fault::target));
     for (Scenario.Show show : scenario.shows()) {
-      shows.put(show.id(), assets.show(show, scenario.byteScale()));
+      shows.put(show.id(), assets.show(show, scenario.byteScaleOf(show)));
       published.put(show(show.id()).id(), show(show.id()));
     }
     history = new History(scenario, assets);

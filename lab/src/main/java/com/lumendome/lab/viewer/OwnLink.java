@@ -47,7 +47,7 @@ final class OwnLink implements Dialer {
     this.stage = stage;
     this.sockets = sockets;
     this.witness = witness;
-    down = new Line(viewer.linkMbps() * stage.scenario().byteScale());
+    down = new Line(stage.scenario().scaledMbps(viewer));
     roundTripUs = viewer.rttUs();
     delayUs = Math.max(0, roundTripUs / 2 - stage.networkDelayUs());
   }

@@ -54,6 +54,21 @@ class GeneratorTest {
   }
 
   @Test
+  void sitesAtRealSizeHaveTheirOwnRingAndShow() throws IOException {
+    Scenario mixed = read("byte_scale: 0.1\ngenerate: {sites: 5, shows: 3, real_size_sites: 2}");
+    assertThat(mixed.sites()).map(mixed::scaledMbps).containsExactly(1e4, 1e4, 1e3, 1e3, 1e3);
+    assertThat(mixed.site("s1").neighbors()).containsExactly("s2");
+    assertThat(mixed.site("s5").neighbors()).containsExactly("s3", "s4");
+    assertThat(mixed.viewers())
+        .allMatch(v -> v.show().equals("show1-real") == mixed.site(v.site()).realSize());
+
+    String spelledOut =
+        ScenarioFiles.expand(
+            generate("viewers: 4, sites: 2, real_size_sites: 1, history: 0"), folder);
+    assertThat(read(spelledOut).sites()).map(Site::realSize).containsExactly(true, false);
+  }
+
+  @Test
   void spreadPlayheadsFillOneSecond() throws IOException {
     LongSummaryStatistics playheads = playheads(generate("timing: spread"));
     assertThat(playheads.getMax() - playheads.getMin()).isBetween(990_000L, 1_000_000L);

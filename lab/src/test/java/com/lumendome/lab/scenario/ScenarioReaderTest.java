@@ -109,6 +109,8 @@ class ScenarioReaderTest {
           [s2]              | [s9]               | scenario.yaml:7: 's9' is not another site
           id: s2            | id: origin1        | scenario.yaml:8: there is already a node
           link_mbps: 500    | link_mbps: 0       | scenario.yaml:8: link_mbps must be from
+          link_mbps: 500    | link_mbps: 500, real_size: true | :7: 's2' is a neighbor, so it needs
+          seed: 3           | seed: 3, real_size: true | viewers.csv:2: 'encore' and 's1' need the same
           at_s: 40          | at_s: 60           | scenario.yaml:11: at_s is not before the end
           registrar3        | registrar4         | scenario.yaml:14: 'registrar4' is not a site
           do: restart       | do: crash          | scenario.yaml:13: s1 has crashed by then

@@ -54,6 +54,11 @@ public record ClusterFile(
     return member;
   }
 
+  /** What a site's tiles and its link are multiplied by. */
+  public double byteScaleAt(String site) {
+    return site(site).realSize() ? 1 : settings.byteScale();
+  }
+
   public SiteSpec site(String id) {
     return sites.stream()
         .filter(site -> site.id().equals(id))

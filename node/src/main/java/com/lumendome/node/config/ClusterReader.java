@@ -115,6 +115,7 @@ final class ClusterReader {
         "viewer_address",
         "viewer_listen",
         "link_mbps",
+        "real_size",
         "capacity",
         "neighbors",
         "cache_memory_mb",
@@ -137,6 +138,7 @@ final class ClusterReader {
         viewerAddress,
         entry.find("viewer_listen").map(this::address).orElse(viewerAddress),
         entry.get("link_mbps").number(0.001, 1_000_000),
+        entry.find("real_size").map(YamlValue::flag).orElse(false),
         entry
             .find("capacity")
             .map(v -> OptionalInt.of(v.integer(1, 200_000)))

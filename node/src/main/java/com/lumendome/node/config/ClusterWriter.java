@@ -72,6 +72,9 @@ final class ClusterWriter {
       entry.put("viewer_listen", site.viewerListen().toString());
     }
     entry.put("link_mbps", site.linkMbps());
+    if (site.realSize()) {
+      entry.put("real_size", true);
+    }
     site.capacity().ifPresent(viewers -> entry.put("capacity", viewers));
     entry.put("neighbors", site.neighbors().stream().toList());
     entry.put("cache_memory_mb", site.cacheMemoryMb());

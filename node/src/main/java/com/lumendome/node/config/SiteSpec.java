@@ -10,6 +10,7 @@ import java.util.OptionalInt;
  * @param viewerListen what the edge binds for them
  * @param linkMbps the rate on the wire, before the byte scale
  * @param capacity the viewers it normally admits, if that does not follow from the link
+ * @param realSize whether it is exempt from the cluster's byte scale
  * @param cacheMemoryMb taken as it is at any byte scale, like {@code cacheDiskMb}
  */
 public record SiteSpec(
@@ -17,6 +18,7 @@ public record SiteSpec(
     Address viewerAddress,
     Address viewerListen,
     double linkMbps,
+    boolean realSize,
     OptionalInt capacity,
     List<String> neighbors,
     int cacheMemoryMb,
@@ -34,6 +36,7 @@ public record SiteSpec(
         viewerAddress,
         viewerAddress,
         linkMbps,
+        false,
         OptionalInt.empty(),
         neighbors,
         DEFAULT_CACHE_MEMORY_MB,

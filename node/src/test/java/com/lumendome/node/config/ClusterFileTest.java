@@ -56,6 +56,7 @@ class ClusterFileTest {
                 new Address("oslo.example.net", 443),
                 new Address("0.0.0.0", 8443),
                 2500.5,
+                false,
                 OptionalInt.of(400),
                 List.of("010"),
                 2_048,

@@ -52,13 +52,17 @@ public final class KernelNetwork implements Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<String, Runnable> poweredOff = new ConcurrentHashMap<>();
   private final AtomicInteger cuts = new AtomicInteger();
+  private final double slowdown;
 
   /**
    * Builds the network. The process must be in a namespace of its own: see {@link OwnNamespace}.
    *
    * @param linkBitsPerS of each site's viewer link
+   * @param slowdown how much slower the nodes' clocks run than the kernel's
    */
-  public KernelNetwork(List<String> nodes, Map<String, Long> linkBitsPerS, Children children) {
+  public KernelNetwork(
+      List<String> nodes, Map<String, Long> linkBitsPerS, double slowdown, Children children) {
+    this.slowdown = slowdown;
     OwnNamespace.requireEmpty();
     for (String node : nodes) {
       Process holder =
@@ -128,7 +132,11 @@ public final class KernelNetwork implements Network {
           tc qdisc add dev viewers root tbf rate %3$dbit burst %4$d latency %5$dms
           """
               .formatted(
-                  CROWD_ADDRESS, place(node).viewers().host(), linkBitsPerS, burstBytes, QUEUE_MS);
+                  CROWD_ADDRESS,
+                  place(node).viewers().host(),
+                  Math.round(linkBitsPerS / slowdown),
+                  burstBytes,
+                  Math.round(QUEUE_MS * slowdown));
     }
     Tool.run(launcher(node), script + TUNE_TCP);
   }

@@ -37,9 +37,13 @@ public final class OwnNamespace {
     }
   }
 
-  /** Runs this program with the arguments in a new namespace, and returns its exit status. */
-  public static int enter(List<String> arguments) {
-    return enter(arguments, UnaryOperator.identity());
+  /**
+   * Runs this program with the arguments in a new namespace, and returns its exit status.
+   *
+   * @param launcher a command that runs its arguments; may be empty
+   */
+  public static int enterWith(List<String> launcher, List<String> arguments) {
+    return enter(arguments, command -> Tool.concat(launcher, command));
   }
 
   /** The same for another main class. */
