@@ -29,6 +29,7 @@ public final class Story {
   private Weather weather = Weather.CALM;
   private long seed = 1;
   private long roundTripUs = 20_000;
+  private long startUs;
   private int capacity;
   private int history;
   private int threads = 1;
@@ -58,7 +59,7 @@ public final class Story {
             site,
             "show",
             us(joinS),
-            0,
+            startUs,
             durationUs,
             linkMbps,
             roundTripUs,
@@ -79,6 +80,12 @@ public final class Story {
   /** For the viewers that are added after this. */
   public Story roundTrip(double seconds) {
     roundTripUs = us(seconds);
+    return this;
+  }
+
+  /** The media position at which the viewers that are added after this start. */
+  public Story startingAt(double seconds) {
+    startUs = us(seconds);
     return this;
   }
 
