@@ -31,6 +31,7 @@ final class Bidding {
   private long bidAtUs = Long.MIN_VALUE / 2;
   private int bidBytesPerSecond;
   private boolean changed;
+  private boolean sharp = true;
   private int epoch;
 
   Bidding(Predictor predictor, PlayClock clock, TileBuffer buffer, LinkMeter meter, int maxLevel) {
@@ -57,6 +58,11 @@ final class Bidding {
     changed = true;
   }
 
+  void wantSharp(boolean wanted) {
+    changed |= wanted != sharp;
+    sharp = wanted;
+  }
+
   void sought() {
     epoch++;
     changed = true;
@@ -80,8 +86,8 @@ final class Bidding {
     if (sinceUs < MIN_GAP_US) {
       return;
     }
-    boolean watching = posed && !clock.paused() && !clock.ended();
-    boolean departed = watching && pose.distanceDeg(bidPose) >= DEPARTURE_DEG;
+    boolean watching = sharp && posed && !clock.paused() && !clock.ended();
+    boolean departed = watching && departed();
     if (!changed && !departed && sinceUs < MAX_GAP_US && !(watching && predictor.stale(sinceUs))) {
       return;
     }
@@ -100,6 +106,13 @@ final class Bidding {
     bidPose = pose;
     bidBytesPerSecond = meter.bytesPerSecond();
     changed = false;
+  }
+
+  /** The way along a parallel and a meridian is never shorter, and needs no trigonometry. */
+  private boolean departed() {
+    double detourDeg =
+        Math.abs(pose.yawDeg() - bidPose.yawDeg()) + Math.abs(pose.pitchDeg() - bidPose.pitchDeg());
+    return detourDeg >= DEPARTURE_DEG && pose.distanceDeg(bidPose) >= DEPARTURE_DEG;
   }
 
   Playhead playhead(long nowUs) {

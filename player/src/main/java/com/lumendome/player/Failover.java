@@ -61,6 +61,7 @@ final class Failover {
   private final SiteBook book;
   private final Opener opener;
   private final LinkMeter meter;
+  private final Lag lag;
   private final RandomGenerator random;
   private final List<SiteConnection> attempts = new ArrayList<>();
 
@@ -76,14 +77,16 @@ final class Failover {
   private long refusalUs;
 
   private boolean displaced;
+  private boolean atHome;
   private long nextDialUs = Long.MIN_VALUE;
   private long homesickAtUs;
   private long homesickUs = MIN_HOMESICK_US;
 
-  Failover(List<String> sites, Opener opener, LinkMeter meter, RandomGenerator random) {
+  Failover(List<String> sites, Opener opener, LinkMeter meter, Lag lag, RandomGenerator random) {
     this.book = new SiteBook(sites);
     this.opener = opener;
     this.meter = meter;
+    this.lag = lag;
     this.random = random;
   }
 
@@ -94,7 +97,7 @@ final class Failover {
     if (!attempts.isEmpty() && nowUs - attempts.getFirst().dialedAtUs >= OLDEST_ATTEMPT_US) {
       failed(attempts.getFirst(), nowUs);
     }
-    if (nowUs >= homesickAtUs && !book.hasRoom(book.home(), nowUs)) {
+    if (!atHome && nowUs >= homesickAtUs && !book.hasRoom(book.home(), nowUs)) {
       putOffGoingHome(nowUs);
     }
     Motive latest = motive(nowUs);
@@ -103,7 +106,9 @@ final class Failover {
       startOver();
       motive = latest;
     }
-    if (motive != Motive.NONE && nowUs >= nextDialUs && budget.allows(nowUs)) {
+    // Each round trip of a handshake waits for the player's own thread.
+    long graceUs = attempts.isEmpty() ? 0 : HANDSHAKE_ROUND_TRIPS * lag.us(nowUs);
+    if (motive != Motive.NONE && nowUs - graceUs >= nextDialUs && budget.allows(nowUs)) {
       dialNext(nowUs);
     }
   }
@@ -127,6 +132,7 @@ final class Failover {
     }
     close();
     current = connection;
+    atHome = connection.address.equals(book.home());
     motive = Motive.NONE;
     displaced = true;
     homesickUs = MIN_HOMESICK_US;
@@ -186,9 +192,10 @@ final class Failover {
   }
 
   private Motive motive(long nowUs) {
+    long readUntilUs = nowUs - lag.us(nowUs);
     if (current == null
-        || nowUs - current.heardAtUs >= SILENCE_US
-        || nowUs - current.fedAtUs >= STARVED_US) {
+        || readUntilUs - current.heardAtUs >= SILENCE_US
+        || readUntilUs - current.fedAtUs >= STARVED_US) {
       return Motive.LOST;
     }
     if (current.askedToLeave()) {
@@ -199,9 +206,7 @@ final class Failover {
     }
     boolean due = nowUs >= homesickAtUs;
     boolean underWay = motive == Motive.HOMESICK && !attempts.isEmpty();
-    return (due || underWay) && !current.address.equals(book.home())
-        ? Motive.HOMESICK
-        : Motive.NONE;
+    return (due || underWay) && !atHome ? Motive.HOMESICK : Motive.NONE;
   }
 
   private void dialNext(long nowUs) {

@@ -14,12 +14,10 @@ final class LinkMeter {
   private static final double MAX_BYTES_PER_SECOND = 250e6;
 
   private final double[] rates = new double[BURSTS];
-  private final double[] sorted = new double[BURSTS];
   private int bursts;
   private long burstAtUs;
   private long burstBytes;
   private boolean burstCounted;
-  private int bytesPerSecond;
   private long roundTripUs;
 
   void beat(long nowUs) {
@@ -38,12 +36,6 @@ final class LinkMeter {
     burstCounted = true;
     double rate = burstBytes * 1e6 / Math.max(1, nowUs - burstAtUs);
     rates[(bursts - 1) % BURSTS] = Math.min(rate, MAX_BYTES_PER_SECOND);
-    // The upper quartile: other viewers' bursts stretch many samples, and a busy reader shrinks
-    // few.
-    int count = Math.min(bursts, BURSTS);
-    System.arraycopy(rates, 0, sorted, 0, count);
-    Arrays.sort(sorted, 0, count);
-    bytesPerSecond = (int) sorted[count * 3 / 4 - (count == BURSTS ? 1 : 0)];
   }
 
   /** Follows a fall at once and a rise slowly, since most rises are passing queues. */
@@ -57,11 +49,18 @@ final class LinkMeter {
     return roundTripUs;
   }
 
+  /** The upper quartile: others' bursts stretch many samples, and a busy reader shrinks few. */
   int bytesPerSecond() {
-    return bytesPerSecond;
+    int count = Math.min(bursts, BURSTS);
+    if (count == 0) {
+      return 0;
+    }
+    double[] sorted = Arrays.copyOf(rates, count);
+    Arrays.sort(sorted);
+    return (int) sorted[count * 3 / 4 - (count == BURSTS ? 1 : 0)];
   }
 
   LinkReport report(long receivedBytes) {
-    return new LinkReport(bytesPerSecond, (int) (roundTripUs / 1_000), receivedBytes);
+    return new LinkReport(bytesPerSecond(), (int) (roundTripUs / 1_000), receivedBytes);
   }
 }

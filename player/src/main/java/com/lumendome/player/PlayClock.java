@@ -26,7 +26,7 @@ final class PlayClock {
 
   void advance(long nowUs) {
     while (!paused && !ended() && atUs < nowUs) {
-      long readyAtUs = Math.min(buffer.baseReadyAtUs(segment()), nowUs);
+      long readyAtUs = Math.min(buffer.readyAtUs(), nowUs);
       if (readyAtUs > atUs) {
         stalledUs += seeking ? 0 : readyAtUs - atUs;
         atUs = readyAtUs;
@@ -64,6 +64,11 @@ final class PlayClock {
 
   int segment() {
     return (int) (positionUs / Grid.SEGMENT_US);
+  }
+
+  /** Whether the position is on screen: the start has come, and so has its base layer. */
+  boolean showing(long nowUs) {
+    return atUs <= nowUs && buffer.readyAtUs() <= nowUs;
   }
 
   /** How long until a scheduled start. */

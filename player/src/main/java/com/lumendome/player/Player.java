@@ -22,12 +22,19 @@ public final class Player {
   /** With less base layer than this in hand, a site that sends none is given up. */
   private static final long LOW_BUFFER_US = 2_000_000;
 
+  /** With less than this, a player that is short of CPU asks for no sharp tiles. */
+  private static final long SAFE_BUFFER_US = 3_000_000;
+
+  /** The longest that a caller should leave between two ticks. */
+  private static final long TICK_US = 40_000;
+
   private final PlayerConfig config;
   private final Dialer dialer;
   private final PlayerListener listener;
   private final RandomGenerator random;
   private final TileBuffer buffer = new TileBuffer();
   private final LinkMeter meter = new LinkMeter();
+  private final Lag lag = new Lag();
   private final PlayClock clock;
   private final Bidding bidding;
   private final Failover failover;
@@ -35,6 +42,7 @@ public final class Player {
   private final Receiver receiver;
 
   private boolean closed;
+  private long tickedAtUs = Long.MAX_VALUE;
   private long receivedBytes;
   private int rejected;
 
@@ -53,7 +61,7 @@ public final class Player {
     this.random = random;
     this.clock = new PlayClock(buffer, checkedPosition(positionUs), startAtUs);
     this.bidding = new Bidding(predictor, clock, buffer, meter, config.maxLevel());
-    this.failover = new Failover(config.sites(), this::open, meter, random);
+    this.failover = new Failover(config.sites(), this::open, meter, lag, random);
     this.uploader = new TraceUploader(random);
     this.receiver =
         new Receiver(config, listener, buffer, meter, bidding, failover, uploader, this::close);
@@ -64,23 +72,35 @@ public final class Player {
     if (closed) {
       return;
     }
+    lag.heldUp(nowUs - Math.min(tickedAtUs, nowUs) - TICK_US, nowUs);
+    tickedAtUs = nowUs;
     clock.advance(nowUs);
     SiteConnection connection = failover.current();
     if (connection != null) {
       boolean complete = buffer.firstMissingBase() >= buffer.segments();
-      if (complete || bufferedUs() + clock.waitUs(nowUs) >= LOW_BUFFER_US) {
+      long inHandUs = complete ? Long.MAX_VALUE : bufferedUs() + clock.waitUs(nowUs);
+      if (inHandUs >= LOW_BUFFER_US) {
         connection.fedAtUs = nowUs;
       }
+      bidding.wantSharp(inHandUs >= SAFE_BUFFER_US || lag.us(nowUs) == 0);
       bidding.bidIfDue(connection, nowUs);
       uploader.send(connection.socket, nowUs);
     }
     failover.tick(nowUs);
   }
 
+  /**
+   * For a caller that has fallen behind and is about to catch up, with each call at the time that
+   * it was due. The player sees any other delay for itself, as a gap between ticks.
+   */
+  public void heldUp(long forUs, long nowUs) {
+    lag.heldUp(forUs, nowUs);
+  }
+
   public void pose(Pose pose, long nowUs) {
     clock.advance(nowUs);
     bidding.observe(pose, nowUs);
-    if (config.uploadTrace() && !clock.paused() && frame(nowUs) != null) {
+    if (config.uploadTrace() && !clock.paused() && clock.showing(nowUs)) {
       uploader.sample((int) (clock.positionUs() / 1_000), pose);
     }
     tick(nowUs);
@@ -89,11 +109,8 @@ public final class Player {
   /** What to display now; null before the start, in a stall, and after the end. */
   public @Nullable Frame frame(long nowUs) {
     clock.advance(nowUs);
-    List<Tile> tiles = buffer.displayable(clock.segment(), nowUs);
-    if (tiles == null || clock.waitUs(nowUs) > 0) {
-      return null;
-    }
-    return new Frame(clock.positionUs(), clock.segment(), tiles);
+    List<Tile> tiles = clock.showing(nowUs) ? buffer.displayable(nowUs) : null;
+    return tiles == null ? null : new Frame(clock.positionUs(), clock.segment(), tiles);
   }
 
   public long positionUs(long nowUs) {
@@ -105,6 +122,7 @@ public final class Player {
     return clock.ended();
   }
 
+  /** Also sends the rest of the trace. To leave, close once {@link #uploadsPending} is 0. */
   public void pause(long nowUs) {
     clock.advance(nowUs);
     clock.pause();
@@ -131,11 +149,6 @@ public final class Player {
   /** Queues a chunk that was recorded elsewhere. */
   public void upload(TraceChunk chunk) {
     uploader.add(chunk);
-  }
-
-  /** Stops playing and sends the rest of the trace. Close once {@link #uploadsPending} is 0. */
-  public void finish(long nowUs) {
-    pause(nowUs);
   }
 
   public int uploadsPending() {

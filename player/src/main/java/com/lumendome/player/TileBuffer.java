@@ -23,6 +23,11 @@ final class TileBuffer {
   private final @Nullable Segment[] slots = new Segment[SLOTS];
   private final ArrayDeque<Decoding> decoding = new ArrayDeque<>();
   private int current;
+
+  // Asked for several times a frame, so they are kept here, and not looked up in the slots.
+  private int firstMissing;
+  private long currentReadyAtUs = Long.MAX_VALUE;
+
   private int segments = Manifest.MAX_SEGMENTS;
 
   private record Decoding(Tile tile, long readyAtUs) {}
@@ -31,11 +36,14 @@ final class TileBuffer {
     final int number;
     final List<Digest> seals;
     final long readyAtUs;
-    List<Tile> tiles;
+    final Tile[] best;
+
+    /** A copy of {@code best} for frames, made when one asks after a change. */
+    @Nullable List<Tile> shown;
 
     Segment(List<Tile> base, List<Digest> seals, long readyAtUs) {
       this.number = base.getFirst().segment();
-      this.tiles = base;
+      this.best = base.toArray(new Tile[Grid.TILES]);
       this.seals = seals;
       this.readyAtUs = readyAtUs;
     }
@@ -61,6 +69,7 @@ final class TileBuffer {
         slots[slot] = null;
       }
     }
+    survey();
   }
 
   boolean wantsBase(int segment) {
@@ -68,16 +77,13 @@ final class TileBuffer {
   }
 
   int firstMissingBase() {
-    int segment = current;
-    while (held(segment) != null) {
-      segment++;
-    }
-    return segment;
+    return firstMissing;
   }
 
   void addBase(List<Tile> tiles, List<Digest> seals, long nowUs) {
     Segment segment = new Segment(tiles, seals, nowUs + Grid.DECODE_US);
     slots[segment.number % SLOTS] = segment;
+    survey();
   }
 
   /** What vouches for a level of a segment; null if that segment is not held. */
@@ -91,26 +97,40 @@ final class TileBuffer {
     decoding.add(new Decoding(tile, nowUs + Grid.DECODE_US));
   }
 
-  long baseReadyAtUs(int segment) {
-    Segment held = held(segment);
-    return held == null ? Long.MAX_VALUE : held.readyAtUs;
+  /** When the playhead's segment can be displayed; never, until its base layer is here. */
+  long readyAtUs() {
+    return currentReadyAtUs;
   }
 
-  /** The best tile for each position; null if the segment cannot be displayed yet. */
-  @Nullable List<Tile> displayable(int segment, long nowUs) {
+  /** The best tile for each position; null if the playhead's segment is not held. */
+  @Nullable List<Tile> displayable(long nowUs) {
     finishDecoding(nowUs);
-    Segment held = held(segment);
-    return held == null || held.readyAtUs > nowUs ? null : held.tiles;
+    Segment held = held(current);
+    if (held == null) {
+      return null;
+    }
+    if (held.shown == null) {
+      held.shown = Collections.unmodifiableList(Arrays.asList(held.best.clone()));
+    }
+    return held.shown;
+  }
+
+  private void survey() {
+    Segment playing = held(current);
+    currentReadyAtUs = playing == null ? Long.MAX_VALUE : playing.readyAtUs;
+    firstMissing = current;
+    while (held(firstMissing) != null) {
+      firstMissing++;
+    }
   }
 
   private void finishDecoding(long nowUs) {
     while (!decoding.isEmpty() && decoding.getFirst().readyAtUs() <= nowUs) {
       Tile tile = decoding.removeFirst().tile();
       Segment held = held(tile.segment());
-      if (held != null && held.tiles.get(tile.position()).level() < tile.level()) {
-        Tile[] tiles = held.tiles.toArray(Tile[]::new);
-        tiles[tile.position()] = tile;
-        held.tiles = Collections.unmodifiableList(Arrays.asList(tiles));
+      if (held != null && held.best[tile.position()].level() < tile.level()) {
+        held.best[tile.position()] = tile;
+        held.shown = null;
       }
     }
   }

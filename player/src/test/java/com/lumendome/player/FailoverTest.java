@@ -10,6 +10,7 @@ import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.ViewerMessage.Bid;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,55 @@ class FailoverTest {
     assertThat(home.open).isTrue();
     rig.last().welcome();
     assertThat(home.open).isFalse();
+  }
+
+  @Test
+  void aPlayerThatWasItselfHeldUpDoesNotBlameItsSite() {
+    rig.nowUs += 600_000;
+    rig.player.tick(rig.nowUs);
+    rig.runTo(5_000);
+
+    assertThat(rig.sockets).hasSize(1);
+  }
+
+  @Test
+  void aPlayerThatIsAlwaysBehindStillLeavesADeadSite() {
+    home.beating = false;
+    for (int ms = 3_010; ms <= 4_030; ms += 10) {
+      assertThat(rig.sockets).hasSize(1);
+      rig.player.heldUp(5_000_000, ms * 1_000L);
+      rig.runTo(ms);
+    }
+
+    assertThat(rig.last().address).isEqualTo("near");
+  }
+
+  @Test
+  void aPlayerThatIsBehindGivesItsHandshakeLonger() {
+    PlayerRig joining = new PlayerRig(1, "home", "near");
+    for (int ms = 10; ms <= 1_400; ms += 10) {
+      assertThat(joining.sockets).hasSize(1);
+      joining.player.heldUp(200_000, ms * 1_000L);
+      joining.runTo(ms);
+    }
+
+    assertThat(joining.last().address).isEqualTo("near");
+  }
+
+  @Test
+  void aPlayerThatIsBehindBidsForNothingWhileItsBaseLayerIsShort() {
+    rig.player.heldUp(200_000, rig.nowUs);
+    rig.runTo(3_600);
+    assertThat(home.sent(Bid.class).getLast().windows()).isNotEmpty();
+
+    rig.runTo(9_100);
+    rig.player.heldUp(200_000, rig.nowUs);
+    rig.runTo(9_150);
+    assertThat(home.sent(Bid.class).getLast().windows()).isEmpty();
+
+    home.base(10, 12);
+    rig.runTo(9_200);
+    assertThat(home.sent(Bid.class).getLast().windows()).isNotEmpty();
   }
 
   @Test

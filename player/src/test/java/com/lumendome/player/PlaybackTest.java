@@ -169,7 +169,7 @@ class PlaybackTest {
   void aChunkIsKeptUntilItIsSaved() {
     site.welcome().base(0, 10);
     rig.runTo(2_500);
-    rig.player.finish(rig.nowUs);
+    rig.player.pause(rig.nowUs);
     Digest key = Digest.of(site.sent(Upload.class).getFirst().chunk());
     site.say(new Receipt(key, Outcome.RETRY));
     rig.runTo(3_000);

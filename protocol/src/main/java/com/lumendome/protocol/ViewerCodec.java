@@ -136,16 +136,23 @@ public final class ViewerCodec {
     for (int i = 0; i < count; i++) {
       int startMs = in.getInt();
       int lengthMs = in.getChar();
-      in.get(mask);
-      byte[] weights = new byte[TILES];
-      for (int tile = 0; tile < TILES; tile++) {
-        if ((mask[tile / Byte.SIZE] >> tile % Byte.SIZE & 1) != 0) {
-          weights[tile] = in.get();
-        }
-      }
-      windows.add(new Window(startMs, lengthMs, weights));
+      windows.add(new Window(startMs, lengthMs, weights(in.get(mask), mask)));
     }
     return windows;
+  }
+
+  /** Reads them in one piece, and then moves each to its tile, the last first. */
+  private static byte[] weights(ByteBuffer in, byte[] mask) {
+    int count = 0;
+    for (byte bits : mask) {
+      count += Integer.bitCount(bits & 0xff);
+    }
+    byte[] weights = new byte[TILES];
+    in.get(weights, 0, count);
+    for (int tile = TILES - 1; tile >= 0; tile--) {
+      weights[tile] = (mask[tile >> 3] >> (tile & 7) & 1) == 0 ? 0 : weights[--count];
+    }
+    return weights;
   }
 
   private static Upload upload(ByteBuffer in) {

@@ -15,7 +15,16 @@ public record Window(int startMs, int lengthMs, byte[] weights) {
   private static final int STEPS_PER_OCTAVE = 16;
   private static final float[] SHARES = new float[256];
 
+  /** A float's exponent gives its octave, and this many more of its bits the step within it. */
+  private static final int FRACTION_BITS = 10;
+
+  private static final byte[] STEPS = new byte[1 << FRACTION_BITS];
+
   static {
+    for (int fraction = 0; fraction < STEPS.length; fraction++) {
+      double octaves = Math.log1p((fraction + 0.5) / STEPS.length) / Math.log(2);
+      STEPS[fraction] = (byte) Math.round(octaves * STEPS_PER_OCTAVE);
+    }
     for (int weight = 1; weight < SHARES.length; weight++) {
       SHARES[weight] = (float) Math.pow(2, (weight - 255.0) / STEPS_PER_OCTAVE);
     }
@@ -35,8 +44,10 @@ public record Window(int startMs, int lengthMs, byte[] weights) {
     byte[] weights = new byte[Grid.TILES];
     for (int tile = 0; tile < weights.length; tile++) {
       if (shares[tile] >= SHARES[1]) {
-        double steps = Math.log(shares[tile]) * (STEPS_PER_OCTAVE / Math.log(2));
-        weights[tile] = (byte) Math.clamp(255 + Math.round(steps), 1, 255);
+        int bits = Float.floatToRawIntBits(shares[tile]) >> (Float.PRECISION - 1 - FRACTION_BITS);
+        int octaves = (bits >> FRACTION_BITS) - Float.MAX_EXPONENT;
+        int steps = octaves * STEPS_PER_OCTAVE + STEPS[bits & (STEPS.length - 1)];
+        weights[tile] = (byte) Math.min(255 + steps, 255);
       }
     }
     return new Window(startMs, lengthMs, weights);

@@ -41,6 +41,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class CodecTest {
   @Test
+  void aShareGetsTheNearestWeight() {
+    float[] shares = new float[72];
+    for (shares[0] = 2e-5f; shares[0] <= 1; shares[0] *= 1.0003f) {
+      double steps = 16 * Math.log(Window.of(0, 1, shares).share(0) / shares[0]) / Math.log(2);
+      assertThat(steps).isBetween(-0.52, 0.52);
+    }
+  }
+
+  @Test
   void aNoticeThatNoSiteCouldWriteIsRefused() {
     ByteBuffer renewed = ByteBuffer.allocate(3 + 9_000).put((byte) 11).putChar((char) 9_000);
     assertThatThrownBy(() -> SiteCodec.decode(renewed.clear())).hasMessageContaining("length");

@@ -144,9 +144,9 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     @Override
     public void leave() {
       inbox.add(
-          nowUs -> {
+          _ -> {
             visitors--;
-            site.closed(session(), nowUs);
+            site.closed(session());
           });
     }
 

@@ -16,20 +16,18 @@ final class BaseAllowance {
     segments = new TokenBucket(SEGMENTS_PER_SECOND, FULL_SEGMENTS, nowUs);
   }
 
-  void refill(long nowUs) {
-    segments.refill(nowUs);
-  }
-
   void spend(double spent) {
     segments.spend(spent);
   }
 
-  boolean allowsDue() {
+  boolean allowsDue(long nowUs) {
+    segments.refill(nowUs);
     return segments.left() > 0;
   }
 
   /** Half is kept for what is due after the next seek. */
-  boolean allowsReadAhead() {
+  boolean allowsReadAhead(long nowUs) {
+    segments.refill(nowUs);
     return segments.left() > FULL_SEGMENTS / 2;
   }
 }

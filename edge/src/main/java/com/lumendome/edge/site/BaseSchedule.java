@@ -47,7 +47,7 @@ final class BaseSchedule {
       if (order[i] >> INDEX_BITS > (DUE_US + Grid.SEGMENT_US) / 1_000) {
         break;
       }
-      if (isDue(stream) && stream.base.allowance().allowsDue()) {
+      if (isDue(stream) && stream.mayDrawDueBase()) {
         boolean late = stream.baseSlackUs() < 0 && stream.base.started() && stream.needsBase();
         long queueUs = stream.baseSlackUs() < EMPTY_US ? EMPTY_QUEUE_US : DUE_QUEUE_US;
         misses += stream.base.send(queueUs) && late ? 1 : 0;
@@ -66,10 +66,7 @@ final class BaseSchedule {
         i < 2 * count && budget.left() > 0 && budget.baseBytes() - before < maxBytes;
         i++) {
       Stream stream = stream(i % count);
-      if ((i >= count || stream.session.outbox.idle(nowUs))
-          && stream.baseWanted() > 0
-          && !stream.tiles.underWay()
-          && stream.base.allowance().allowsReadAhead()) {
+      if ((i >= count || stream.session.outbox.idle(nowUs)) && stream.mayReadAhead()) {
         stream.base.send(READ_AHEAD_QUEUE_US);
       }
     }

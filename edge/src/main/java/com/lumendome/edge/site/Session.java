@@ -17,6 +17,7 @@ public final class Session {
   final Hello hello;
   final Outbox outbox;
   final Pacer pacer;
+  final Arrival arrival;
   final ViewerClock clock = new ViewerClock();
 
   /** Null until the show's catalog is here and the viewer has been welcomed. */
@@ -48,6 +49,7 @@ public final class Session {
     this.pacer = new Pacer(byteScale, nowUs);
     this.outbox = new Outbox(link, budget, pacer);
     this.playhead = hello.playhead();
+    this.arrival = new Arrival(playhead, nowUs);
     this.bidAtUs = nowUs;
     clock.report(playhead, hello.link(), nowUs);
     pacer.report(hello.link(), nowUs);
@@ -56,6 +58,9 @@ public final class Session {
   void take(Bid latest, long nowUs) {
     if (stream != null) {
       stream.follow(playhead, latest.playhead());
+    }
+    if (bid == null) {
+      arrival.firstBid(latest.playhead(), nowUs);
     }
     bid = latest;
     bidAtUs = nowUs;

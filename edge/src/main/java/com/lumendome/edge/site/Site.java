@@ -47,6 +47,7 @@ public final class Site implements PeerMachine {
   private final Roster roster;
   private final Clearing clearing;
   private final Dispatch dispatch;
+  private final Strain strain;
   private final SiteMeter meter = new SiteMeter();
   private boolean draining;
   private boolean cutOff;
@@ -65,6 +66,7 @@ public final class Site implements PeerMachine {
     roster = new Roster(seats, ports.allocator());
     clearing = new Clearing(budget, ports.allocator(), config.byteScale());
     dispatch = new Dispatch(budget, ports.log(), neighborhood, traces);
+    strain = new Strain(nowUs);
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
@@ -107,7 +109,7 @@ public final class Site implements PeerMachine {
   }
 
   /** The connection has ended. */
-  public void closed(Session session, long nowUs) {
+  public void closed(Session session) {
     roster.end(session);
   }
 
@@ -157,6 +159,7 @@ public final class Site implements PeerMachine {
     if (!budget.open(nowUs)) {
       return;
     }
+    strain.tick(nowUs);
     reviewSessions(nowUs);
     List<Stream> streams = roster.streams();
     clearing.run(streams, nowUs);
@@ -186,11 +189,14 @@ public final class Site implements PeerMachine {
   private void reviewSessions(long nowUs) {
     int toAsk = draining ? DRAIN_STEP : 0;
     int unreachable = 0;
+    int slowJoins = 0;
+    Strain.Service service = strain.service();
     seated = 0;
     for (Session session : roster.sessions()) {
       session.checkSeat(budget, nowUs);
       seated += session.standing == Standing.SEATED ? 1 : 0;
       unreachable += session.standing == Standing.CUT_OFF ? 1 : 0;
+      slowJoins += session.arrival.slow(nowUs) ? 1 : 0;
       if (toAsk > 0 && !session.askedToLeave) {
         toAsk--;
         session.askedToLeave = true;
@@ -204,10 +210,11 @@ public final class Site implements PeerMachine {
         welcome(session, nowUs);
       }
       if (session.open && session.stream != null) {
-        session.stream.startTick(nowUs);
+        session.stream.startTick(service, nowUs);
       }
     }
     cutOff = unreachable > seated;
+    strain.joins(slowJoins, roster.size());
   }
 
   private void welcome(Session session, long nowUs) {

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.auction.Bidder;
+import com.lumendome.edge.site.Strain.Service;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.Playhead;
@@ -15,6 +16,9 @@ final class Stream implements Bidder {
 
   /** The cache reads ahead of each arrival, so endless seeks must not pass for a crowd. */
   private static final long ANNOUNCE_US = 500_000;
+
+  /** Halves the flushes of a site with bandwidth to spare; see {@link Service#FEWER_BURSTS}. */
+  private static final long LONG_BURST_US = 100_000;
 
   final Session session;
   final BaseFeed base;
@@ -32,6 +36,7 @@ final class Stream implements Bidder {
   private int announced = -1;
   private long announceAtUs = Long.MIN_VALUE;
   private long nowUs;
+  private Service service = Service.FULL;
   private @Nullable Bid liveBid;
 
   Stream(Session session, Library.Show show, BaseAllowance allowance, LinkBudget budget) {
@@ -53,13 +58,14 @@ final class Stream implements Bidder {
   }
 
   /** Brings the stream to this tick. The session's seat has been checked for it. */
-  void startTick(long tickNowUs) {
+  void startTick(Service affordable, long tickNowUs) {
+    service = affordable;
     nowUs = tickNowUs;
     session.pacer.drain(nowUs);
-    base.allowance().refill(nowUs);
     ViewerClock clock = session.clock;
     boolean live =
         session.standing == Standing.SEATED
+            && service != Service.DUE_BASE_ONLY
             && !clock.paused()
             && clock.silentUs(nowUs) < BID_LIFE_US;
     liveBid = live ? session.bid : null;
@@ -74,6 +80,17 @@ final class Stream implements Bidder {
   /** How many more segments of base layer the viewer can hold. */
   int baseWanted() {
     return Math.min(segments, playing + session.hello.bufferSegments()) - base.next();
+  }
+
+  boolean mayDrawDueBase() {
+    return base.allowance().allowsDue(nowUs);
+  }
+
+  boolean mayReadAhead() {
+    return service != Service.DUE_BASE_ONLY
+        && baseWanted() > 0
+        && !tiles.underWay()
+        && base.allowance().allowsReadAhead(nowUs);
   }
 
   long baseSlackUs() {
@@ -91,7 +108,7 @@ final class Stream implements Bidder {
       return false;
     }
     if (tiles.underWay()) {
-      tiles.proceed(tickUs());
+      tiles.proceed(queueUs());
     }
     return true;
   }
@@ -128,7 +145,7 @@ final class Stream implements Bidder {
 
   @Override
   public boolean hasRoom() {
-    return liveBid != null && !tiles.underWay() && session.outbox.roomBytes(tickUs()) > 0;
+    return liveBid != null && !tiles.underWay() && session.outbox.roomBytes(queueUs()) > 0;
   }
 
   @Override
@@ -138,7 +155,7 @@ final class Stream implements Bidder {
         && forSale(segment)
         && level > level(segment, tile)
         && level <= liveBid.maxLevel()
-        && tiles.start(segment, tile, level, tickUs());
+        && tiles.start(segment, tile, level, queueUs());
   }
 
   @Override
@@ -154,7 +171,11 @@ final class Stream implements Bidder {
         && segment < Math.min(segments, base.next());
   }
 
-  private long tickUs() {
-    return budget.untilUs() - budget.fromUs();
+  /** How long sharp tiles may queue on the viewer's link. A long burst waits for a short queue. */
+  private long queueUs() {
+    long tickUs = budget.untilUs() - budget.fromUs();
+    boolean longBurst =
+        service != Service.FULL && (session.outbox.granted() || session.pacer.queuedUs() < tickUs);
+    return longBurst ? LONG_BURST_US : tickUs;
   }
 }

@@ -59,7 +59,7 @@ final class OddViewer implements ViewerLink {
   void act() {
     if (leaps()) {
       if (random.nextBoolean()) {
-        rig.site.closed(session, rig.nowUs);
+        rig.site.closed(session);
         upload();
       }
       session = connect();

@@ -127,14 +127,19 @@ final class SiteRig implements Library, Library.Show, SiteLog {
   }
 
   SiteRig(Allocator allocator) {
+    this(allocator, 10);
+  }
+
+  /** A larger site has as much link for each viewer. */
+  SiteRig(Allocator allocator, int capacity) {
     SeatMap map = new SeatMap(List.of(List.of("r1")), SeatMap.MAX_LEASE_US);
     SiteConfig config =
         new SiteConfig(
             "s1",
             1,
-            WIRE_BYTES_PER_SECOND,
+            WIRE_BYTES_PER_SECOND * capacity / 10,
             1,
-            10,
+            capacity,
             Map.of(),
             map,
             List.of(List.of("t1", "t2", "t3")));

@@ -139,7 +139,7 @@ final class Pipe {
           () -> {
             closed = true;
             if (site != null && session != null) {
-              site.closed(session, host.clockUs());
+              site.closed(session);
               session = null;
             }
           });

@@ -91,6 +91,7 @@ public final class SimulatedViewer {
 
   /** Does all that is due, each thing at its own time, so a late call delays only what is sent. */
   public void advance(long nowUs) {
+    player.heldUp(nowUs - nextStepUs(), nowUs);
     for (long stepUs = nextStepUs(); stepUs <= nowUs; stepUs = nextStepUs()) {
       step(stepUs);
     }
@@ -159,7 +160,7 @@ public final class SimulatedViewer {
       save(nowUs);
     } else if (nowUs >= leaveUs) {
       phase = Phase.SAVING;
-      player.finish(nowUs);
+      player.pause(nowUs);
     } else if (nowUs == frameUs()) {
       render(nowUs);
       frame++;

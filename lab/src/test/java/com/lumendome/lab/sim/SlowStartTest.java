@@ -60,6 +60,6 @@ class SlowStartTest {
   }
 
   private static double joinS(int viewer) {
-    return 1 + viewer * 0.00625 + viewer / 4 * 0.001;
+    return 1 + viewer * 0.0063;
   }
 }

@@ -137,7 +137,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     post(
         nowUs -> {
           finishing = true;
-          player.finish(nowUs);
+          player.pause(nowUs);
         });
     saved.completeOnTimeout(false, SAVING_S, TimeUnit.SECONDS).join();
     post(_ -> player.close());

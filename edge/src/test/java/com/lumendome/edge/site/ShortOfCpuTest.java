@@ -1,0 +1,130 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.Grant;
+import com.lumendome.protocol.SiteMessage.SegmentHead;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a site gives up when its ticks come late, or its newcomers do. */
+class ShortOfCpuTest {
+  private static final int LINK_BYTES_PER_SECOND = 1_000_000;
+
+  private final SiteRig rig = new SiteRig(new Auction(), 400);
+  private final Viewer watching = rig.join(1).getFirst();
+
+  @BeforeEach
+  void play() {
+    watching.bytesPerSecond = LINK_BYTES_PER_SECOND;
+    rig.run(6_000);
+    watching.received.clear();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 500, true", "15, 500, false", "16, 499, false"})
+  void sharpTilesGiveWayToARushOfSlowJoins(int count, int handshakeMs, boolean rush) {
+    List<Viewer> newcomers = join(count, handshakeMs);
+    rig.run(300);
+    watching.received.clear();
+    rig.run(700);
+
+    assertThat(watching.got(Grant.class).isEmpty()).isEqualTo(rush);
+    for (Viewer newcomer : newcomers) {
+      assertThat(newcomer.got(SegmentHead.class))
+          .extracting(SegmentHead::segment)
+          .startsWith(0, 1, 2);
+    }
+  }
+
+  @Test
+  void aRushIsOverASecondAfterItsLastJoin() {
+    join(16, 500);
+    rig.run(1_300);
+    watching.received.clear();
+    rig.run(500);
+
+    assertThat(watching.got(Grant.class)).isNotEmpty();
+  }
+
+  @Test
+  void connectionsThatNeverBidHoldSharpTilesBackOnlyOnce() {
+    join(16, 0).forEach(viewer -> viewer.bidding = false);
+    rig.run(1_600);
+    watching.received.clear();
+    rig.run(500);
+
+    assertThat(watching.got(Grant.class)).isNotEmpty();
+  }
+
+  @Test
+  void ticksThatComeALittleLateBringFewerAndLongerBursts() {
+    rig.run(5_000);
+    List<Grant> usual = watching.got(Grant.class);
+    runWithJitter(80, 4_000);
+    watching.received.clear();
+    runWithJitter(200, 4_000);
+    List<Grant> strained = watching.got(Grant.class);
+
+    assertThat(strained.size()).isLessThan(usual.size() / 2);
+    assertThat(bytes(strained)).isGreaterThan(bytes(usual) * 9 / 10);
+    assertThat(strained).allMatch(grant -> grant.bytes() <= LINK_BYTES_PER_SECOND / 10 + 250);
+  }
+
+  @Test
+  void aSiteThatMissesEveryOtherTickSendsOnlyTheBaseLayerThatIsDue() {
+    runLate(40);
+    watching.received.clear();
+    runLate(240);
+
+    assertThat(watching.got(Grant.class)).isEmpty();
+    int playing = (int) ((rig.nowUs - watching.startUs) / 1_000_000);
+    assertThat(watching.got(SegmentHead.class).getLast().segment() - playing).isBetween(3, 5);
+
+    rig.run(1_000);
+    assertThat(watching.got(Grant.class)).isNotEmpty();
+  }
+
+  @Test
+  void onePauseChangesNothing() {
+    rig.nowUs += 500_000;
+    rig.run(1_000);
+
+    assertThat(watching.got(Grant.class))
+        .isNotEmpty()
+        .allMatch(grant -> grant.bytes() <= LINK_BYTES_PER_SECOND / 30);
+  }
+
+  private List<Viewer> join(int count, int handshakeMs) {
+    List<Viewer> viewers =
+        IntStream.range(0, count).mapToObj(i -> rig.join("new" + i, Need.NEWCOMER)).toList();
+    viewers.forEach(viewer -> viewer.startUs -= handshakeMs * 1_000L);
+    return viewers;
+  }
+
+  private void runWithJitter(int ticks, long jitterUs) {
+    for (int tick = 0; tick < ticks; tick++) {
+      rig.nowUs += tick % 2 == 0 ? jitterUs : -jitterUs;
+      rig.run(25);
+    }
+  }
+
+  private void runLate(int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      rig.nowUs += Site.TICK_US;
+      rig.run(25);
+      watching.bid(false);
+    }
+  }
+
+  private static long bytes(List<Grant> grants) {
+    return grants.stream().mapToLong(Grant::bytes).sum();
+  }
+}
