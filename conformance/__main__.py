@@ -4,17 +4,20 @@ Exits with 0 if every promise held, 1 if one did not, 2 for bad input, and 3 if 
 """
 
 import argparse
-import gc
 import itertools
+import shlex
 import sys
 from pathlib import Path
 
 from conformance import cluster, local, record
+from conformance.campaign import series
 from conformance.client.audience import Audience
 from conformance.client.operator import Operator
 from conformance.client.probes import Probes
-from conformance.judge import report
-from conformance.judge.case import Case, Origin
+from conformance.judge import case, report
+
+LUMEN = Path(__file__).parent.parent / "lumen"
+FEWEST_VIEWERS = 51  # each site then gets every habit
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -30,6 +33,18 @@ def _parser() -> argparse.ArgumentParser:
     whole = commands.add_parser("local", help="starts a cluster on loopback, and does all the rest")
     whole.add_argument("folder", type=Path, help="a new folder for the cluster and the record")
     whole.add_argument("lumen", nargs=argparse.REMAINDER, help="the command; default ./lumen")
+    campaign = commands.add_parser("campaign", help="plays and judges fault plans; needs root")
+    campaign.add_argument("folder", type=Path, help="a new folder for the records")
+    campaign.add_argument(
+        "plans", nargs="*", metavar="PLAN",
+        help=f"a name, random-SEED or a file; default: {' '.join(series.ALL)}",
+    )
+    campaign.add_argument("--viewers", type=int, default=540, help="takes a core for each 60")
+    campaign.add_argument("--lumen", type=Path, default=LUMEN, help="the product's launcher")
+    campaign.add_argument(
+        "--under", type=shlex.split, default=[], metavar="COMMAND",
+        help="runs each plan, but not the judges, under a command such as 'taskset -c 0-13'",
+    )
     layout = commands.add_parser("layout", help="prints a cluster file for separate machines")
     layout.add_argument("places", nargs="+", metavar="NODE=HOST", help="unknown names are sites")
     layout.add_argument("--link-mbps", type=float, default=1000)
@@ -62,21 +77,22 @@ def _layout(options: argparse.Namespace) -> str:
 
 
 def _judge(cluster_file: Path, folder: Path, shows: Path, timeline: bool) -> int:
-    gc.disable()  # millions of events, and no cycles
-    target = cluster.read(cluster_file)
-    scale = 125_000 * target.byte_scale
-    rates = {name: site.link_mbps * scale for name, site in target.sites.items()}
-    case = Case(record.read(folder), Origin(shows), rates)
+    evidence = case.read(cluster_file, folder, shows)
     if timeline:
-        report.print_timeline(case)
-    return 0 if report.print_verdicts(case) else 1
+        report.print_timeline(evidence)
+    return 0 if report.print_verdicts(evidence, report.JUDGES) else 1
 
 
 def _run(options: argparse.Namespace) -> int:
     if options.command == "local":
         folder = options.folder
-        local.run(options.lumen or [str(Path(__file__).parent.parent / "lumen")], folder)
+        local.run(options.lumen or [str(LUMEN)], folder)
         return _judge(folder / "cluster.yaml", folder / "record", folder / "shows", False)
+    if options.command == "campaign":
+        if options.viewers < FEWEST_VIEWERS:
+            raise ValueError(f"a campaign needs at least {FEWEST_VIEWERS} viewers")
+        plans, lumen = series.choose(options.plans), [str(options.lumen.resolve(strict=True))]
+        return series.run(options.folder, plans, options.viewers, lumen, options.under)
     if options.command == "judge":
         return _judge(options.cluster, options.record, options.shows, options.timeline)
     if options.command == "layout":

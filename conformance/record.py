@@ -161,6 +161,31 @@ class Stored(NamedTuple):
     key: str
 
 
+class Exported(NamedTuple):
+    """A chunk whose samples are all in the operator's export."""
+
+    t: int
+    show: str
+    viewer: str
+    key: str
+
+
+class Operated(NamedTuple):
+    """Something that the operator relies on. `trouble` is empty if it worked."""
+
+    t: int
+    what: str
+    trouble: str
+
+
+class Drained(NamedTuple):
+    """The site had been draining since `since`, and still was."""
+
+    t: int
+    site: str
+    since: int
+
+
 class Probed(NamedTuple):
     t: int
     what: str
@@ -178,7 +203,7 @@ class Lagged(NamedTuple):
 Event = (
     Joined | Started | Stopped | Left | Asked | Welcomed | Beat | Granted | Head | BasePiece
     | TilePiece | Base | Tile | Garbled | Ended | Uploaded | Receipt | Deleted | Stored | Probed
-    | Lagged
+    | Exported | Operated | Drained | Lagged
 )
 Record = dict[str, list[Event]]
 

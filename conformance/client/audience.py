@@ -4,10 +4,12 @@ import asyncio
 import gc
 import time
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from conformance.client.habits import MIX
+from conformance.client.leaver import leave
 from conformance.client.operator import Operator
 from conformance.client.player import Player
 from conformance.cluster import Cluster
@@ -25,6 +27,7 @@ class Audience:
     viewers: int
     seconds: float
     processes: int = 1
+    leavers: int = 0  # besides the viewers
 
     def play(self) -> None:
         with ProcessPoolExecutor(self.processes) as pool:
@@ -37,28 +40,31 @@ class Audience:
         recorder.close()
 
     async def _play(self, part: int, recorder: Recorder) -> None:
-        numbers = range(part, self.viewers, self.processes)
+        numbers = range(part, self.viewers + self.leavers, self.processes)
         names = [f"{self.out.name}-{number}" for number in numbers]
         operator = Operator(self.cluster)
         show, tickets = operator.tickets(self.title, names)
         setting = operator.setting(recorder, show)
         end = now() + int(self.seconds * SECOND)
         players = [Player(setting, name, ticket) for name, ticket in zip(names, tickets)]
-        visits = [self._visit(player, number, end) for player, number in zip(players, numbers)]
+        visits = [self._visit(operator, *pair, end) for pair in zip(players, numbers)]
         await asyncio.gather(_watch_lag(recorder, f"process {part}", end), *visits)
 
-    async def _visit(self, player: Player, number: int, end: int) -> None:
+    async def _visit(self, operator: Operator, player: Player, number: int, end: int) -> None:
         sites = self.cluster.sites
         home = list(sites.values())[number % len(sites)]
-        habit = MIX[number % len(MIX)]
+        habit, leaves = MIX[number % len(MIX)], number >= self.viewers
         player.rooms = {home.url: 1} | {sites[name].url: 1 for name in home.neighbors}
         await asyncio.sleep(player.random.uniform(0, JOIN_OVER_S))
-        player.log(Joined(now(), time.time(), player.name, player.setting.show, habit.honest))
+        honest = habit.honest and not leaves
+        player.log(Joined(now(), time.time(), player.name, player.setting.show, honest))
         player.log(player.playback.seek(0))
-        try:
-            await asyncio.wait_for(habit.act(player, home.url), (end - now()) / SECOND)
-        except asyncio.TimeoutError:
-            player.log(Left(now()))
+        if leaves:
+            await leave(player, home.url, operator, end)
+        else:
+            with suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(habit.act(player, home.url), (end - now()) / SECOND)
+        player.log(Left(now()))
 
 
 async def _watch_lag(recorder: Recorder, name: str, end: int) -> None:

@@ -7,6 +7,7 @@ import json
 import socket
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 from conformance.client import bad_messages, wire
@@ -84,9 +85,13 @@ class Probes:
             self._note(f"{node} /health", ["200"], operator.request(node, "/health", None)[0])
             self._old_tls(f"https://{address}")
         strangers = {"nothing": None, "a wrong credential": "0" * 64, "a ticket": player.ticket}
-        for node, path, body in guarded:
-            for who, bearer in strangers.items():
-                status, _ = operator.request(node, path, bearer, body)
+        asks = [(*route, who) for route in guarded for who in strangers]
+
+        def ask(node: str, path: str, body: object, who: str) -> int:
+            return operator.request(node, path, strangers[who], body)[0]
+
+        with ThreadPoolExecutor(8) as threads:  # each takes three round trips
+            for (node, path, _, who), status in zip(asks, threads.map(ask, *zip(*asks))):
                 self._note(f"{node} {path} with {who}", DENIED, status)
         for path, body in (f"/v1/shows/{show}/0/5.pack", None), ("/v1/tickets/renew", ""):
             status, _ = operator.request(origin, path, operator.credential, body)

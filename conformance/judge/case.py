@@ -1,11 +1,13 @@
 """All that a judge may look at: the record, the cluster file's figures and the origin's files."""
 
+import gc
 import struct
 from dataclasses import dataclass
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
 
+from conformance import cluster, record
 from conformance.record import Event, Joined, Left, Record
 
 
@@ -73,3 +75,11 @@ class Case:
     @property
     def honest_visits(self) -> list[Visit]:
         return [visit for visit in self.visits if visit.joined.honest]
+
+
+def read(cluster_file: Path, folder: Path, shows: Path) -> Case:
+    gc.disable()  # millions of events, and no cycles
+    target = cluster.read(cluster_file)
+    scale = 125_000 * target.byte_scale
+    rates = {name: site.link_mbps * scale for name, site in target.sites.items()}
+    return Case(record.read(folder), Origin(shows), rates)

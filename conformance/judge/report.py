@@ -1,26 +1,31 @@
 """Runs every judge, and prints the verdicts."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from conformance.judge import capacity, media, one_site, service, timeliness, traces
 from conformance.judge.case import Case
 from conformance.judge.verdict import Verdict
 from conformance.record import SECOND, Beat, Ended, Granted, Lagged, Receipt, Welcomed
 
-JUDGES: list[Callable[[Case], Verdict]] = [
+Judge = Callable[[Case], Verdict]
+
+JUDGES: list[Judge] = [
     media.tile_bytes, media.order, capacity.link_capacity, capacity.grant_terms, one_site.one_site,
     timeliness.base_deadline, timeliness.resume, traces.traces, service.recovery, service.refusals,
 ]
+CAMPAIGN_JUDGES: list[Judge] = [*JUDGES, traces.export, service.operations]
 
 
-def print_verdicts(case: Case) -> bool:
-    """Returns whether every promise held."""
-    all_held = True
+def print_verdicts(case: Case, judges: list[Judge], must_fail: Collection[str] = ()) -> bool:
+    """Returns whether every promise held, except those that a control must be seen to break."""
+    all_held, unbroken = True, set(must_fail)
     print(f"{'':14}{'':8}{'checked':>9}{'broken':>8}{'undecided':>10}")
-    for judge in JUDGES:
+    for judge in judges:
         verdict = judge(case)
-        all_held &= verdict.held
+        all_held &= verdict.held or judge.__name__ in must_fail
+        if verdict.violations:
+            unbroken.discard(judge.__name__)
         word = "held" if verdict.held else "FAILED" if verdict.checked else "UNTRIED"
         figures = " ".join(f"{name}={value}" for name, value in verdict.figures.items())
         counts = f"{verdict.checked:9}{verdict.violations:8}{verdict.undecided:10}"
@@ -30,7 +35,9 @@ def print_verdicts(case: Case) -> bool:
     lags = [e.late for events in case.record.values() for e in events if isinstance(e, Lagged)]
     if lags:
         print(f"The client itself ran late {len(lags)} times, by up to {max(lags) // 1000} ms.")
-    return all_held
+    for name in must_fail:
+        print(f"A control: {name} must fail, and {'DID NOT' if name in unbroken else 'did'}.")
+    return all_held and not unbroken
 
 
 def print_timeline(case: Case) -> None:

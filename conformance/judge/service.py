@@ -1,9 +1,9 @@
 """A cluster that does nothing breaks few promises, and one that allows anything breaks none."""
 
-from conformance.judge.case import Case
+from conformance.judge.case import Case, Visit
 from conformance.judge.traces import SAVED
 from conformance.judge.verdict import Verdict
-from conformance.record import SECOND, Probed, Receipt, Tile
+from conformance.record import SECOND, Beat, Drained, Operated, Probed, Receipt, Tile, Welcomed
 
 LAST_STRETCH = 8 * SECOND
 
@@ -27,3 +27,23 @@ def refusals(case: Case) -> Verdict:
             if isinstance(event, Probed):
                 verdict.expect(event.got in event.allowed, who, "a wrong answer:", event)
     return verdict
+
+
+def operations(case: Case) -> Verdict:
+    """The operator's commands work, a drain empties a site, and every node runs to the end."""
+    verdict = Verdict()
+    for event in case.record.get("operator", []):
+        if isinstance(event, Operated):
+            verdict.expect(not event.trouble, event.what, event.trouble)
+        elif isinstance(event, Drained):
+            for visit in case.honest_visits:
+                beats = _beats_from(event.site, visit)
+                if any(event.since - SECOND <= t <= event.t for t in beats):
+                    stayed = any(event.t - SECOND <= t <= event.t for t in beats)
+                    verdict.expect(not stayed, visit.name, "still there at the end of", event)
+    return verdict
+
+
+def _beats_from(site: str, visit: Visit) -> list[int]:
+    links = {e.link for e in visit.events if isinstance(e, Welcomed) and e.site == site}
+    return [event.t for event in visit.events if isinstance(event, Beat) and event.link in links]

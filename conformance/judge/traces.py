@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from conformance.judge.case import Case
 from conformance.judge.verdict import Verdict
-from conformance.record import Deleted, Receipt, Stored, Uploaded
+from conformance.record import Deleted, Exported, Receipt, Stored, Uploaded
 
 SAVED, REFUSED = 0, 1
 
@@ -39,4 +39,27 @@ def traces(case: Case) -> Verdict:
                 verdict.expect(len(stores) >= 2, who, f"saved, yet on {sorted(stores)}:", event)
                 waits.append(event.t - uploads[event.key])
     verdict.summarise("saved", waits)
+    return verdict
+
+
+def export(case: Case) -> Verdict:
+    """The export has every saved chunk, nothing of a deleted viewer, and nothing never sent."""
+    exported: dict[tuple[str, str], set[str]] = defaultdict(set)
+    for event in case.record.get("export", []):
+        if isinstance(event, Exported):
+            exported[event.show, event.viewer].add(event.key)
+
+    verdict = Verdict()
+    for visit in case.visits:
+        who, keys = visit.name, exported.pop((visit.joined.show, visit.joined.viewer), set())
+        if any(isinstance(event, Deleted) for event in visit.events):
+            verdict.expect(not keys, who, "deleted, yet exported:", len(keys))
+            continue
+        for event in visit.events:
+            if isinstance(event, Receipt) and event.outcome == SAVED:
+                verdict.expect(event.key in keys, who, "saved, yet not exported:", event)
+        for key in keys - {event.key for event in visit.events if isinstance(event, Uploaded)}:
+            verdict.expect(False, who, "exported, yet never sent:", key)
+    for _, viewer in exported:
+        verdict.expect(False, viewer, "exported, yet never seen")
     return verdict

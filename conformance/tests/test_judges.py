@@ -1,9 +1,11 @@
 """Every judge passes one good record, and rejects it after one thing is spoiled."""
 
+import io
 import struct
 import tempfile
 import unittest
 from collections.abc import Callable
+from contextlib import redirect_stdout
 from hashlib import sha256
 from pathlib import Path
 
@@ -12,14 +14,15 @@ from conformance.judge.capacity import grant_terms, link_capacity
 from conformance.judge.case import Case, Origin
 from conformance.judge.media import order, tile_bytes
 from conformance.judge.one_site import one_site
-from conformance.judge.report import JUDGES
-from conformance.judge.service import recovery, refusals
+from conformance.judge.report import CAMPAIGN_JUDGES as JUDGES, print_verdicts
+from conformance.judge.service import operations, recovery, refusals
 from conformance.judge.timeliness import base_deadline, resume
-from conformance.judge.traces import traces
+from conformance.judge.traces import export, traces
 from conformance.judge.verdict import Verdict
 from conformance.record import (
-    Asked, Base, BasePiece, Beat, Deleted, Ended, Event, Garbled, Granted, Head, Joined, Left,
-    Probed, Receipt, Record, Started, Stopped, Stored, Tile, TilePiece, Uploaded, Welcomed,
+    Asked, Base, BasePiece, Beat, Deleted, Drained, Ended, Event, Exported, Garbled, Granted, Head,
+    Joined, Left, Operated, Probed, Receipt, Record, Started, Stopped, Stored, Tile, TilePiece,
+    Uploaded, Welcomed,
 )
 
 MS = 1000
@@ -77,7 +80,10 @@ def good_record() -> Record:
         "ann": ann,
         "traces1": [Stored(0, SHOW, "ann", "key")],
         "traces2": [Stored(0, SHOW, "ann", "key")],
-        "operator": [Probed(0, "a forged ticket", ["goodbye 1"], "goodbye 1")],
+        "export": [Exported(0, SHOW, "ann", "key")],
+        "operator": [
+            Probed(0, "a forged ticket", ["goodbye 1"], "goodbye 1"), Operated(0, "a drain", ""),
+        ],
     }
 
 
@@ -93,8 +99,11 @@ class JudgesTest(unittest.TestCase):
         (self.folder / SHOW / "manifest").write_bytes(struct.pack(">BI", 1, 3))
         self.record = good_record()
 
+    def case(self) -> Case:
+        return Case(self.record, Origin(self.folder), {"s1": LINK_RATE, "s2": LINK_RATE})
+
     def verdict(self, judge: Callable[[Case], Verdict]) -> Verdict:
-        return judge(Case(self.record, Origin(self.folder), {"s1": LINK_RATE, "s2": LINK_RATE}))
+        return judge(self.case())
 
     def change(self, old: list[Event], new: list[Event]) -> None:
         """Edits Ann's events, and keeps them in order of time."""
@@ -261,3 +270,31 @@ class JudgesTest(unittest.TestCase):
     def test_a_forged_ticket_that_gets_in(self) -> None:
         self.record["operator"] = [Probed(0, "a forged ticket", ["goodbye 1"], "welcome")]
         self.rejects(refusals, "forged")
+
+    def test_an_export_that_lacks_a_chunk_or_invents_one(self) -> None:
+        self.record["export"] = [Exported(0, SHOW, "ann", "other"), Exported(0, SHOW, "bob", "key")]
+        for because in "saved, yet not exported", "never sent", "bob: exported, yet never seen":
+            self.rejects(export, because)
+
+    def test_an_export_of_a_deleted_viewer(self) -> None:
+        self.change([], [Deleted(5000 * MS)])
+        self.rejects(export, "deleted, yet exported")
+
+    def test_a_command_that_fails(self) -> None:
+        self.record["operator"] = [Operated(0, "a drain", "exited with 3")]
+        self.rejects(operations, "a drain: exited with 3")
+
+    def test_a_viewer_that_a_drain_leaves_behind(self) -> None:
+        self.record["operator"] = [Drained(2021 * MS, "s1", since=500 * MS)]
+        self.passes(operations)
+        self.record["operator"] = [Drained(2020 * MS, "s1", since=500 * MS)]
+        self.rejects(operations, "ann: still there")
+
+    def test_a_control_passes_only_if_it_breaks_its_promise_and_no_other(self) -> None:
+        self.enterContext(redirect_stdout(io.StringIO()))
+        self.assertFalse(print_verdicts(self.case(), JUDGES, must_fail=["traces"]))
+        del self.record["traces1"]
+        self.assertTrue(print_verdicts(self.case(), JUDGES, must_fail=["traces"]))
+        self.assertFalse(print_verdicts(self.case(), JUDGES))
+        del self.record["export"]
+        self.assertFalse(print_verdicts(self.case(), JUDGES, must_fail=["traces"]))

@@ -1,0 +1,34 @@
+"""A viewer that watches briefly, has its traces deleted later, and then comes back."""
+
+import asyncio
+from contextlib import suppress
+from http.client import HTTPException
+
+from conformance.client import habits
+from conformance.client.operator import Operator
+from conformance.client.player import Player
+from conformance.record import SECOND, Deleted, now
+
+VISIT_S = 4
+
+
+async def leave(player: Player, home: str, operator: Operator, end: int) -> None:
+    """The delete comes at a random time, so that some fall amid each fault."""
+    await _visit(player, home)
+    await asyncio.sleep(player.random.uniform(0, max(0, (end - now()) / SECOND - 3 * VISIT_S)))
+    while True:
+        store, body = player.random.choice(operator.cluster.stores), {"viewer": player.name}
+        with suppress(OSError, HTTPException):
+            await asyncio.to_thread(operator.call, store, "/v1/traces/delete", body)
+            break
+        await asyncio.sleep(0.2)
+    player.log(Deleted(now()))
+    player.log(player.playback.seek(0))
+    await _visit(player, home)
+
+
+async def _visit(player: Player, home: str) -> None:
+    player.unsaved.clear()
+    player.cut_chunk()
+    with suppress(asyncio.TimeoutError):
+        await asyncio.wait_for(habits.watch(player, home), VISIT_S)
