@@ -1,6 +1,7 @@
 package com.lumendome.bench;
 
 import com.lumendome.bench.nginx.Nginx;
+import com.lumendome.bench.waits.Waits;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import java.nio.file.Path;
@@ -27,13 +28,18 @@ import picocli.CommandLine.ScopeType;
       Cheaters.class,
       TraceStores.class,
       Nginx.class,
+      Waits.class,
     })
 public final class Bench {
   private Bench() {}
 
   public static void main(String[] args) {
     CommandLine micro = new CommandLine(new Micro()).setUnmatchedOptionsArePositionalParams(true);
-    System.exit(new CommandLine(new Bench()).addSubcommand(micro).execute(args));
+    System.exit(
+        new CommandLine(new Bench())
+            .addSubcommand(micro)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(args));
   }
 
   /** The product's jar, from which a benchmark starts real nodes. */

@@ -7,7 +7,9 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.Entry.Chunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -18,7 +20,7 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Viewers who upload chunks like a player's, each of which can be made again from its index. */
-final class TraceLoad {
+public final class TraceLoad {
   private static final int SHOWS = 10;
   private static final int SAMPLES = 100;
   private static final int SAMPLE_MS = 50;
@@ -27,11 +29,11 @@ final class TraceLoad {
   final AtomicLong retries = new AtomicLong();
   private final int viewers;
 
-  TraceLoad(int viewers) {
+  public TraceLoad(int viewers) {
     this.viewers = viewers;
   }
 
-  Chunk chunk(int index) {
+  public Chunk chunk(int index) {
     int viewer = index % viewers;
     int number = index / viewers;
     SplittableRandom random = new SplittableRandom(index);
@@ -48,13 +50,18 @@ final class TraceLoad {
     return new Chunk(show, "v" + viewer, new TraceChunk(viewer, number, samples).encode());
   }
 
-  int indexOf(Chunk chunk) {
+  /** Empty unless the chunk is, byte for byte, one of this load's. */
+  public OptionalInt indexOf(Chunk chunk) {
     TraceChunk decoded = TraceChunk.decode(chunk.bytes());
-    return Math.toIntExact(decoded.number() * (long) viewers + decoded.viewing());
+    int index = Math.toIntExact(decoded.number() * (long) viewers + decoded.viewing());
+    return Arrays.equals(chunk.encode(), chunk(index).encode())
+        ? OptionalInt.of(index)
+        : OptionalInt.empty();
   }
 
   /** Returns when all are saved. At a set rate, a chunk's time counts from when it was due. */
-  void upload(StoreRig rig, int chunks, int perSecond, int inFlight) throws InterruptedException {
+  public void upload(StoreRig rig, int chunks, int perSecond, int inFlight)
+      throws InterruptedException {
     Semaphore room = new Semaphore(inFlight);
     long startNs = System.nanoTime();
     for (int index = 0; index < chunks; index++) {

@@ -4,12 +4,10 @@ import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.node.files.Folders;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
-import com.lumendome.traces.wire.Entry.Chunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -92,14 +90,7 @@ final class TraceStores implements Callable<Integer> {
             store -> {
               try {
                 client.readStore(
-                    store,
-                    held -> {
-                      int index = load.indexOf(held);
-                      Chunk sent = load.chunk(index);
-                      if (Arrays.equals(held.encode(), sent.encode())) {
-                        copies.incrementAndGet(index);
-                      }
-                    });
+                    store, held -> load.indexOf(held).ifPresent(copies::incrementAndGet));
               } catch (IOException e) {
                 System.out.println("read back: " + e.getMessage());
               }

@@ -16,7 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.security.GeneralSecurityException;
 
 /** Writes, or checks, the index and packs of one segment. */
-record SegmentFiles(ShowFolder show, int segment) {
+public record SegmentFiles(ShowFolder show, int segment) {
   /** Goes tile by tile, so that a tile is hashed and written while it is in the CPU's cache. */
   Digest write(Synthesizer synthesizer, Digest recipe)
       throws IOException, GeneralSecurityException {
@@ -58,7 +58,7 @@ record SegmentFiles(ShowFolder show, int segment) {
   }
 
   /** Whether every byte is the one that {@code indexDigest} vouches for. */
-  boolean isIntact(Digest indexDigest) throws IOException {
+  public boolean isIntact(Digest indexDigest) throws IOException {
     try {
       SegmentIndex index = show.readIndex(segment);
       boolean intact = index.digest().equals(indexDigest);
