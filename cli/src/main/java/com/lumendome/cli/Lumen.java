@@ -13,7 +13,6 @@ import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -58,7 +57,13 @@ public final class Lumen {
   private Lumen() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    CommandLine command = commandLine();
+    try {
+      System.exit(command.execute(args));
+    } catch (Error e) {
+      // Left to the JVM, it would exit with 1, which says that a promise was broken.
+      System.exit(failed(e, command));
+    }
   }
 
   static CommandLine commandLine() {
@@ -66,7 +71,7 @@ public final class Lumen {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Lumen::badOption)
-        .setExecutionExceptionHandler(Lumen::failed);
+        .setExecutionExceptionHandler((e, command, _) -> failed(e, command));
   }
 
   private static int badOption(ParameterException e, String[] args) {
@@ -79,6 +84,10 @@ public final class Lumen {
 
   /** The JDK's commonest file failures give only a path, and leave the cause to their class. */
   static String describe(Throwable failure) {
+    if (failure instanceof OutOfMemoryError) {
+      return "Java ran out of memory; give it more, as with LUMEN_JAVA_OPTS=-Xmx%dg"
+          .formatted(Math.ceilDiv(2 * Runtime.getRuntime().maxMemory(), 1L << 30));
+    }
     Throwable cause = failure.getCause();
     if (cause != null && cause.toString().equals(failure.getMessage())) {
       return describe(cause); // a wrapper with nothing to add
@@ -100,7 +109,7 @@ public final class Lumen {
     };
   }
 
-  private static int failed(Exception e, CommandLine command, ParseResult parsed) {
+  private static int failed(Throwable e, CommandLine command) {
     command.getErr().println("lumen: " + describe(e));
     if (System.getenv("LUMEN_DEBUG") != null) {
       e.printStackTrace(command.getErr());

@@ -186,6 +186,21 @@ class OperatorIT {
         .doesNotContain("\tat ");
   }
 
+  /** The systemd unit restarts on any other status. */
+  @Test
+  @Order(6)
+  void aKeyThatANodeRefusesIsBadInputToUpToo(@TempDir Path other) throws Exception {
+    succeed("init", other, "--port", firstPort);
+    Path key = Path.of("keys/nodes/registrar1.pem");
+    Files.write(other.resolve(key), Files.readAllBytes(folder.resolve(key)));
+
+    Process refused = spawn("refused", "up", other.resolve("cluster.yaml"), "registrar1");
+
+    assertThat(refused.waitFor(40, TimeUnit.SECONDS)).isTrue();
+    assertThat(refused.exitValue()).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(log("refused")).contains("another cluster's", "registrar1 did not start");
+  }
+
   @Test
   @Order(7)
   void evenAKilledUpLeavesNoNodeBehind() {

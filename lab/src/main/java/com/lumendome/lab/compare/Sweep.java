@@ -4,6 +4,7 @@ import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Assets;
+import com.lumendome.lab.sim.Footprint;
 import com.lumendome.lab.sim.Settings;
 import com.lumendome.lab.sim.Simulation;
 import com.lumendome.lab.viewer.SimulatedViewer;
@@ -20,11 +21,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
-/** Simulates one scenario under each policy at each link scale, several at a time. */
+/**
+ * Simulates one scenario under each policy at each link scale, as many at a time as cores and heap
+ * allow.
+ */
 public final class Sweep {
   private final Scenario scenario;
   private final List<Settings> runs = new ArrayList<>();
-  private final int threads;
+  private final int atOnce;
 
   /** A link scale of 1 is always played. */
   public Sweep(Scenario scenario, List<Policy> policies, List<Double> linkScales, int threads) {
@@ -33,10 +37,11 @@ public final class Sweep {
           "there is nothing to compare: no viewer with a link of 10 Mbps or more stays to watch");
     }
     this.scenario = scenario;
-    this.threads = threads;
     SortedSet<Double> scales = new TreeSet<>(linkScales);
     scales.add(1.0);
-    int threadsEach = Math.ceilDiv(threads, policies.size() * scales.size());
+    int fitting = Footprint.atOnce(scenario, Runtime.getRuntime().maxMemory());
+    atOnce = Math.clamp(threads, 1, Math.min(fitting, policies.size() * scales.size()));
+    int threadsEach = Math.ceilDiv(threads, atOnce);
     for (Policy policy : policies) {
       scales.forEach(scale -> runs.add(new Settings(policy, scale, threadsEach)));
     }
@@ -51,7 +56,7 @@ public final class Sweep {
   public Comparison run(LongConsumer progress) {
     Assets assets = new Assets();
     AtomicLong played = new AtomicLong();
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(atOnce)) {
       List<CompletableFuture<Report>> reports = new ArrayList<>();
       for (Settings settings : runs) {
         Simulation simulation =

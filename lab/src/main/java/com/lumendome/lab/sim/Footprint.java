@@ -4,15 +4,22 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import java.util.Locale;
 
-/** Refuses at once a scenario that would run out of memory minutes later. */
-final class Footprint {
+/** The heap that a simulation needs, so that it does not run out of memory minutes later. */
+public final class Footprint {
   /** Live heap over viewers, measured with 40,000 of them. */
   private static final long BYTES_PER_VIEWER = 100_000;
 
   private Footprint() {}
 
+  /** How many simulations of the scenario may run side by side, with half the heap to spare. */
+  public static int atOnce(Scenario scenario, long heapBytes) {
+    long eachBytes = Math.max(1, scenario.peakViewers()) * BYTES_PER_VIEWER;
+    return Math.clamp(heapBytes / 2 / eachBytes, 1, Integer.MAX_VALUE);
+  }
+
+  /** Refuses a scenario of which not even one fits. */
   static void require(Scenario scenario, long heapBytes) {
-    int viewers = peakViewers(scenario);
+    int viewers = scenario.peakViewers();
     if (viewers * BYTES_PER_VIEWER > heapBytes) {
       long gigabytes = Math.ceilDiv(viewers * BYTES_PER_VIEWER * 3 / 2, 1L << 30);
       throw new BadInputException(
@@ -23,19 +30,5 @@ final class Footprint {
               heapBytes >> 20,
               gigabytes));
     }
-  }
-
-  private static int peakViewers(Scenario scenario) {
-    long[] joins =
-        scenario.viewers().stream().mapToLong(Scenario.Viewer::joinUs).sorted().toArray();
-    long[] leaves = scenario.viewers().stream().mapToLong(scenario::leaveUs).sorted().toArray();
-    int peak = 0;
-    for (int joined = 0, left = 0; joined < joins.length; joined++) {
-      while (left < joined && leaves[left] <= joins[joined]) {
-        left++;
-      }
-      peak = Math.max(peak, joined + 1 - left);
-    }
-    return peak;
   }
 }

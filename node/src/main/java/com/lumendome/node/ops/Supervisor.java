@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -23,8 +22,9 @@ public final class Supervisor implements AutoCloseable {
   /** A node that ends sooner than this is failing to start, so its pauses double. */
   private static final Duration HEALTHY_AGE = Duration.ofSeconds(10);
 
-  /** How a node ends when it names a cause, such as a bad key or a port in use. */
-  private static final Set<Integer> REFUSALS = Set.of(2, 3);
+  // How a node ends when it names a cause: a bad key, say, or a port in use.
+  private static final int BAD_INPUT = 2;
+  private static final int FAILED = 3;
 
   private static final long FIRST_PAUSE_MS = 500;
   private static final long LONGEST_PAUSE_MS = 30_000;
@@ -134,7 +134,10 @@ public final class Supervisor implements AutoCloseable {
     if (!slot.down) {
       boolean wasHealthy = slot.child.age().compareTo(HEALTHY_AGE) >= 0;
       int status = slot.child.exitStatus();
-      if (slot.fromTheStart && !wasHealthy && REFUSALS.contains(status)) {
+      if (slot.fromTheStart && !wasHealthy && status == BAD_INPUT) {
+        throw new BadInputException(id + " did not start");
+      }
+      if (slot.fromTheStart && !wasHealthy && status == FAILED) {
         throw new IOException(id + " did not start");
       }
       slot.fromTheStart = false;
