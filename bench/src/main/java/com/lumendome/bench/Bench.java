@@ -5,7 +5,6 @@ import com.lumendome.bench.waits.Waits;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,8 +48,6 @@ public final class Bench {
 
   /** The command line that starts a node from the product's jar. */
   public static List<String> nodeCommand(ClusterFile cluster, Path clusterFile, String id) {
-    List<String> command = new ArrayList<>(NodeLauncher.command(cluster, clusterFile, id));
-    command.set(command.indexOf("-cp") + 1, productJar().toString());
-    return command;
+    return NodeLauncher.command(cluster, clusterFile, id, productJar().toString());
   }
 }

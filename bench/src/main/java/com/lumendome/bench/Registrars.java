@@ -33,7 +33,6 @@ final class Registrars implements Callable<Integer> {
   private static final int WARM_UP_S = 6;
   private static final int MOST_WARM_UP_S = 60;
   private static final Duration SETTLE = Duration.ofSeconds(2);
-  private static final int GROUP_SIZE = 3;
 
   @Option(names = "--groups", description = "Groups of three registrars.")
   int groups = 1;
@@ -175,7 +174,7 @@ final class Registrars implements Callable<Integer> {
   }
 
   private List<Member> group(Role role, int port) {
-    return IntStream.range(0, GROUP_SIZE).mapToObj(_ -> member(role, port)).toList();
+    return IntStream.range(0, ClusterFile.GROUP_SIZE).mapToObj(_ -> member(role, port)).toList();
   }
 
   private Member member(Role role, int port) {

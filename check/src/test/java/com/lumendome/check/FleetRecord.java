@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 
-/** Writes a good record of any size, with 39 lines a viewer-second, for timing the checker. */
+/** Writes a good record of any size, with 39 lines a viewer-second. */
 final class FleetRecord {
   static final int GRANTS_A_SECOND = 5;
 
@@ -30,15 +30,6 @@ final class FleetRecord {
     this.seconds = show.segments();
     this.show = show.id();
     frames = IntStream.range(0, seconds).mapToObj(FleetRecord::frames).toArray(String[]::new);
-  }
-
-  /** Arguments: folder, viewers, sites, seconds. */
-  static void main(String[] args) throws IOException {
-    write(
-        Path.of(args[0]),
-        Integer.parseInt(args[1]),
-        Integer.parseInt(args[2]),
-        Integer.parseInt(args[3]));
   }
 
   static void write(Path dir, int viewers, int sites, int seconds) throws IOException {

@@ -114,6 +114,19 @@ class TraceStoresIT {
     }
   }
 
+  @Test
+  void aKilledStoreLeavesNoCopyOfItsEngineBehind() throws Exception {
+    List<Path> unpacked =
+        Files.readAllLines(Path.of("/proc/" + rig.process("traces1").pid() + "/maps")).stream()
+            .filter(line -> line.contains("librocksdbjni"))
+            .map(line -> Path.of(line.substring(line.indexOf('/')).replace(" (deleted)", "")))
+            .toList();
+
+    rig.kill("traces1");
+
+    assertThat(unpacked).isNotEmpty().allMatch(library -> Files.notExists(library.getParent()));
+  }
+
   /** As a player does it. */
   private CompletableFuture<UploadResult> save(Chunk chunk) {
     return rig.upload(chunk)

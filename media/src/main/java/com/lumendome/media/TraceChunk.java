@@ -33,17 +33,25 @@ public record TraceChunk(long viewing, int number, List<Sample> samples) {
     samples = List.copyOf(samples);
   }
 
+  /** Which chunk it is: the fields before the samples. */
+  public record Head(long viewing, int number) {
+    /** Leaves the samples unread, and so unchecked. */
+    public static Head decode(byte[] bytes) {
+      if (bytes.length < HEAD_BYTES || (bytes.length - HEAD_BYTES) % SAMPLE_BYTES != 0) {
+        throw new BadInputException("a trace chunk cannot be " + bytes.length + " bytes long");
+      }
+      ByteBuffer in = ByteBuffer.wrap(bytes);
+      if (in.get() != VERSION) {
+        throw new BadInputException("trace chunk version " + bytes[0] + " is not known");
+      }
+      return new Head(in.getLong(), in.getInt());
+    }
+  }
+
   public static TraceChunk decode(byte[] bytes) {
-    if (bytes.length < HEAD_BYTES || (bytes.length - HEAD_BYTES) % SAMPLE_BYTES != 0) {
-      throw new BadInputException("a trace chunk cannot be " + bytes.length + " bytes long");
-    }
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    if (in.get() != VERSION) {
-      throw new BadInputException("trace chunk version " + bytes[0] + " is not known");
-    }
-    long viewing = in.getLong();
-    int number = in.getInt();
-    List<Sample> samples = new ArrayList<>();
+    Head head = Head.decode(bytes);
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(HEAD_BYTES);
+    List<Sample> samples = new ArrayList<>(in.remaining() / SAMPLE_BYTES);
     while (in.hasRemaining()) {
       int mediaMs = in.getInt();
       short yaw = in.getShort();
@@ -54,7 +62,7 @@ public record TraceChunk(long viewing, int number, List<Sample> samples) {
       }
       samples.add(new Sample(mediaMs, new Pose(yaw / 100.0, pitch / 100.0)));
     }
-    return new TraceChunk(viewing, number, samples);
+    return new TraceChunk(head.viewing(), head.number(), samples);
   }
 
   public byte[] encode() {

@@ -53,6 +53,14 @@ public final class NodeLauncher {
         options, List.of(member.role().command(), clusterFile.toAbsolutePath().toString(), id));
   }
 
+  /** The same, from other classes than this process's own. */
+  public static List<String> command(
+      ClusterFile cluster, Path clusterFile, String id, String classPath) {
+    List<String> command = command(cluster, clusterFile, id);
+    command.set(command.indexOf("-cp") + 1, classPath);
+    return command;
+  }
+
   /** Any subcommand. {@code LUMEN_JAVA_OPTS} comes after the given options, and so wins. */
   public static List<String> java(List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();

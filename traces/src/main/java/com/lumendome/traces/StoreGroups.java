@@ -1,5 +1,6 @@
 package com.lumendome.traces;
 
+import static com.lumendome.node.config.ClusterFile.GROUP_SIZE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -12,8 +13,6 @@ import java.util.List;
  * choice: reads and deletes go to every group, so a group can be added at any time.
  */
 public record StoreGroups(List<List<String>> members) {
-  public static final int GROUP_SIZE = 3;
-
   public StoreGroups {
     members = members.stream().map(List::copyOf).toList();
     if (members.isEmpty() || members.stream().anyMatch(group -> group.size() != GROUP_SIZE)) {

@@ -87,8 +87,7 @@ public final class StoreRig implements AutoCloseable {
   /** Starts the stores, and returns when they have caught up. */
   public void start(List<String> stores) throws IOException, InterruptedException {
     for (String store : stores) {
-      List<String> command = NodeLauncher.command(cluster, clusterFile(), store);
-      command.set(command.indexOf("-cp") + 1, classPath);
+      List<String> command = NodeLauncher.command(cluster, clusterFile(), store, classPath);
       processes.put(
           store,
           new ProcessBuilder(command)

@@ -15,6 +15,8 @@ public record ClusterFile(
     List<List<Member>> registrarGroups,
     List<List<Member>> traceGroups,
     List<SiteSpec> sites) {
+  /** Of registrars, and of trace stores: any two of three have one in common with any other two. */
+  public static final int GROUP_SIZE = 3;
 
   /** Reads and checks a file. Paths in it are relative to its folder. */
   public static ClusterFile read(Path file) {

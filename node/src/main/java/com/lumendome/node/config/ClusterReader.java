@@ -1,5 +1,7 @@
 package com.lumendome.node.config;
 
+import static com.lumendome.node.config.ClusterFile.GROUP_SIZE;
+
 import com.lumendome.node.files.AtomicFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,8 +14,6 @@ import java.util.Set;
 
 /** Turns a cluster file into a {@link ClusterFile}, or says on which line it is wrong. */
 final class ClusterReader {
-  private static final int GROUP_SIZE = 3;
-
   private final Settings settings;
   private final Set<String> ids = new HashSet<>();
   private final Map<Address, String> addressOwners = new HashMap<>();

@@ -22,8 +22,8 @@ public final class LocalCluster {
   public static ClusterFile of(Settings settings, int sites, int firstPort) {
     IntSupplier ports = IntStream.iterate(firstPort, port -> port + 1).iterator()::nextInt;
     List<Member> origins = members("origin", 2, Role.ORIGIN, ports);
-    List<Member> registrars = members("registrar", 3, Role.REGISTRAR, ports);
-    List<Member> traces = members("traces", 3, Role.TRACES, ports);
+    List<Member> registrars = members("registrar", ClusterFile.GROUP_SIZE, Role.REGISTRAR, ports);
+    List<Member> traces = members("traces", ClusterFile.GROUP_SIZE, Role.TRACES, ports);
     List<SiteSpec> specs = new ArrayList<>();
     while (specs.size() < sites) {
       int at = specs.size();

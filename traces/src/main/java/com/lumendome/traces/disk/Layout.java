@@ -41,13 +41,13 @@ public final class Layout {
   public static byte[] key(Entry entry) {
     return switch (entry) {
       case Entry.Tombstone tombstone -> owner(TOMBSTONES, tombstone.show(), tombstone.viewer());
-      case Entry.Chunk chunk -> key(chunk, TraceChunk.decode(chunk.bytes()));
+      case Entry.Chunk chunk -> chunkKey(chunk);
     };
   }
 
-  static byte[] key(Entry.Chunk chunk, TraceChunk decoded) {
-    ByteBuffer tail =
-        ByteBuffer.allocate(TAIL_BYTES).putLong(decoded.viewing()).putInt(decoded.number());
+  private static byte[] chunkKey(Entry.Chunk chunk) {
+    TraceChunk.Head head = TraceChunk.Head.decode(chunk.bytes());
+    ByteBuffer tail = ByteBuffer.allocate(TAIL_BYTES).putLong(head.viewing()).putInt(head.number());
     return join(
         chunksOf(chunk.show(), chunk.viewer()), Digest.of(chunk.bytes()).write(tail).array());
   }

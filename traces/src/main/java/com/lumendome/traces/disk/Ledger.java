@@ -238,11 +238,8 @@ public final class Ledger {
   /** An entry with what it costs to work out once. */
   private record Keyed(Entry entry, byte[] key, @Nullable TraceChunk decoded) {
     static Keyed of(Entry entry) {
-      if (entry instanceof Chunk chunk) {
-        TraceChunk decoded = TraceChunk.decode(chunk.bytes());
-        return new Keyed(entry, Layout.key(chunk, decoded), decoded);
-      }
-      return new Keyed(entry, Layout.key(entry), null);
+      TraceChunk decoded = entry instanceof Chunk chunk ? TraceChunk.decode(chunk.bytes()) : null;
+      return new Keyed(entry, Layout.key(entry), decoded);
     }
   }
 

@@ -1,9 +1,9 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.node.Peers;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.Freshness;
 import com.lumendome.traces.StoreChooser;
-import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
@@ -153,7 +153,7 @@ final class MapServer {
     } else {
       job.asked.values().forEach(store -> chooser.failed(store, nowUs));
     }
-    if (job.attempts++ == StoreGroups.GROUP_SIZE) {
+    if (job.attempts++ == ClusterFile.GROUP_SIZE) {
       job.asked.clear();
     }
     job.askedUs = nowUs;
