@@ -5,9 +5,12 @@ Arguments: the folder, the number of viewers, and the command that runs the prod
 
 import multiprocessing
 import resource
+import shutil
 import sys
 import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from conformance import cluster
@@ -36,32 +39,19 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     deployment.install(viewers)
     for node in plan.NODES:
         deployment.start(node)
-    watch = threading.Thread(target=_watch, args=(deployment,), daemon=True)
-    watch.start()
+    threading.Thread(target=_watch, args=(deployment,), daemon=True).start()
     operator = Operator(cluster.read(deployment.file))
-    recorder = Recorder(folder / "record/operator.jsonl")
+    record = scratch / "record"  # in memory, since a busy disk would hold the viewers up
+    recorder = Recorder(record / "operator.jsonl")
     operator.await_ready(plan.NODES)
     Probes(operator, recorder, TITLE, "probe").run()
-
     processes = -(-viewers // VIEWERS_A_PROCESS)
     audience = Audience(
-        operator.cluster, folder / "record", TITLE, viewers, faults_plan.seconds, processes, LEAVERS
+        operator.cluster, record, TITLE, viewers, faults_plan.seconds, processes, LEAVERS
     )
-    spawn = multiprocessing.get_context("spawn")
-    parts = [
-        spawn.Process(target=audience.play_part, args=(part,), daemon=True)
-        for part in range(processes)
-    ]
-    for part in parts:
-        part.start()
-    with (folder / "faults.log").open("w", buffering=1) as log:
+    with (folder / "faults.log").open("w") as log, _playing(audience):
         faults = Faults(deployment, operator, faults_plan, log.write)
         faults.apply()
-    for part in parts:
-        part.join()
-        if part.exitcode:
-            raise OSError(f"a process of viewers exited with {part.exitcode}")
-
     health = [_health(deployment, operator, node) for node in plan.NODES]
     for outcome in [*faults.outcomes, *health]:
         recorder.add("operator", outcome)
@@ -70,6 +60,23 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     for chunk in export.read(scratch / "export"):
         recorder.add("export", chunk)
     recorder.close()
+    shutil.copytree(record, folder / "record")
+
+
+@contextmanager
+def _playing(audience: Audience) -> Iterator[None]:
+    spawn = multiprocessing.get_context("spawn")
+    parts = [
+        spawn.Process(target=audience.play_part, args=(part,), daemon=True)
+        for part in range(audience.processes)
+    ]
+    for part in parts:
+        part.start()
+    yield
+    for part in parts:
+        part.join()
+        if part.exitcode:
+            raise OSError(f"a process of viewers exited with {part.exitcode}")
 
 
 def _watch(deployment: Deployment) -> None:
