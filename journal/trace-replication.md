@@ -29,6 +29,18 @@ Each rule was removed in turn, and the tests were run.
 The last needs a lost message at just the right moment, so it now has a test of its own in
 `LedgerTest`. With all rules in place, 3,000 schedules passed (`-Dtraces.schedules=3000`).
 
+## Saved after a delete
+
+The conformance suite cut each store off for 0.8 s while it deleted viewers. For 6 of 40, a chunk sent after
+the delete had returned heard *saved*, and was on no store. The store that had missed the tombstone took the
+chunk; its peer dropped it, but advanced its head, and a head is a confirmation.
+
+| Option | Outcome |
+|---|---|
+| Confirm only when the two stores' tombstones are the same | Not built: it changes the status message, which a rolling upgrade must still read, and a store that is catching up could confirm nothing |
+| The peer declines the chunk, and the tombstone arrives in its stream as usual | Not built: two stores that each hold a chunk that the other has deleted would wait for each other for good. `ReplicationTest` has that story |
+| The peer declines the chunk, and sends the tombstone back at once | Chosen. An older store ignores the new message, and still gets the tombstone from the stream, since it declines nothing |
+
 ## Group commit on a slow disk
 
 The node's loop runs 64 tasks between ticks when ticks are late. With a sync longer than a tick, that

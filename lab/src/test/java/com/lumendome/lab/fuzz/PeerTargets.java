@@ -94,7 +94,8 @@ final class PeerTargets {
             new TraceMessage.SampleQuery(window, 8),
             new TraceMessage.SampleReply(window, List.of(ENTRY)),
             new TraceMessage.TombstoneQuery(0, 10),
-            new TraceMessage.TombstoneReply(1, 0, List.of(TOMBSTONE)))
+            new TraceMessage.TombstoneReply(1, 0, List.of(TOMBSTONE)),
+            new TraceMessage.Declined(List.of(TOMBSTONE)))
         .map(TraceCodec::encode)
         .toList();
   }

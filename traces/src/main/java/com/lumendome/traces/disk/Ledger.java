@@ -91,9 +91,13 @@ public final class Ledger {
     return position;
   }
 
-  /** Takes an entry from a peer, if it is the next of its stream. */
+  /**
+   * Takes an entry from a peer, if it is the next of its stream. A deleted chunk is not taken,
+   * since the head would then confirm a copy that is not here. The peer must send its tombstone
+   * instead.
+   */
   public void copy(Position position, Entry entry) {
-    if (position.number() != head(position.stream()) + 1) {
+    if (position.number() != head(position.stream()) + 1 || eraserOf(entry) != null) {
       return;
     }
     if (entry instanceof Tombstone tombstone && !tombstones.contains(tombstone)) {
@@ -154,6 +158,13 @@ public final class Ledger {
 
   public boolean isDeleted(Digest show, String viewer) {
     return Tombstone.covering(show, viewer, tombstones) != null;
+  }
+
+  /** The tombstone that deletes the entry, if it is a chunk and one does. */
+  public @Nullable Tombstone eraserOf(Entry entry) {
+    return entry instanceof Chunk
+        ? Tombstone.covering(entry.show(), entry.viewer(), tombstones)
+        : null;
   }
 
   public long head(long stream) {

@@ -5,12 +5,15 @@ import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Position;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.Stamp;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +82,28 @@ final class Replica {
         catchUpTarget = status.heads();
       }
     }
+  }
+
+  /** Copies what comes next, and tells the peer of any deletes that it has missed. */
+  void receive(Forward forward) {
+    Set<Entry> missed = new LinkedHashSet<>();
+    long number = forward.firstNumber();
+    for (Entry entry : forward.entries()) {
+      ledger.copy(new Position(forward.stream(), number++), entry);
+      Entry tombstone = ledger.eraserOf(entry);
+      if (tombstone != null) {
+        missed.add(tombstone);
+      }
+    }
+    if (!missed.isEmpty()) {
+      peers.send(name, TraceCodec.encode(new Declined(List.copyOf(missed))));
+    }
+  }
+
+  /** The streams are sent again from the peer's heads, now with tombstones for those chunks. */
+  void receive(Declined declined) {
+    declined.tombstones().forEach(ledger::add);
+    cursors.clear();
   }
 
   /** Whether messages have lately passed both ways. */

@@ -13,6 +13,7 @@ import com.lumendome.traces.disk.Storage.WriteFailedException;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
+import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.Outcome;
@@ -77,7 +78,7 @@ public final class TraceStore implements PeerMachine {
       long badMessages) {}
 
   private record Waiter(
-      Position position, long commit, long sinceUs, Consumer<UploadResult> done) {}
+      Entry entry, Position position, long commit, long sinceUs, Consumer<UploadResult> done) {}
 
   private record Recipient(String site, UploadResult result) {}
 
@@ -174,13 +175,13 @@ public final class TraceStore implements PeerMachine {
 
   /** Saves a chunk or a tombstone on two stores, and calls {@code done} exactly once. */
   public void save(Entry entry, Consumer<UploadResult> done, long nowUs) {
-    if (entry instanceof Entry.Chunk && ledger.isDeleted(entry.show(), entry.viewer())) {
+    if (ledger.eraserOf(entry) != null) {
       finish(done, UploadResult.REFUSED);
     } else if (!hasRoom || waiters.size() == MAX_WAITING) {
       finish(done, UploadResult.RETRY);
     } else {
       try {
-        waiters.add(new Waiter(ledger.add(entry), commit + 1, nowUs, done));
+        waiters.add(new Waiter(entry, ledger.add(entry), commit + 1, nowUs, done));
       } catch (BadInputException e) {
         finish(done, UploadResult.REFUSED);
       } catch (WriteFailedException e) {
@@ -219,9 +220,13 @@ public final class TraceStore implements PeerMachine {
         settle(nowUs);
       }
       case Forward forward when peer != null -> {
-        for (int i = 0; hasRoom && i < forward.entries().size(); i++) {
-          Position position = new Position(forward.stream(), forward.firstNumber() + i);
-          ledger.copy(position, forward.entries().get(i));
+        if (hasRoom) {
+          peer.receive(forward);
+        }
+      }
+      case Declined declined when peer != null -> {
+        if (hasRoom) {
+          peer.receive(declined);
         }
       }
       case SampleQuery query -> {
@@ -252,7 +257,9 @@ public final class TraceStore implements PeerMachine {
     for (Waiter waiter : all) {
       if (left.confirms(waiter.position(), waiter.commit())
           || right.confirms(waiter.position(), waiter.commit())) {
-        finish(waiter.done(), UploadResult.SAVED);
+        // If the chunk was deleted meanwhile, what the peer has confirmed may be its tombstone.
+        boolean deleted = ledger.eraserOf(waiter.entry()) != null;
+        finish(waiter.done(), deleted ? UploadResult.REFUSED : UploadResult.SAVED);
       } else if (nowUs - waiter.sinceUs() >= GIVE_UP_US) {
         finish(waiter.done(), UploadResult.RETRY);
       } else {

@@ -3,6 +3,7 @@ package com.lumendome.traces.wire;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
@@ -37,6 +38,7 @@ import java.util.function.Function;
  * 0x27 SampleReply     window | entry ...
  * 0x28 TombstoneQuery  skip u32 | count u32
  * 0x29 TombstoneReply  fingerprint u64 | skip u32 | entry ...
+ * 0x2a Declined        entry ...
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * </pre>
@@ -58,6 +60,7 @@ public final class TraceCodec {
               out -> out.putLong(m.stream()).putLong(m.firstNumber()),
               m.entries(),
               Entry::encode);
+      case Declined m -> join(0x2a, _ -> {}, m.tombstones(), Entry::encode);
       case Status m ->
           join(
               0x23,
@@ -106,6 +109,7 @@ public final class TraceCodec {
         case 0x27 -> new SampleReply(window(in), rest(in, Entry::read));
         case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt());
         case 0x29 -> new TombstoneReply(in.getLong(), in.getInt(), rest(in, Entry::read));
+        case 0x2a -> new Declined(rest(in, Entry::read));
         default -> throw new BadInputException("trace message type " + bytes[0] + " is not known");
       };
     } catch (BufferUnderflowException e) {

@@ -16,6 +16,9 @@ public sealed interface TraceMessage {
   /** Store to peer: consecutive entries of a stream, all synced at the sender. */
   record Forward(long stream, long firstNumber, List<Entry> entries) implements TraceMessage {}
 
+  /** Store to peer: you forwarded chunks that these delete, so they were not taken. */
+  record Declined(List<Entry> tombstones) implements TraceMessage {}
+
   /**
    * Store to peer: what is synced here.
    *

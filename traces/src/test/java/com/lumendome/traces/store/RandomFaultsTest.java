@@ -2,6 +2,7 @@ package com.lumendome.traces.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -25,11 +26,18 @@ class RandomFaultsTest {
   private static final List<String> STORES = Group.ONE.getFirst();
 
   private final List<Entry.Chunk> saved = new ArrayList<>();
+  private final List<Entry.Chunk> savedAfterDelete = new ArrayList<>();
   private final Set<String> maybeDeleted = new HashSet<>();
   private final Set<String> deleted = new HashSet<>();
   private final Map<String, MemoryStorage> backups = new HashMap<>();
+  private final Set<Digest> uploaded = new HashSet<>();
+
+  /** Those deleted since the last loss of a disk, whose tombstones are surely on two stores. */
+  private final Set<String> deletedTwice = new HashSet<>();
+
   private Group group;
   private String lostDisk;
+  private int disksLost;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("traces.schedules", 100));
@@ -43,7 +51,7 @@ class RandomFaultsTest {
     group.jitterUs = group.random.nextInt(150_000);
     for (int step = 0; step < 400; step++) {
       Entry.Chunk chunk = Chunks.of("v" + group.random.nextInt(40), group.random.nextInt(20));
-      group.upload(chunk).thenAccept(result -> answered(chunk, result));
+      upload(chunk);
       if (group.random.nextInt(6) == 0) {
         fault(STORES.get(group.random.nextInt(3)));
         checkReads();
@@ -55,15 +63,26 @@ class RandomFaultsTest {
     group.run(8);
 
     assertThat(saved).isNotEmpty();
+    assertThat(savedAfterDelete).isEmpty();
     assertThat(STORES).allMatch(store -> group.health(store).caughtUp());
     assertThat(group.held("a")).isEqualTo(group.held("b")).isEqualTo(group.held("c"));
     checkReads();
   }
 
-  private void answered(Entry.Chunk chunk, UploadResult result) {
-    if (result == UploadResult.SAVED) {
-      saved.add(chunk);
-    }
+  private void upload(Entry.Chunk chunk) {
+    boolean afterDelete = uploaded.add(Chunks.id(chunk)) && deletedTwice.contains(chunk.viewer());
+    int lostBefore = disksLost;
+    group
+        .upload(chunk)
+        .thenAccept(
+            result -> {
+              if (result == UploadResult.SAVED) {
+                saved.add(chunk);
+                if (afterDelete && disksLost == lostBefore) {
+                  savedAfterDelete.add(chunk);
+                }
+              }
+            });
   }
 
   private void fault(String store) {
@@ -90,6 +109,8 @@ class RandomFaultsTest {
   private void loseDisk(String store) {
     if (lostDisk == null) {
       lostDisk = store;
+      disksLost++;
+      deletedTwice.clear();
       group.restartWith(store, backups.getOrDefault(store, new MemoryStorage()).backup());
     }
   }
@@ -103,6 +124,9 @@ class RandomFaultsTest {
               result -> {
                 if (result == UploadResult.SAVED) {
                   deleted.add(viewer);
+                  if (lostDisk == null) {
+                    deletedTwice.add(viewer);
+                  }
                 }
               });
     }

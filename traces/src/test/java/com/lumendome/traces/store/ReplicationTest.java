@@ -134,6 +134,35 @@ class ReplicationTest {
   }
 
   @Test
+  void aStoreThatMissedADeleteDoesNotCallALaterChunkSaved() {
+    group.cut.addAll(List.of("b>a", "c>a"));
+    assertThat(group.await(group.saveAt("b", DELETE_ANN))).isEqualTo(SAVED);
+    var late = group.saveAt("a", CHUNK);
+    var behindIt = group.saveAt("a", Chunks.of("bob", 0));
+    group.run(0.1);
+    group.cut.clear();
+
+    assertThat(group.await(late)).isEqualTo(REFUSED);
+    assertThat(group.await(behindIt)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void twoStoresThatEachHoldAChunkThatTheOtherHasDeletedGoOn() {
+    group.crash("c");
+    group.cut.addAll(List.of("a>b", "b>a"));
+    var results =
+        List.of(
+            group.saveAt("a", CHUNK),
+            group.saveAt("a", new Tombstone(SHOW, "bob")),
+            group.saveAt("b", Chunks.of("bob", 0)),
+            group.saveAt("b", DELETE_ANN));
+    group.run(0.1);
+    group.cut.clear();
+
+    assertThat(results.stream().map(group::await)).containsExactly(REFUSED, SAVED, REFUSED, SAVED);
+  }
+
+  @Test
   void aDeleteOfOneShowLeavesOtherShowsAndSimilarNames() {
     List<Entry.Chunk> kept = List.of(Chunks.of(OTHER_SHOW, "ann", 0, 0), Chunks.of("anna", 0));
     kept.forEach(group::result);

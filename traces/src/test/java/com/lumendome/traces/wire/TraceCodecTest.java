@@ -23,6 +23,7 @@ class TraceCodecTest {
         new TraceMessage.Upload(Chunks.of("ann", 0)),
         new TraceMessage.Outcome(UploadResult.REFUSED, List.of(SHOW, Chunks.OTHER_SHOW)),
         new TraceMessage.Forward(-5, 6, entries),
+        new TraceMessage.Declined(entries),
         new TraceMessage.Status(
             new Stamp(1, 2), new Stamp(3, 4), true, false, true, Map.of(-5L, 9L)),
         new TraceMessage.MapQuery(window, -1),
