@@ -190,7 +190,7 @@ public final class Site implements PeerMachine {
     int toAsk = draining ? DRAIN_STEP : 0;
     int unreachable = 0;
     int slowJoins = 0;
-    Strain.Service service = strain.service();
+    boolean shortOfCpu = strain.shortOfCpu();
     seated = 0;
     for (Session session : roster.sessions()) {
       session.checkSeat(budget, nowUs);
@@ -210,7 +210,7 @@ public final class Site implements PeerMachine {
         welcome(session, nowUs);
       }
       if (session.open && session.stream != null) {
-        session.stream.startTick(service, nowUs);
+        session.stream.startTick(shortOfCpu, nowUs);
       }
     }
     cutOff = unreachable > seated;

@@ -1,7 +1,6 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.auction.Bidder;
-import com.lumendome.edge.site.Strain.Service;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.Playhead;
@@ -16,9 +15,6 @@ final class Stream implements Bidder {
 
   /** The cache reads ahead of each arrival, so endless seeks must not pass for a crowd. */
   private static final long ANNOUNCE_US = 500_000;
-
-  /** Halves the flushes of a site with bandwidth to spare; see {@link Service#FEWER_BURSTS}. */
-  private static final long LONG_BURST_US = 100_000;
 
   final Session session;
   final BaseFeed base;
@@ -36,7 +32,7 @@ final class Stream implements Bidder {
   private int announced = -1;
   private long announceAtUs = Long.MIN_VALUE;
   private long nowUs;
-  private Service service = Service.FULL;
+  private boolean dueBaseOnly;
   private @Nullable Bid liveBid;
 
   Stream(Session session, Library.Show show, BaseAllowance allowance, LinkBudget budget) {
@@ -58,14 +54,14 @@ final class Stream implements Bidder {
   }
 
   /** Brings the stream to this tick. The session's seat has been checked for it. */
-  void startTick(Service affordable, long tickNowUs) {
-    service = affordable;
+  void startTick(boolean shortOfCpu, long tickNowUs) {
+    dueBaseOnly = shortOfCpu;
     nowUs = tickNowUs;
     session.pacer.drain(nowUs);
     ViewerClock clock = session.clock;
     boolean live =
         session.standing == Standing.SEATED
-            && service != Service.DUE_BASE_ONLY
+            && !dueBaseOnly
             && !clock.paused()
             && clock.silentUs(nowUs) < BID_LIFE_US;
     liveBid = live ? session.bid : null;
@@ -87,7 +83,7 @@ final class Stream implements Bidder {
   }
 
   boolean mayReadAhead() {
-    return service != Service.DUE_BASE_ONLY
+    return !dueBaseOnly
         && baseWanted() > 0
         && !tiles.underWay()
         && base.allowance().allowsReadAhead(nowUs);
@@ -108,7 +104,7 @@ final class Stream implements Bidder {
       return false;
     }
     if (tiles.underWay()) {
-      tiles.proceed(queueUs());
+      tiles.proceed(tickUs());
     }
     return true;
   }
@@ -145,7 +141,7 @@ final class Stream implements Bidder {
 
   @Override
   public boolean hasRoom() {
-    return liveBid != null && !tiles.underWay() && session.outbox.roomBytes(queueUs()) > 0;
+    return liveBid != null && !tiles.underWay() && session.outbox.roomBytes(tickUs()) > 0;
   }
 
   @Override
@@ -155,7 +151,7 @@ final class Stream implements Bidder {
         && forSale(segment)
         && level > level(segment, tile)
         && level <= liveBid.maxLevel()
-        && tiles.start(segment, tile, level, queueUs());
+        && tiles.start(segment, tile, level, tickUs());
   }
 
   @Override
@@ -171,11 +167,7 @@ final class Stream implements Bidder {
         && segment < Math.min(segments, base.next());
   }
 
-  /** How long sharp tiles may queue on the viewer's link. A long burst waits for a short queue. */
-  private long queueUs() {
-    long tickUs = budget.untilUs() - budget.fromUs();
-    boolean longBurst =
-        service != Service.FULL && (session.outbox.granted() || session.pacer.queuedUs() < tickUs);
-    return longBurst ? LONG_BURST_US : tickUs;
+  private long tickUs() {
+    return budget.untilUs() - budget.fromUs();
   }
 }

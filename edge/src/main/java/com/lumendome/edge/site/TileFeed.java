@@ -57,7 +57,7 @@ final class TileFeed {
     segment = NONE;
   }
 
-  boolean start(int newSegment, int newTile, int newLevel, long queueUs) {
+  boolean start(int newSegment, int newTile, int newLevel, long tickUs) {
     if (show.tile(newSegment, newTile, newLevel) == null) {
       return false;
     }
@@ -67,17 +67,17 @@ final class TileFeed {
     level = newLevel;
     offset = 0;
     setLevel(level);
-    proceed(queueUs);
+    proceed(tickUs);
     return true;
   }
 
   /** Sends as much of the tile under way as both links take in this tick. */
-  void proceed(long queueUs) {
+  void proceed(long tickUs) {
     SegmentIndex index = show.index(segment);
     Payload payload = show.tile(segment, tile, level);
     while (underWay() && index != null && payload != null) {
       int head = SiteCodec.tileHeadBytes(offset);
-      long room = outbox.roomBytes(queueUs);
+      long room = outbox.roomBytes(tickUs);
       // On a link so slow that a tick cannot hold a head, one byte follows it.
       int left = Math.min(payload.length() - offset, SiteCodec.MAX_PIECE_BYTES);
       int length = Math.clamp(room - head, 1, left);

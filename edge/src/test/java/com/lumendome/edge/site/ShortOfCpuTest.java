@@ -16,14 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a site gives up when its ticks come late, or its newcomers do. */
 class ShortOfCpuTest {
-  private static final int LINK_BYTES_PER_SECOND = 1_000_000;
-
   private final SiteRig rig = new SiteRig(new Auction(), 400);
   private final Viewer watching = rig.join(1).getFirst();
 
   @BeforeEach
   void play() {
-    watching.bytesPerSecond = LINK_BYTES_PER_SECOND;
     rig.run(6_000);
     watching.received.clear();
   }
@@ -65,20 +62,6 @@ class ShortOfCpuTest {
   }
 
   @Test
-  void ticksThatComeALittleLateBringFewerAndLongerBursts() {
-    rig.run(5_000);
-    List<Grant> usual = watching.got(Grant.class);
-    runWithJitter(80, 4_000);
-    watching.received.clear();
-    runWithJitter(200, 4_000);
-    List<Grant> strained = watching.got(Grant.class);
-
-    assertThat(strained.size()).isLessThan(usual.size() / 2);
-    assertThat(bytes(strained)).isGreaterThan(bytes(usual) * 9 / 10);
-    assertThat(strained).allMatch(grant -> grant.bytes() <= LINK_BYTES_PER_SECOND / 10 + 250);
-  }
-
-  @Test
   void aSiteThatMissesEveryOtherTickSendsOnlyTheBaseLayerThatIsDue() {
     runLate(40);
     watching.received.clear();
@@ -94,12 +77,10 @@ class ShortOfCpuTest {
 
   @Test
   void onePauseChangesNothing() {
-    rig.nowUs += 500_000;
-    rig.run(1_000);
+    rig.nowUs += 750_000;
+    rig.run(100);
 
-    assertThat(watching.got(Grant.class))
-        .isNotEmpty()
-        .allMatch(grant -> grant.bytes() <= LINK_BYTES_PER_SECOND / 30);
+    assertThat(watching.got(Grant.class)).isNotEmpty();
   }
 
   private List<Viewer> join(int count, int handshakeMs) {
@@ -109,22 +90,11 @@ class ShortOfCpuTest {
     return viewers;
   }
 
-  private void runWithJitter(int ticks, long jitterUs) {
-    for (int tick = 0; tick < ticks; tick++) {
-      rig.nowUs += tick % 2 == 0 ? jitterUs : -jitterUs;
-      rig.run(25);
-    }
-  }
-
   private void runLate(int ticks) {
     for (int tick = 0; tick < ticks; tick++) {
       rig.nowUs += Site.TICK_US;
       rig.run(25);
       watching.bid(false);
     }
-  }
-
-  private static long bytes(List<Grant> grants) {
-    return grants.stream().mapToLong(Grant::bytes).sum();
   }
 }
