@@ -39,8 +39,6 @@ final class Failover {
 
   private static final long MIN_BACKOFF_US = 100_000;
   private static final long MAX_BACKOFF_US = 800_000;
-  private static final long MIN_HOMESICK_US = 5_000_000;
-  private static final long MAX_HOMESICK_US = 80_000_000;
 
   /** Why the player wants another site. */
   private enum Motive {
@@ -59,6 +57,7 @@ final class Failover {
 
   private final DialBudget budget = new DialBudget();
   private final SiteBook book;
+  private final Homesickness homesickness;
   private final Opener opener;
   private final LinkMeter meter;
   private final Lag lag;
@@ -79,11 +78,10 @@ final class Failover {
   private boolean displaced;
   private boolean atHome;
   private long nextDialUs = Long.MIN_VALUE;
-  private long homesickAtUs;
-  private long homesickUs = MIN_HOMESICK_US;
 
   Failover(List<String> sites, Opener opener, LinkMeter meter, Lag lag, RandomGenerator random) {
     this.book = new SiteBook(sites);
+    this.homesickness = new Homesickness(random);
     this.opener = opener;
     this.meter = meter;
     this.lag = lag;
@@ -97,8 +95,8 @@ final class Failover {
     if (!attempts.isEmpty() && nowUs - attempts.getFirst().dialedAtUs >= OLDEST_ATTEMPT_US) {
       failed(attempts.getFirst(), nowUs);
     }
-    if (!atHome && nowUs >= homesickAtUs && !book.hasRoom(book.home(), nowUs)) {
-      putOffGoingHome(nowUs);
+    if (!atHome && homesickness.due(nowUs) && !book.hasRoom(book.home(), nowUs)) {
+      homesickness.putOff(nowUs);
     }
     Motive latest = motive(nowUs);
     budget.observe(latest == Motive.NONE, nowUs);
@@ -135,8 +133,7 @@ final class Failover {
     atHome = connection.address.equals(book.home());
     motive = Motive.NONE;
     displaced = true;
-    homesickUs = MIN_HOMESICK_US;
-    putOffGoingHome(nowUs);
+    homesickness.moved(nowUs);
   }
 
   void learn(List<Neighbor> neighbors) {
@@ -204,9 +201,8 @@ final class Failover {
     if (current.cutOffForUs(nowUs) >= CUT_OFF_US) {
       return Motive.CANNOT_GRANT;
     }
-    boolean due = nowUs >= homesickAtUs;
     boolean underWay = motive == Motive.HOMESICK && !attempts.isEmpty();
-    return (due || underWay) && !atHome ? Motive.HOMESICK : Motive.NONE;
+    return !atHome && (underWay || homesickness.due(nowUs)) ? Motive.HOMESICK : Motive.NONE;
   }
 
   private void dialNext(long nowUs) {
@@ -228,8 +224,7 @@ final class Failover {
         meter.roundTripUs() == 0 ? refusalUs : HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
     nextDialUs = nowUs + (handshakeUs == 0 ? FIRST_PATIENCE_US : PATIENCE_US + handshakeUs);
     if (motive == Motive.HOMESICK) {
-      homesickUs = Math.min(MAX_HOMESICK_US, 2 * homesickUs);
-      putOffGoingHome(nowUs);
+      homesickness.tried(nowUs);
     }
   }
 
@@ -266,11 +261,6 @@ final class Failover {
       case LOST, DRAINED ->
           passes > 0 ? Need.LAST_RESORT : displaced ? Need.DISPLACED : Need.NEWCOMER;
     };
-  }
-
-  /** Returns are spread over time, so that a site that has just come back is not rushed. */
-  private void putOffGoingHome(long nowUs) {
-    homesickAtUs = nowUs + random.nextLong(homesickUs, 3 * homesickUs);
   }
 
   private void startOver() {

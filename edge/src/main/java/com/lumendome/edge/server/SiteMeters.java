@@ -27,7 +27,8 @@ final class SiteMeters {
       Map.of(
           "base.misses", SiteStatus::baseMisses,
           "refused", SiteStatus::refused,
-          "dropped.tiles", SiteStatus::droppedTiles);
+          "dropped.tiles", SiteStatus::droppedTiles,
+          "short.ticks", SiteStatus::shortTicks);
 
   private final Supplier<SiteStatus> source;
   private SiteStatus latest;

@@ -97,7 +97,7 @@ public final class Site implements PeerMachine {
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
       case Bid bid when bid.number() <= session.bidNumber() ->
-          dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
+          roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
       case Bid bid -> {
         if (session.seat == null) {
           session.seat =
@@ -116,10 +116,6 @@ public final class Site implements PeerMachine {
   /** Adds a message to the viewer's next burst. */
   public void send(Session session, SiteMessage message) {
     session.outbox.addNotice(message);
-  }
-
-  public void dismiss(Session session, Goodbye goodbye) {
-    roster.dismiss(session, goodbye);
   }
 
   /** From now on, turns newcomers away and asks its viewers, a few at a time, to move. */
@@ -182,8 +178,9 @@ public final class Site implements PeerMachine {
         clearing.baseMisses(),
         refused,
         clearing.droppedTiles(),
-        SiteMeter.gaze(streams),
-        SiteMeter.levels(streams));
+        strain.shortTicks(),
+        Heatmaps.gaze(streams),
+        Heatmaps.levels(streams));
   }
 
   private void reviewSessions(long nowUs) {
@@ -203,9 +200,9 @@ public final class Site implements PeerMachine {
         session.outbox.prompt();
       }
       if (session.seat != null && session.seat.supersededBy() >= 0) {
-        dismiss(session, superseded(session.seat.supersededBy()));
+        roster.dismiss(session, superseded(session.seat.supersededBy()));
       } else if (session.clock.silentUs(nowUs) > IDLE_US) {
-        dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
+        roster.dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
       } else if (session.stream == null) {
         welcome(session, nowUs);
       }
@@ -224,7 +221,8 @@ public final class Site implements PeerMachine {
           new Welcome(config.id(), config.incarnation(), show.catalog().manifest()));
       roster.startStream(session, show, budget, nowUs);
     } else if (ports.library().unknown(session.show)) {
-      dismiss(session, Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show));
+      roster.dismiss(
+          session, Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show));
     }
   }
 

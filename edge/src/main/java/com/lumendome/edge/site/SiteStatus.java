@@ -6,6 +6,7 @@ package com.lumendome.edge.site;
  * @param linkRate what the link can carry after framing, TLS and TCP/IP
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer left after its deadline, since the start
+ * @param shortTicks ticks that sent only the base layer that was due, because CPU was short
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that have bid to see it now; 0 if none has
  */
@@ -22,5 +23,6 @@ public record SiteStatus(
     long baseMisses,
     long refused,
     long droppedTiles,
+    long shortTicks,
     int[] gaze,
     float[] levels) {}

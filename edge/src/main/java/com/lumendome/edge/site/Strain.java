@@ -20,6 +20,7 @@ final class Strain {
   private long tickAtUs;
   private double latenessUs;
   private boolean rush;
+  private long shortTicks;
 
   Strain(long nowUs) {
     tickAtUs = nowUs;
@@ -29,10 +30,15 @@ final class Strain {
     long lateUs = Math.clamp(nowUs - tickAtUs - Site.TICK_US, 0, Site.TICK_US);
     latenessUs += (lateUs - latenessUs) / SMOOTHING_TICKS;
     tickAtUs = nowUs;
+    shortTicks += shortOfCpu() ? 1 : 0;
   }
 
   void joins(int slow, int viewers) {
     rush = slow >= Math.max(RUSH_VIEWERS, RUSH_SHARE * viewers);
+  }
+
+  long shortTicks() {
+    return shortTicks;
   }
 
   boolean shortOfCpu() {

@@ -34,6 +34,7 @@ class ShortOfCpuTest {
     rig.run(700);
 
     assertThat(watching.got(Grant.class).isEmpty()).isEqualTo(rush);
+    assertThat(rig.site.status().shortTicks()).isEqualTo(rush ? 39 : 0);
     for (Viewer newcomer : newcomers) {
       assertThat(newcomer.got(SegmentHead.class))
           .extracting(SegmentHead::segment)
