@@ -60,7 +60,7 @@ public final class Session {
       stream.follow(playhead, latest.playhead());
     }
     if (bid == null) {
-      arrival.firstBid(latest.playhead(), nowUs);
+      arrival.firstBid(latest, nowUs);
     }
     bid = latest;
     bidAtUs = nowUs;

@@ -42,6 +42,21 @@ class ShortOfCpuTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"600, true, false", "700, true, true", "600, false, true"})
+  void distanceAloneMakesNoRush(int handshakeMs, boolean wantsSharp, boolean rush) {
+    List<Viewer> newcomers = join(16, handshakeMs - 200);
+    newcomers.forEach(viewer -> viewer.bidding = false);
+    rig.run(200);
+    for (Viewer newcomer : newcomers) {
+      newcomer.wantsSharp = wantsSharp;
+      newcomer.bid(false);
+    }
+    rig.run(100);
+
+    assertThat(rig.site.status().shortTicks() > 0).isEqualTo(rush);
+  }
+
   @Test
   void aRushIsOverASecondAfterItsLastJoin() {
     join(16, 500);

@@ -74,6 +74,7 @@ final class SiteRig implements Library, Library.Show, SiteLog {
     boolean reading = true;
     boolean bidding = true;
     boolean paused;
+    boolean wantsSharp = true;
     int bytesPerSecond = 10_000_000;
     int epoch;
     long startUs = nowUs + 2_000_000;
@@ -100,7 +101,10 @@ final class SiteRig implements Library, Library.Show, SiteLog {
               Window.of(playhead.positionMs(), 1_000, shares),
               Window.of(playhead.positionMs() + 1_000, 1_000, shares));
       LinkReport link = new LinkReport(bytesPerSecond, 0, bytes);
-      site.receive(session, new Bid(++bids, urgent, playhead, link, 5, Pose.FRONT, windows), nowUs);
+      site.receive(
+          session,
+          new Bid(++bids, urgent, playhead, link, 5, Pose.FRONT, wantsSharp ? windows : List.of()),
+          nowUs);
     }
 
     private Playhead playhead() {
