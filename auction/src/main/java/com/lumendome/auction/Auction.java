@@ -12,16 +12,11 @@ import java.util.List;
 public final class Auction implements Allocator {
   private static final long ROUND_US = 1_000_000;
 
-  /** Nothing is sent earlier than this before its segment starts. */
-  private static final long MAX_LEAD_US = 1_400_000;
-
   /** Curves stop this far below the price, which falls no further while they are in use. */
   private static final int CURVE_DEPTH = 2 * Price.STEPS_PER_OCTAVE;
 
   /** A curve may be half a second old, and this keeps the price within about its depth. */
   private static final double FLOOR_STEPS_PER_SECOND = 6.0 * Price.STEPS_PER_OCTAVE;
-
-  private static final long RANK_US = 4_000;
 
   private final IdentityHashMap<Bidder, Book> bookOf = new IdentityHashMap<>();
   private final List<Book> books = new ArrayList<>();
@@ -45,8 +40,8 @@ public final class Auction implements Allocator {
   /** With a strength of 0, the auction minimises plain distortion; see {@link Hardship}. */
   public Auction(double hardshipStrength) {
     hardship = new Hardship(hardshipStrength);
-    appraiser = new Appraiser(table, hardship);
-    desk = new Book.Desk(new Ladders(), appraiser, table);
+    appraiser = new Appraiser(table, lineup, hardship);
+    desk = new Book.Desk(new Ladders(), appraiser);
     seller = new Seller(appraiser);
   }
 
@@ -62,7 +57,7 @@ public final class Auction implements Allocator {
     Book book = bookOf.remove(bidder);
     if (book != null) {
       book.left = true;
-      book.withdraw(table);
+      book.withdraw(appraiser);
     }
   }
 
@@ -88,7 +83,7 @@ public final class Auction implements Allocator {
             0,
             Math.max(price - CURVE_DEPTH, floor - FLOOR_STEPS_PER_SECOND * market.tickUs() / 1e6));
     reservoir.draw(market, price);
-    lineUp(nowUs);
+    lineup.sort(nowUs, price);
     for (int i = 0; i < lineup.size() && market.bytesLeft() > 0; i++) {
       Lot lot = lineup.get(i);
       lot.book.offered(seller.sell(lot, priceFor()), table, nowUs);
@@ -99,28 +94,6 @@ public final class Auction implements Allocator {
   @Override
   public double price() {
     return price == 0 ? 0 : Price.perByte(price) * 1e6;
-  }
-
-  /** Upgrades of what is on screen go first, dearest first; then the rest by earliest deadline. */
-  private void lineUp(long nowUs) {
-    lineup.clear();
-    for (int i = 0; i < books.size(); i++) {
-      for (Lot lot : books.get(i).lots) {
-        long leadUs = lot.startsAtUs - nowUs;
-        int top = lot.topStep - DemandTable.decay(-leadUs);
-        if (top >= Math.max(0, price + (lot.served ? Lot.REOPEN_STEPS : -1))
-            && leadUs <= MAX_LEAD_US
-            && !OwnLink.canWait(lot, leadUs, price)) {
-          long slackUs = Math.max(0, leadUs - lot.sendingUs);
-          lineup.add(
-              lot,
-              leadUs <= 0
-                  ? Math.max(0, Price.STEPS - top)
-                  : Price.STEPS + (int) (slackUs / RANK_US));
-        }
-      }
-    }
-    lineup.sort();
   }
 
   /** The true price lies between two steps, so a share of the lots buys at the lower one. */

@@ -37,7 +37,7 @@ final class Book {
   private long refusingSinceUs = NEVER;
 
   /** What every book works with. */
-  record Desk(Ladders ladders, Appraiser appraiser, DemandTable table) {}
+  record Desk(Ladders ladders, Appraiser appraiser) {}
 
   Book(Bidder bidder, Credit.Account account) {
     this.bidder = bidder;
@@ -59,7 +59,7 @@ final class Book {
     boolean sought =
         bid != null && latest != null && bid.playhead().epoch() != latest.playhead().epoch();
     if (latest == null || latest.windows().isEmpty() || sought) {
-      withdraw(desk.table());
+      withdraw(desk.appraiser());
     }
     if (latest == null || latest.windows().isEmpty()) {
       return;
@@ -73,7 +73,7 @@ final class Book {
     for (int ahead = 0; ahead < LOTS; ahead++) {
       Lot lot = lots[(first + ahead) % LOTS];
       if (lot.segment != first + ahead) {
-        retire(lot, desk.table());
+        retire(lot, desk.appraiser());
         lot.segment = first + ahead;
       }
       long leadUs = Math.max(lot.startUs(), latest.playhead().positionMs() * 1_000L) - fromUs;
@@ -108,17 +108,17 @@ final class Book {
     }
   }
 
-  void withdraw(DemandTable table) {
+  void withdraw(Appraiser appraiser) {
     bid = null;
     for (Lot lot : lots) {
-      retire(lot, table);
+      retire(lot, appraiser);
     }
   }
 
   private void list(Lot lot, Bid latest, Desk desk, long fromUs, long nowUs) {
     if (lot.startsAtUs - nowUs > DemandTable.HORIZON_US
         || lot.segment * Grid.SEGMENT_MS >= latest.windows().getLast().endMs()) {
-      retire(lot, desk.table());
+      retire(lot, desk.appraiser());
       return;
     }
     Ladder ladder = lot.ladder;
@@ -135,28 +135,14 @@ final class Book {
     lot.weighedAtUs = nowUs;
     desk.appraiser().weigh(lot, ladder, latest, fromUs);
     if (fresh || (!lot.served && lot.startUs() > fromUs)) {
-      announce(lot, ladder, desk.appraiser().price());
+      desk.appraiser().announce(lot);
     }
   }
 
-  private void announce(Lot lot, Ladder ladder, int price) {
-    for (int i = 0; i < lot.tileCount; i++) {
-      int tile = lot.tiles[i];
-      int held = bidder.level(lot.segment, tile);
-      int level =
-          Appraiser.levelAt(
-              lot, ladder, tile, held, lot.logValues[tile], Math.max(price, lot.floorStep));
-      if (level > held) {
-        bidder.expect(lot.segment, tile, level);
-      }
-    }
-  }
-
-  private static void retire(Lot lot, DemandTable table) {
-    table.remove(lot);
+  private static void retire(Lot lot, Appraiser appraiser) {
+    appraiser.close(lot);
     lot.ladder = null;
     lot.bid = null;
-    lot.topStep = Lot.NONE;
     lot.served = false;
     lot.bought = false;
     lot.reserveStep = 0;

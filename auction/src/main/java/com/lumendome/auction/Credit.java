@@ -39,7 +39,7 @@ final class Credit {
     private double balance;
     private double spent;
     private boolean bidding;
-    private int logMultiplier;
+    private int boostSteps;
 
     void pay(int bytes, int price) {
       bids();
@@ -54,8 +54,9 @@ final class Credit {
       }
     }
 
-    int logMultiplier() {
-      return logMultiplier;
+    /** What its debt takes off the value of its bids: 0 or less. */
+    int boostSteps() {
+      return boostSteps;
     }
   }
 
@@ -76,7 +77,8 @@ final class Credit {
     for (int i = 0; i < books.size(); i++) {
       settle(books.get(i).account, dividend, writeDown);
     }
-    for (Account account : active) {
+    for (int i = 0; i < active.size(); i++) {
+      Account account = active.get(i);
       if (account.bidding) { // it has left, and must pay all the same
         settle(account, dividend, writeDown);
       }
@@ -92,7 +94,7 @@ final class Credit {
     account.spent = 0;
     account.bidding = false;
     double octaves = Math.min(0, account.balance + FREE_DEBT) / HALVING_DEBT;
-    account.logMultiplier = (int) (octaves * Price.LOG_PER_OCTAVE);
+    account.boostSteps = (int) Math.round(octaves * Price.STEPS_PER_OCTAVE);
   }
 
   /** Viewers that their own links hold back are left out, or all others would sink into debt. */

@@ -1,7 +1,7 @@
 package com.lumendome.auction;
 
 import com.lumendome.media.Grid;
-import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * A site's standing demand, by deadline and by price. A lot is added when it changes, so a clearing
@@ -17,9 +17,15 @@ final class DemandTable {
   private static final long SLOT_US = 25_000;
   private static final int ROWS = 256;
 
-  private final long[][] bytes = new long[ROWS][Price.STEPS];
-  private final int[] lots = new int[ROWS];
-  private final double[] due = new double[Price.STEPS];
+  private final Row[] rows = Stream.generate(Row::new).limit(ROWS).toArray(Row[]::new);
+
+  // The clearing under way: the rows that are due so far, their bytes at the price, and at the step
+  // below it.
+  private final Row[] due = new Row[ROWS];
+  private int dueRows;
+  private int price;
+  private long demand;
+  private long marginal;
   private double spareShare;
 
   /** The bytes a second that the link has for sale, if the price is this. */
@@ -33,7 +39,7 @@ final class DemandTable {
       return 0;
     }
     float leftUs = Math.max(1, Grid.SEGMENT_US - playedUs);
-    return Price.log(Grid.SEGMENT_US / leftUs) * Price.STEPS_PER_OCTAVE / Price.LOG_PER_OCTAVE;
+    return Price.log(Grid.SEGMENT_US / leftUs) / Price.LOG_PER_STEP;
   }
 
   void add(Lot lot) {
@@ -48,21 +54,23 @@ final class DemandTable {
 
   /** The lowest price, from {@code floor} up, at which the demand due by each deadline fits. */
   int clear(long nowUs, int floor, Supply supply) {
-    Arrays.fill(due, 0);
-    int price = floor;
+    price = floor;
+    dueRows = 0;
+    demand = 0;
+    marginal = 0;
     spareShare = 0;
     long firstSlot = Math.floorDiv(nowUs - Grid.SEGMENT_US, SLOT_US);
     for (long slot = firstSlot; slot * SLOT_US <= nowUs + HORIZON_US; slot++) {
       long withinUs = (slot + 1) * SLOT_US - nowUs;
-      int row = Math.floorMod(slot, ROWS);
-      if (lots[row] > 0) {
-        int decay = decay(SLOT_US / 2 - withinUs);
-        for (int step = floor; step + decay < Price.STEPS; step++) {
-          due[step] += bytes[row][step + decay];
-        }
+      Row row = rows[Math.floorMod(slot, ROWS)];
+      if (row.total > 0) {
+        row.decay = decay(SLOT_US / 2 - withinUs);
+        due[dueRows++] = row;
+        demand += row.bytesFrom(price);
+        marginal += price > floor ? row.bytesAt(price - 1) : 0;
       }
-      if (withinUs >= URGENT_US && (lots[row] > 0 || withinUs < URGENT_US + SLOT_US)) {
-        price = fit(price, floor, withinUs / 1e6, supply);
+      if (withinUs >= URGENT_US && (row.total > 0 || withinUs < URGENT_US + SLOT_US)) {
+        fit(floor, withinUs / 1e6, supply);
       }
     }
     return price;
@@ -73,30 +81,62 @@ final class DemandTable {
     return spareShare;
   }
 
-  private int fit(int from, int floor, double seconds, Supply supply) {
-    double demand = 0;
-    for (int step = from; step < Price.STEPS; step++) {
-      demand += due[step];
-    }
-    int price = from;
+  private void fit(int floor, double seconds, Supply supply) {
+    int from = price;
     while (price < Price.STEPS - 1 && demand > supply.bytesPerSecond(price) * seconds) {
-      demand -= due[price++];
+      marginal = 0;
+      for (int i = 0; i < dueRows; i++) {
+        marginal += due[i].bytesAt(price);
+      }
+      demand -= marginal;
+      price++;
     }
     if (price > floor) {
       double spare = supply.bytesPerSecond(price - 1) * seconds - demand;
-      double share = Math.clamp(spare / Math.max(1, due[price - 1]), 0, 1);
+      double share = Math.clamp(spare / Math.max(1, marginal), 0, 1);
       spareShare = price > from ? share : Math.min(spareShare, share);
     }
-    return price;
   }
 
   private void change(Lot lot, int sign) {
     if (lot.curveLength > 0) {
-      long[] row = bytes[lot.row];
-      lots[lot.row] += sign;
-      for (int i = 0; i < lot.curveLength; i++) {
-        row[lot.curve[i] >>> 24] += (long) sign * (lot.curve[i] & 0xff_ffff);
+      rows[lot.row].change(lot.curve, lot.curveLength, sign);
+    }
+  }
+
+  /** The demand that falls due in one slot. */
+  private static final class Row {
+    private final long[] bytes = new long[Price.STEPS];
+    long total;
+
+    /** The steps that its lots have lost by this clearing. */
+    int decay;
+
+    /** There are no bytes below this step. */
+    private int lowest = Price.STEPS;
+
+    long bytesAt(int price) {
+      return price + decay < Price.STEPS ? bytes[price + decay] : 0;
+    }
+
+    /** Curves end a little below the price, so what is not bought is the shorter sum. */
+    long bytesFrom(int price) {
+      long bought = total;
+      for (int step = lowest; step < Math.min(price + decay, Price.STEPS); step++) {
+        bought -= bytes[step];
       }
+      return bought;
+    }
+
+    void change(int[] curve, int length, int sign) {
+      long sum = 0;
+      for (int i = 0; i < length; i++) {
+        int change = sign * Curve.bytes(curve[i]);
+        bytes[Curve.step(curve[i])] += change;
+        sum += change;
+      }
+      total += sum;
+      lowest = total == 0 ? Price.STEPS : Math.min(lowest, Curve.step(curve[length - 1]));
     }
   }
 }

@@ -26,14 +26,18 @@ final class Hardship {
     this.strength = strength;
   }
 
-  int logFactor(float expectedMse) {
+  int maxSteps() {
+    return inSteps(MAX_LOG);
+  }
+
+  int steps(float expectedMse) {
     if (expectedMse <= 0) {
       return 0;
     }
     int logMse = Price.log(expectedMse);
     logMseSum += logMse;
     lots++;
-    return (int) (strength * Math.clamp(logMse - usualLogMse, -MAX_LOG, MAX_LOG));
+    return inSteps(Math.clamp(logMse - usualLogMse, -MAX_LOG, MAX_LOG));
   }
 
   void endTick(long tickUs) {
@@ -42,5 +46,9 @@ final class Hardship {
       logMseSum = 0;
       lots = 0;
     }
+  }
+
+  private int inSteps(double logRatio) {
+    return (int) Math.round(strength * logRatio / Price.LOG_PER_STEP);
   }
 }

@@ -3,66 +3,44 @@ package com.lumendome.auction;
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
 
+import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
 import java.util.Arrays;
 
 /**
- * The upgrades worth making in one segment. From each level that a viewer may hold, the rungs
- * follow the convex hull of cost against distortion, so each is worth less for a byte than the one
- * before. An upgrade costs the whole tile.
+ * The upgrades worth making in one segment. From each level that a viewer may hold, a {@link Climb}
+ * follows the convex hull of cost against distortion, so a level inside the hull is priced with the
+ * next one on it. An upgrade costs the whole tile.
+ *
+ * <p>A climb is worked out when it is first asked for: a segment with one viewer needs a tenth of
+ * them.
  */
 final class Ladder {
-  /** Every climb has this many rungs, so that no branch depends on it. */
-  static final int RUNGS = LEVELS - 1;
+  private static final long UNKNOWN = -1;
 
-  /** The log slope of a rung that is not there: no price is that low. */
-  private static final int NEVER = -1_000_000;
+  private final long[] climbs = new long[LEVELS * TILES];
 
-  /** The level held, then the rungs above it. */
-  private static final int STRIDE = 1 + RUNGS;
-
-  /** Log slope (32 bits), level (8), and bytes beyond the rung before (24). */
-  private final long[] rungs = new long[TILES * LEVELS * STRIDE];
+  /** For each rung, its bytes beyond the rung before. */
+  private final int[] bytes = new int[LEVELS * TILES * Climb.RUNGS];
 
   private final SegmentIndex index;
-  private int baseBytes;
+  private final int baseBytes;
 
   Ladder(SegmentIndex index) {
     this.index = index;
-    for (int tile = 0; tile < TILES; tile++) {
-      baseBytes += index.size(tile, 0);
-      for (int held = 0; held < LEVELS; held++) {
-        climb(tile, held);
-      }
-    }
+    baseBytes = index.packBytes(Grid.BASE_LEVEL);
+    Arrays.fill(climbs, UNKNOWN);
   }
 
-  static int firstRung(int tile, int held) {
-    // Most tiles are held at level 0, so those rungs lie together.
-    return (held * TILES + tile) * STRIDE + 1;
+  long climb(int tile, int held) {
+    long climb = climbs[at(tile, held)];
+    return climb == UNKNOWN ? workOut(tile, held) : climb;
   }
 
-  /** The level reached by every rung whose log slope is at least {@code minLogSlope}. */
-  int levelFor(int tile, int held, int minLogSlope) {
-    int first = firstRung(tile, held);
-    int missed = 0;
-    for (int i = 0; i < RUNGS; i++) {
-      missed += (logSlope(first + i) - minLogSlope) >>> 31;
-    }
-    return level(first + RUNGS - 1 - missed);
-  }
-
-  int level(int rung) {
-    return (int) rungs[rung] >>> 24;
-  }
-
-  int bytes(int rung) {
-    return (int) rungs[rung] & 0xff_ffff;
-  }
-
-  int logSlope(int rung) {
-    return (int) (rungs[rung] >> 32);
+  /** Known once its climb is. */
+  int bytes(int tile, int held, int rung) {
+    return bytes[at(tile, held) * Climb.RUNGS + rung];
   }
 
   int baseBytes() {
@@ -73,13 +51,17 @@ final class Ladder {
     return index;
   }
 
-  private void climb(int tile, int held) {
-    int rung = firstRung(tile, held);
-    int level = held;
+  /** Most tiles are held at level 0, so those climbs lie together. */
+  private static int at(int tile, int held) {
+    return held * TILES + tile;
+  }
+
+  private long workOut(int tile, int held) {
+    long climb = 0;
     int paid = 0;
-    rungs[rung - 1] = (long) held << 24;
-    while (true) {
-      int best = 0;
+    int level = held;
+    while (level < Grid.TOP_LEVEL) {
+      int best = level;
       float bestSlope = 0;
       for (int next = level + 1; next < LEVELS; next++) {
         float slope =
@@ -89,15 +71,18 @@ final class Ladder {
           bestSlope = slope;
         }
       }
-      if (best == 0) {
-        Arrays.fill(rungs, rung, firstRung(tile, held) + RUNGS, (long) NEVER << 32);
-        return;
+      if (best == level) {
+        break;
       }
-      rungs[rung++] =
-          (long) Price.log(bestSlope) << 32 | best << 24 | Math.max(1, cost(tile, best) - paid);
-      level = best;
-      paid = cost(tile, best);
+      for (; level < best; level++) {
+        int more = Math.max(0, Math.min(cost(tile, level + 1), cost(tile, best)) - paid);
+        climb |= Climb.rung(level - held, bestSlope);
+        bytes[at(tile, held) * Climb.RUNGS + level - held] = more;
+        paid += more;
+      }
     }
+    climbs[at(tile, held)] = climb;
+    return climb;
   }
 
   private int cost(int tile, int level) {

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 
 /** Shares each segment's ladder between the viewers that are near it. */
 final class Ladders {
-  /** 20 kB each. A lot keeps its own ladder, so a miss costs only the 20 us of building one. */
+  /** 12 kB each. A lot keeps its own ladder, so a miss costs only the climbs that it then uses. */
   private static final int MAX_KEPT = 512;
 
   private final LinkedHashMap<Digest, Ladder> recent = new LinkedHashMap<>();

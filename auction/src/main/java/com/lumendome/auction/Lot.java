@@ -1,7 +1,5 @@
 package com.lumendome.auction;
 
-import static com.lumendome.media.Grid.TILES;
-
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +23,6 @@ final class Lot {
 
   /** When the site must send it by: earlier, if the viewer's own link needs time. */
   long dueAtUs;
-
-  /** The highest price at which anything is bought, as if the whole segment were still to play. */
-  int topStep = NONE;
 
   /** How long the viewer's own link needs for the lot. */
   int sendingUs;
@@ -55,13 +50,10 @@ final class Lot {
 
   int maxLevel;
 
-  /** By position. */
-  final short[] logValues = new short[TILES];
+  /** The steps that credit, hardship and being on screen add to the value of every tile. */
+  int boost;
 
-  /** The positions that some likely price buys. */
-  final byte[] tiles = new byte[TILES];
-
-  int tileCount;
+  final Wants wants = new Wants();
 
   /** What stands in the demand table: step (8 bits), and the bytes whose highest price it is. */
   final int[] curve = new int[Price.STEPS];
@@ -69,8 +61,16 @@ final class Lot {
   int curveLength;
   int row;
 
+  /** Where it stands in the {@link Lineup}. */
+  int place = NONE;
+
   Lot(Book book) {
     this.book = book;
+  }
+
+  /** Writes what the lot buys at a price, as {@link Wants#choose} does. */
+  int choose(int price, int[] choices) {
+    return wants.choose(Math.max(price, floorStep) - boost, choices);
   }
 
   long startUs() {

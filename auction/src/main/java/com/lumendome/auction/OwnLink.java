@@ -32,7 +32,7 @@ final class OwnLink {
   }
 
   /** Whether a lot should wait for a fresher bid, because an early start would buy it no more. */
-  static boolean canWait(Lot lot, long leadUs, int price) {
-    return lot.reserveStep > price && leadUs > lot.sendingUs + SPARE_US;
+  static boolean canWait(int reserveStep, int price, long slackUs) {
+    return reserveStep > price && slackUs > SPARE_US;
   }
 }

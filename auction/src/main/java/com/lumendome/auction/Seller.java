@@ -9,7 +9,9 @@ import java.util.Arrays;
 final class Seller {
   private final Appraiser appraiser;
 
-  /** Minus the log value for a byte (16 bits), position (8) and level (8), so that it sorts. */
+  /**
+   * What the lot has chosen. Minus the log value for a byte goes in the top 16 bits, to sort by.
+   */
   private final int[] orders = new int[Grid.TILES];
 
   Seller(Appraiser appraiser) {
@@ -29,21 +31,22 @@ final class Seller {
       // Part of the view has gone by since the lot was weighed, and not equally for every tile.
       appraiser.weigh(lot, ladder, bid, fromUs);
     }
-    int count = choose(lot, ladder, Math.max(price, lot.floorStep));
+    int count = lot.choose(price, orders);
     if (lot.startUs() - fromUs < 2L * lot.sendingUs) {
       // The order matters only if part of the lot may be late.
-      sortByValue(lot, ladder.index(), count);
+      sortByValue(lot.wants, ladder.index(), count);
     }
     int bytes = 0;
     int sent = 0;
     for (int i = 0; i < count && bidder.hasRoom(); i++) {
-      int tile = (orders[i] >> 8) & 0xff;
-      int level = orders[i] & 0xff;
+      int tile = lot.wants.tile(Wants.want(orders[i]));
+      int level = Wants.level(orders[i]);
       if (bidder.send(lot.segment, tile, level)) {
         bytes += ladder.index().size(tile, level);
         sent++;
       }
     }
+    boolean reopened = lot.served;
     lot.served = sent == count;
     if (sent > 0) {
       lot.book.account.pay(bytes, price);
@@ -51,31 +54,19 @@ final class Seller {
     }
     if (lot.served) {
       appraiser.close(lot);
-    } else if (sent > 0) {
-      appraiser.draw(lot, ladder, fromUs);
+    } else if (sent > 0 || reopened) {
+      appraiser.redraw(lot, ladder, fromUs);
     }
     return sent > 0 || count == 0;
   }
 
-  private int choose(Lot lot, Ladder ladder, int price) {
-    int count = 0;
-    for (int i = 0; i < lot.tileCount; i++) {
-      int tile = lot.tiles[i];
-      int held = lot.book.bidder.level(lot.segment, tile);
-      int level = Appraiser.levelAt(lot, ladder, tile, held, lot.logValues[tile], price);
-      orders[count] = tile << 8 | level;
-      count += level > held ? 1 : 0;
-    }
-    return count;
-  }
-
-  private void sortByValue(Lot lot, SegmentIndex index, int count) {
+  private void sortByValue(Wants wants, SegmentIndex index, int count) {
     for (int i = 0; i < count; i++) {
-      int tile = orders[i] >> 8;
-      int level = orders[i] & 0xff;
-      int held = lot.book.bidder.level(lot.segment, tile);
-      float gain = (index.mse(tile, held) - index.mse(tile, level)) / index.size(tile, level);
-      orders[i] |= -(lot.logValues[tile] + Price.log(gain)) << 16;
+      int want = Wants.want(orders[i]);
+      int tile = wants.tile(want);
+      int level = Wants.level(orders[i]);
+      float fall = index.mse(tile, wants.held(want)) - index.mse(tile, level);
+      orders[i] |= -(wants.logSeconds(want) + Price.log(fall / index.size(tile, level))) << 16;
     }
     Arrays.sort(orders, 0, count);
   }

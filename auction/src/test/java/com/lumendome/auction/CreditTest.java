@@ -1,7 +1,6 @@
 package com.lumendome.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,14 +22,14 @@ class CreditTest {
   void aDebtStandsWhileThePriceDoes() {
     round(CHEAP, 1_000, 0);
     round(CHEAP, 100, 100);
-    assertThat(spender.logMultiplier()).isCloseTo(-6 * Price.LOG_PER_OCTAVE, within(1));
+    assertThat(spender.boostSteps()).isEqualTo(-6 * Price.STEPS_PER_OCTAVE);
   }
 
   @Test
   void aDebtFromAnEmptySiteShrinksWhenTheSiteFills() {
     round(CHEAP, 1_000, 0);
     round(DEAR, 100, 100);
-    assertThat(spender.logMultiplier()).isZero();
+    assertThat(spender.boostSteps()).isZero();
   }
 
   @Test
@@ -39,7 +38,7 @@ class CreditTest {
     for (int second = 0; second < 6; second++) {
       round(0, 1_000, 0);
     }
-    assertThat(spender.logMultiplier()).isZero();
+    assertThat(spender.boostSteps()).isZero();
   }
 
   @Test
@@ -49,8 +48,8 @@ class CreditTest {
       credit.open("dodger").pay(9_000, DEAR);
       credit.settle(books, DEAR);
     }
-    assertThat(credit.open("dodger").logMultiplier()).isLessThan(-4 * Price.LOG_PER_OCTAVE);
-    assertThat(spender.logMultiplier()).isZero();
+    assertThat(credit.open("dodger").boostSteps()).isLessThan(-4 * Price.STEPS_PER_OCTAVE);
+    assertThat(spender.boostSteps()).isZero();
   }
 
   private void round(int price, int spenderBytes, int othersBytes) {

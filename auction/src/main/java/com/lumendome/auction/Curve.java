@@ -1,0 +1,120 @@
+package com.lumendome.auction;
+
+import com.lumendome.media.SegmentIndex;
+import java.util.Arrays;
+
+/** The bytes that one lot would buy at each price. One curve is drawn again for every lot. */
+final class Curve {
+  private static final int BYTES_BITS = 24;
+  private static final int MAX_BYTES = (1 << BYTES_BITS) - 1;
+
+  /** By slot, the bytes whose highest price it is. Those below the floor are never read. */
+  private final int[] slots = new int[Climb.SLOTS];
+
+  /** By step, from the floor to one past the top: all that is bought at it. */
+  private final int[] bought = new int[Price.STEPS + 1];
+
+  private int topSlot;
+
+  /** The slot of step 0, once the lot is boosted. */
+  private int zero;
+
+  private int floor;
+  private int top;
+
+  /** The step of an entry in {@link Lot#curve}. */
+  static int step(int entry) {
+    return entry >>> BYTES_BITS;
+  }
+
+  static int bytes(int entry) {
+    return entry & MAX_BYTES;
+  }
+
+  /**
+   * Values a lot's wants from the levels now held, and drops those that {@code lowestStep} would
+   * not buy. Steps here leave out the lot's boost.
+   *
+   * @return the sum of each want's {@code seconds} times the MSE that it has at the price
+   */
+  float draw(Lot lot, Ladder ladder, int lowestStep, float[] seconds, int price) {
+    int[] bytes = slots;
+    Arrays.fill(bytes, 0);
+    Wants wants = lot.wants;
+    Bidder bidder = lot.book.bidder;
+    SegmentIndex index = ladder.index();
+    int segment = lot.segment;
+    int maxLevel = lot.maxLevel;
+    float distortion = 0;
+    int highest = 0;
+    int kept = 0;
+    for (int want = 0, count = wants.count(); want < count; want++) {
+      int tile = wants.tile(want);
+      int held = bidder.level(segment, tile);
+      long valued =
+          Climb.value(
+              ladder.climb(tile, held), wants.logSeconds(want), Math.max(0, maxLevel - held));
+      distortion += seconds[tile] * index.mse(tile, held + Climb.rungsBought(valued, price));
+      int first = Climb.slot(valued, 0);
+      if (first >= Climb.STEP_ZERO + lowestStep) {
+        wants.keep(want, kept++, held, valued);
+        highest = Math.max(highest, first);
+        for (int rung = 0; rung < Climb.RUNGS; rung++) {
+          bytes[Climb.slot(valued, rung)] += ladder.bytes(tile, held, rung);
+        }
+      }
+    }
+    wants.keepOnly(kept);
+    topSlot = highest;
+    return distortion;
+  }
+
+  /** Raises what has been drawn by the lot's boost, and adds it up down to the lowest price. */
+  void addUp(int lowestPrice, int boost) {
+    floor = lowestPrice;
+    zero = Climb.STEP_ZERO - boost;
+    top = Math.max(floor - 1, topSlot - zero);
+    int total = 0;
+    bought[top + 1] = 0;
+    for (int step = top; step >= floor; step--) {
+      total += slots[zero + step];
+      bought[step] = total;
+    }
+  }
+
+  /** The highest price at which anything is bought. */
+  int top() {
+    return top;
+  }
+
+  /** All that is bought at a price, which is the floor or more. */
+  int bytesAt(int price) {
+    return bought[Math.min(price, top + 1)];
+  }
+
+  /** The lowest price at which the curve asks for no more than this; 0 if it never asks more. */
+  int lowestStepWithin(double ceilingBytes) {
+    int step = floor;
+    while (step <= top && bought[step] > ceilingBytes) {
+      step++;
+    }
+    return step == floor ? 0 : step;
+  }
+
+  /** Writes the lot's entries for the demand table, dearest first. */
+  void copyTo(Lot lot) {
+    // Demand that counted at a price that cannot sell it would hold that price up.
+    int highest =
+        Math.clamp(top + lot.lift - (lot.served ? Lot.REOPEN_STEPS : 0), 0, Price.STEPS - 1);
+    int[] entries = lot.curve;
+    int lift = lot.lift;
+    int lowest = lot.floorStep;
+    int length = 0;
+    for (int step = top; step >= lowest; step--) {
+      int bytes = slots[zero + step];
+      entries[length] = Math.min(highest, step + lift) << BYTES_BITS | Math.min(MAX_BYTES, bytes);
+      length += -bytes >>> 31;
+    }
+    lot.curveLength = length;
+  }
+}
