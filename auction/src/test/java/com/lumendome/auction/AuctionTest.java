@@ -103,6 +103,23 @@ class AuctionTest {
   }
 
   @Test
+  void whatAnEmptySiteSoldCheaplyIsNotOwedWhenItIsFull() {
+    float[] shares = unevenView(new Random(2));
+    Viewer early = site.join("ann", bid -> bid < 20 ? view(bid % 6 * 12, 12, 1) : shares);
+    for (int i = 0; i < 9; i++) {
+      site.join("idle" + i, _ -> view(24, 12, 1)).maxLevel = 1;
+    }
+    site.run(5_000);
+    fill();
+    Viewer late = site.join("bob", _ -> shares);
+    site.run(3_000);
+    early.bytes = 0;
+    late.bytes = 0;
+    site.run(4_000);
+    assertThat((double) early.bytes).isCloseTo((double) late.bytes, withinPercentage(15));
+  }
+
+  @Test
   void inflatedSharesBuyNothingMore() {
     fill();
     Viewer honest = site.join("ann", _ -> view(24, 12, 1));
@@ -139,11 +156,16 @@ class AuctionTest {
   private void fill() {
     Random random = new Random(1);
     for (int i = 0; i < CROWD; i++) {
-      float[] shares = new float[72];
-      for (int tile = 24; tile < 36; tile++) {
-        shares[tile] = random.nextFloat(0.03f, 0.13f);
-      }
+      float[] shares = unevenView(random);
       site.join("v" + i, _ -> shares);
     }
+  }
+
+  private static float[] unevenView(Random random) {
+    float[] shares = new float[Grid.TILES];
+    for (int tile = 24; tile < 36; tile++) {
+      shares[tile] = random.nextFloat(0.03f, 0.13f);
+    }
+    return shares;
   }
 }

@@ -1,8 +1,8 @@
 package com.lumendome.bench;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.auction.BareMarket;
 import com.lumendome.auction.Bidder;
-import com.lumendome.auction.Market;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
@@ -23,7 +23,7 @@ import java.util.Random;
  * The densest round there can be: every viewer has a new bid for all 72 tiles of the next segment,
  * and one clearing sells the whole second.
  */
-final class DenseSite implements Market {
+final class DenseSite implements BareMarket {
   /** A full site's share for one viewer, after its base layer. */
   private static final double VIEWER_BYTES = 430_000;
 
@@ -115,28 +115,8 @@ final class DenseSite implements Market {
   }
 
   @Override
-  public double baseBytesPerSecond() {
-    return 0;
-  }
-
-  @Override
-  public long baseBytes() {
-    return 0;
-  }
-
-  @Override
   public long bytesLeft() {
     return left;
-  }
-
-  @Override
-  public long readAhead(long maxBytes) {
-    return 0;
-  }
-
-  @Override
-  public double readAheadFill() {
-    return 1;
   }
 
   private int cost(int tile, int level) {

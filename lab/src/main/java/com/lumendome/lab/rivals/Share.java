@@ -1,5 +1,6 @@
 package com.lumendome.lab.rivals;
 
+import com.lumendome.auction.BareMarket;
 import com.lumendome.auction.Bidder;
 import com.lumendome.auction.Market;
 import com.lumendome.media.SegmentIndex;
@@ -7,7 +8,7 @@ import com.lumendome.protocol.ViewerMessage.Bid;
 import org.jspecify.annotations.Nullable;
 
 /** One viewer's part of one link, presented as a whole market in which it is the only bidder. */
-final class Share implements Market, Bidder {
+final class Share implements BareMarket, Bidder {
   private final Bidder bidder;
   private final double optimism;
   private long nowUs;
@@ -53,28 +54,6 @@ final class Share implements Market, Bidder {
   @Override
   public long bytesLeft() {
     return (long) Math.max(0, balanceBytes);
-  }
-
-  // The base layer is no part of a share.
-
-  @Override
-  public double baseBytesPerSecond() {
-    return 0;
-  }
-
-  @Override
-  public long baseBytes() {
-    return 0;
-  }
-
-  @Override
-  public long readAhead(long maxBytes) {
-    return 0;
-  }
-
-  @Override
-  public double readAheadFill() {
-    return 1;
   }
 
   @Override

@@ -1,8 +1,8 @@
 package com.lumendome.lab.rivals;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.auction.BareMarket;
 import com.lumendome.auction.Bidder;
-import com.lumendome.auction.Market;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A link with no base layer, on which all tiles of a level are alike. */
-final class FakeSite implements Market {
+final class FakeSite implements BareMarket {
   static final SegmentIndex INDEX =
       new SegmentIndex(
           IntStream.range(0, Grid.LEVELS * Grid.TILES)
@@ -119,27 +119,7 @@ final class FakeSite implements Market {
   }
 
   @Override
-  public double baseBytesPerSecond() {
-    return 0;
-  }
-
-  @Override
-  public long baseBytes() {
-    return 0;
-  }
-
-  @Override
   public long bytesLeft() {
     return Math.max(0, leftBytes);
-  }
-
-  @Override
-  public long readAhead(long maxBytes) {
-    return 0;
-  }
-
-  @Override
-  public double readAheadFill() {
-    return 1;
   }
 }
