@@ -53,9 +53,8 @@ final class Appraiser {
     lot.lift = DemandTable.decay(fromUs - lot.startUs());
     float total = lot.wants.list(seconds);
     int boost = lot.book.account.boostSteps() + (lot.startUs() < fromUs ? ON_SCREEN_STEPS : 0);
-    float distortion = curve.draw(lot, ladder, floor - boost - hardship.maxSteps(), seconds, price);
-    boost += total > 0 ? hardship.steps(distortion / total) : 0;
-    lot.boost = Math.min(Climb.MAX_BOOST_STEPS, boost);
+    float distortion = curve.draw(lot, ladder, floor - boost - Hardship.MAX_STEPS, seconds, price);
+    lot.boost = boost + (total > 0 ? hardship.steps(curve, price, distortion / total, total) : 0);
     post(lot, ladder, fromUs);
   }
 

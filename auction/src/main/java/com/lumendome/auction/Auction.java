@@ -76,7 +76,7 @@ public final class Auction implements Allocator {
     for (int i = 0; i < books.size(); i++) {
       books.get(i).review(desk, nowUs);
     }
-    reservoir.open(market);
+    reservoir.open(market, hardship.habitSteps());
     price = table.clear(nowUs, (int) floor, reservoir);
     floor =
         Math.max(

@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** The bytes that one lot would buy at each price. One curve is drawn again for every lot. */
 final class Curve {
+  /** The bytes of a step are worth between its price and the next. */
+  private static final double HALF_STEP = Math.pow(2, 0.5 / Price.STEPS_PER_OCTAVE);
+
   private static final int BYTES_BITS = 24;
   private static final int MAX_BYTES = (1 << BYTES_BITS) - 1;
 
@@ -67,6 +70,12 @@ final class Curve {
     wants.keepOnly(kept);
     topSlot = highest;
     return distortion;
+  }
+
+  /** The fall in MSE x seconds that a step buys beyond the one above it, before any boost. */
+  float worthAt(int step) {
+    boolean drawn = step >= 0 && Climb.STEP_ZERO + step < Climb.SLOTS;
+    return drawn ? (float) (slots[Climb.STEP_ZERO + step] * Price.perByte(step) * HALF_STEP) : 0;
   }
 
   /** Raises what has been drawn by the lot's boost, and adds it up down to the lowest price. */

@@ -6,25 +6,37 @@ package com.lumendome.auction;
  */
 final class Reservoir implements DemandTable.Supply {
   // The pace rises by so much for an octave below the usual price, and for an empty store.
-  private static final double PER_OCTAVE = 2;
-  private static final double PER_FILL = 1;
-  private static final double TARGET_FILL = 0.4;
+  private static final double PER_OCTAVE = 3;
+  private static final double PER_FILL = 2;
+  private static final double TARGET_FILL = 0.55;
   private static final double MAX_PACE = 2;
   private static final double USUAL_PRICE_S = 6;
 
-  /** The usual price follows a larger move at once, such as a site filling up. */
-  private static final double USUAL_PRICE_BAND = Price.STEPS_PER_OCTAVE / 2.0;
+  /**
+   * A rise counts as it lasts for about this long. If one tick's spike raised the usual price, the
+   * dear seconds after it would look cheap, and be spent on filling the store.
+   */
+  private static final double RECENT_PRICE_S = 1;
+
+  /** The usual price follows a move of more steps than this at once, such as a site filling up. */
+  private static final double USUAL_PRICE_BAND = 2;
 
   /** The pace returns to 1 over this last part of a full or an empty store. */
   private static final double BRIM = 0.125;
 
   private double usualPrice = Double.NaN;
+  private double recentPrice = Double.NaN;
+  private double offset;
   private double owedBytes;
   private double sharpRate;
   private double baseRate;
   private double fill;
 
-  void open(Market market) {
+  /**
+   * @param priceOffset the steps that make this tick's prices comparable with earlier ones
+   */
+  void open(Market market, double priceOffset) {
+    offset = priceOffset;
     sharpRate = market.sharpBytesPerSecond();
     baseRate = market.baseBytesPerSecond();
     fill = market.readAheadFill();
@@ -38,7 +50,7 @@ final class Reservoir implements DemandTable.Supply {
   /** How fast the base layer is sent at a price, where 1 is as fast as it is played. */
   private double pace(int price) {
     double cheapOctaves =
-        Double.isNaN(usualPrice) ? 0 : (usualPrice - price) / Price.STEPS_PER_OCTAVE;
+        Double.isNaN(usualPrice) ? 0 : (usualPrice - (price + offset)) / Price.STEPS_PER_OCTAVE;
     double pace = 1 + PER_OCTAVE * cheapOctaves + PER_FILL * (TARGET_FILL - fill);
     double slowest = Math.max(0, 1 - fill / BRIM);
     double fastest = Math.min(MAX_PACE, 1 + (1 - fill) / BRIM);
@@ -49,14 +61,21 @@ final class Reservoir implements DemandTable.Supply {
   void draw(Market market, int price) {
     double seconds = market.tickUs() / 1e6;
     if (price > 0) {
-      usualPrice =
-          Double.isNaN(usualPrice)
-              ? price
-              : usualPrice + (price - usualPrice) * seconds / USUAL_PRICE_S;
-      usualPrice = Math.clamp(usualPrice, price - USUAL_PRICE_BAND, price + USUAL_PRICE_BAND);
+      follow(price + offset, seconds);
     }
     owedBytes += pace(price) * baseRate * seconds - market.baseBytes();
     owedBytes -= market.readAhead((long) owedBytes);
     owedBytes = Math.clamp(owedBytes, -baseRate / 4 - 1, baseRate / 10 + 1);
+  }
+
+  private void follow(double price, double seconds) {
+    if (Double.isNaN(usualPrice)) {
+      usualPrice = price;
+      recentPrice = price;
+    }
+    usualPrice += (price - usualPrice) * seconds / USUAL_PRICE_S;
+    recentPrice += (price - recentPrice) * seconds / RECENT_PRICE_S;
+    double lasting = Math.min(price, recentPrice);
+    usualPrice = Math.clamp(usualPrice, lasting - USUAL_PRICE_BAND, lasting + USUAL_PRICE_BAND);
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** A link with no base layer, whose viewers bid four times a second and start together at 1 s. */
-final class FakeSite implements BareMarket {
+class FakeSite implements BareMarket {
   private static final long TICK_US = 25_000;
   private static final SegmentIndex INDEX =
       new SegmentIndex(
