@@ -41,6 +41,9 @@ chunk; its peer dropped it, but advanced its head, and a head is a confirmation.
 | The peer declines the chunk, and the tombstone arrives in its stream as usual | Not built: two stores that each hold a chunk that the other has deleted would wait for each other for good. `ReplicationTest` has that story |
 | The peer declines the chunk, and sends the tombstone back at once | Chosen. An older store ignores the new message, and still gets the tombstone from the stream, since it declines nothing |
 
+The random schedules had never asked what a chunk hears after a delete. Now they do, but the old code passes the
+first 100 even so. It fails in `-Dtraces.schedules=1500`, which the new code passes.
+
 ## Group commit on a slow disk
 
 The node's loop runs 64 tasks between ticks when ticks are late. With a sync longer than a tick, that

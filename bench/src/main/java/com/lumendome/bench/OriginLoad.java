@@ -7,10 +7,8 @@ import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.Shelf;
 import java.io.IOException;
@@ -45,12 +43,8 @@ final class OriginLoad implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("lumen-origin");
-    ClusterFile cluster =
-        LocalCluster.of(
-            Settings.defaults(folder), 1, LocalCluster.freePorts(LocalCluster.ports(1)));
     Path file = folder.resolve("cluster.yaml");
-    cluster.write(file);
-    KeyMaker.issueMissing(cluster);
+    ClusterFile cluster = LocalCluster.create(file, 1);
     Digest show =
         new Publisher(cluster.settings().shows()).publish("bench", 1, SEGMENTS, 1, _ -> {}).id();
     for (int segment = 0; segment < SEGMENTS; segment++) {

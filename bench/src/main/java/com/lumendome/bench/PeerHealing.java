@@ -4,12 +4,9 @@ import com.lumendome.lab.run.os.Tool;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.PeerMachine;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
-import com.lumendome.node.keys.KeyMaker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -49,10 +46,8 @@ final class PeerHealing implements Callable<Integer> {
     }
     Tool.run(List.of(), "ip link set lo up");
     Path folder = Files.createTempDirectory("lumen-peers");
-    ClusterFile cluster = LocalCluster.of(Settings.defaults(folder), 1, 7_100);
     Path file = folder.resolve("cluster.yaml");
-    cluster.write(file);
-    KeyMaker.issueMissing(cluster);
+    LocalCluster.create(file, 1);
     try (Node site = new Node(file, "s1", Role.EDGE);
         Node echo = new Node(file, "registrar1", Role.REGISTRAR)) {
       site.start();

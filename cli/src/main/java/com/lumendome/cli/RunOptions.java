@@ -1,7 +1,7 @@
 package com.lumendome.cli;
 
 import com.lumendome.lab.run.RunPlan;
-import com.lumendome.media.BadInputException;
+import com.lumendome.lab.sim.Settings;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,9 +30,7 @@ final class RunOptions {
   boolean plain;
 
   RunPlan plan(double slowdown) {
-    if (!(linkScale >= 0.01 && linkScale <= 100)) {
-      throw new BadInputException("--link-scale is from 0.01 to 100, not " + linkScale);
-    }
+    Settings.checkLinkScale(linkScale);
     return new RunPlan(scenario, policy, policies.jars, linkScale, plain, slowdown);
   }
 }

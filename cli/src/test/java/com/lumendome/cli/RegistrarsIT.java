@@ -10,9 +10,7 @@ import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
@@ -44,9 +42,7 @@ class RegistrarsIT {
 
   @Test
   void aSeatNeedsAMajorityOutlivesRestartsAndFollowsTheNewestConnection() throws Exception {
-    cluster = LocalCluster.of(Settings.defaults(folder), 2, LocalCluster.freePorts(12));
-    cluster.write(file());
-    KeyMaker.issueMissing(cluster);
+    cluster = LocalCluster.create(file(), 2);
     try (Children children = new Children();
         Node first = new Node(file(), cluster.sites().get(0).id(), Role.EDGE);
         Node second = new Node(file(), cluster.sites().get(1).id(), Role.EDGE);

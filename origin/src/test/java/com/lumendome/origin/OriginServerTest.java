@@ -11,10 +11,8 @@ import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import java.io.IOException;
@@ -42,12 +40,8 @@ class OriginServerTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    ClusterFile cluster =
-        LocalCluster.of(
-            Settings.defaults(folder), 1, LocalCluster.freePorts(LocalCluster.ports(1)));
     Path file = folder.resolve("cluster.yaml");
-    cluster.write(file);
-    KeyMaker.issueMissing(cluster);
+    ClusterFile cluster = LocalCluster.create(file, 1);
     origin = new Node(file, "origin2", Role.ORIGIN);
     OriginServer.install(origin);
     origin.start();

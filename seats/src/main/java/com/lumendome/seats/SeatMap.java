@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Settings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,10 +22,9 @@ public record SeatMap(List<List<String>> groups, long leaseUs) {
    * The longest lease of any map, and the usual one. A registrar that starts cannot know which map
    * it served before, so it waits this long.
    */
-  public static final long MAX_LEASE_US = 1_200_000;
+  public static final long MAX_LEASE_US = Settings.MAX_LEASE_MS * 1_000L;
 
-  /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
-  public static final long MIN_LEASE_US = 200_000;
+  public static final long MIN_LEASE_US = Settings.MIN_LEASE_MS * 1_000L;
 
   /** The part of a lease that a site gives up, so that every clock may run 1% fast or slow. */
   private static final double DRIFT_MARGIN = 0.02;

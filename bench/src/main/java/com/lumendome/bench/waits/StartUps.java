@@ -16,7 +16,6 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginServer;
@@ -74,15 +73,8 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
   }
 
   static void nodes(Stopwatch watch, Path folder, int scale) throws Exception {
-    // Only the first site is ever started, and only its neighbors could be dialed.
-    ClusterFile cluster =
-        LocalCluster.of(
-            Settings.defaults(folder),
-            SITES * scale,
-            LocalCluster.freePorts(LocalCluster.ports(SITES * scale)));
     Path file = folder.resolve("cluster.yaml");
-    cluster.write(file);
-    KeyMaker.issueMissing(cluster);
+    ClusterFile cluster = LocalCluster.create(file, SITES * scale);
     String sites = cell("%,d sites", SITES * scale);
     try (OperatorClient operator = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       StartUps startUps = new StartUps(watch, file, cluster, operator);

@@ -13,13 +13,18 @@ import java.util.List;
 public record Settings(
     Policy policy, double linkScale, int threads, Weather weather, List<Antic> antics) {
   public Settings {
-    if (!(linkScale >= 0.01 && linkScale <= 100)) {
-      throw new BadInputException("a link scale is 0.01 to 100, not " + linkScale);
-    }
+    checkLinkScale(linkScale);
     if (threads < 1) {
       throw new BadInputException("a simulation needs at least one thread, not " + threads);
     }
     antics = List.copyOf(antics);
+  }
+
+  /** For real runs too. */
+  public static void checkLinkScale(double linkScale) {
+    if (!(linkScale >= 0.01 && linkScale <= 100)) {
+      throw new BadInputException("--link-scale: a link scale is 0.01 to 100, not " + linkScale);
+    }
   }
 
   /** In calm weather, with viewers that just watch. */

@@ -51,7 +51,9 @@ final class ClusterReader {
         root.find("byte_scale")
             .map(v -> v.number(Settings.MIN_BYTE_SCALE, 1))
             .orElse(usual.byteScale()),
-        root.find("lease_ms").map(v -> v.integer(200, 1_200)).orElse(usual.leaseMs()),
+        root.find("lease_ms")
+            .map(v -> v.integer(Settings.MIN_LEASE_MS, Settings.MAX_LEASE_MS))
+            .orElse(usual.leaseMs()),
         root.find("ticket_life_s")
             .map(v -> v.integer(Settings.MIN_TICKET_LIFE_S, Settings.MAX_TICKET_LIFE_S))
             .orElse(usual.ticketLifeS()),

@@ -1,8 +1,11 @@
 package com.lumendome.node.config;
 
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.keys.KeyMaker;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,6 +40,15 @@ public final class LocalCluster {
       specs.add(new SiteSpec(edge, Address.loopback(ports.getAsInt()), 10_000, neighbors));
     }
     return new ClusterFile(settings, origins, List.of(registrars), List.of(traces), specs);
+  }
+
+  /** Writes the file and keys of a cluster on free ports, with the default settings. */
+  public static ClusterFile create(Path file, int sites) throws IOException {
+    ClusterFile cluster =
+        of(Settings.defaults(AtomicFiles.folderOf(file)), sites, freePorts(ports(sites)));
+    cluster.write(file);
+    KeyMaker.issueMissing(cluster);
+    return cluster;
   }
 
   public static int ports(int sites) {

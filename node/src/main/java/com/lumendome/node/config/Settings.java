@@ -21,6 +21,11 @@ public record Settings(
     int ticketLifeS,
     String crowdMapViewers) {
   public static final double MIN_BYTE_SCALE = 1e-6;
+
+  /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
+  public static final int MIN_LEASE_MS = 200;
+
+  public static final int MAX_LEASE_MS = 1_200;
   public static final int MIN_TICKET_LIFE_S = 2;
   public static final int MAX_TICKET_LIFE_S = 7 * 86_400;
 
@@ -32,7 +37,7 @@ public record Settings(
         folder.resolve("shows"),
         Security.TLS,
         1,
-        1_200,
+        MAX_LEASE_MS,
         3_600,
         "");
   }

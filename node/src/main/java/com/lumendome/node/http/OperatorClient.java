@@ -3,6 +3,7 @@ package com.lumendome.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes HTTP requests of nodes with the operator credential. Calls block, and any thread may make
@@ -25,6 +28,9 @@ public final class OperatorClient implements AutoCloseable {
   private final Duration timeout;
   private final String token;
   private final HttpClient client;
+
+  /** The dashboard asks every node twice a second, and the cluster file finds one by a search. */
+  private final Map<String, Member> members = new ConcurrentHashMap<>();
 
   /** {@code timeout} bounds the wait for the start of an answer. */
   public OperatorClient(ClusterFile cluster, Duration timeout) {
@@ -72,7 +78,8 @@ public final class OperatorClient implements AutoCloseable {
   /** For answers too large to hold. The caller closes the stream. */
   public InputStream open(String node, String method, String path, byte[] body) throws IOException {
     String base =
-        (cluster.settings().tls() ? "https://" : "http://") + cluster.member(node).address();
+        (cluster.settings().tls() ? "https://" : "http://")
+            + members.computeIfAbsent(node, cluster::member).address();
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(base + path))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
