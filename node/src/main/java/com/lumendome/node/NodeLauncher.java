@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The command lines that start this program again, as a node or a tool, with JVM options to suit. A
@@ -22,6 +23,14 @@ public final class NodeLauncher {
 
   public static final int SMALL_CACHE_MB = 256;
 
+  private static final List<String> COMMON =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "-Dio.netty.leakDetection.level=disabled");
+
   private static final List<String> SMALL =
       List.of(
           "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=2");
@@ -32,15 +41,21 @@ public final class NodeLauncher {
   private static final List<String> LARGE =
       List.of(
           "-XX:+UseShenandoahGC",
-          // The cache is arrays of about 600 kB, which would waste much of a smaller region.
+          // Its control thread would otherwise wake every millisecond.
           "-XX:+UnlockExperimentalVMOptions",
-          "-XX:ShenandoahRegionSize=8m",
+          "-XX:ShenandoahControlIntervalMin=5",
           "-XX:+UseTransparentHugePages",
           "-XX:+AlwaysPreTouch",
           "-XX:TrimNativeHeapInterval=5000");
 
-  /** An edge's heap beyond its cache. */
+  /** Of an edge's cache, the part that is on its heap: the indexes. */
+  public static final double EDGE_HEAP_SHARE = 3.0 / 16;
+
+  /** An edge's heap beyond that. */
   private static final int EDGE_HEAP_MB = 512;
+
+  /** The most that an edge's sockets take outside the heap, where the rest of its cache is. */
+  private static final int EDGE_BUFFERS_MB = 2_048;
 
   private NodeLauncher() {}
 
@@ -61,15 +76,17 @@ public final class NodeLauncher {
     return command;
   }
 
+  /** The JVM options of {@link #command}, for a node that no launcher starts. */
+  public static List<String> options(ClusterFile cluster, String id) {
+    return Stream.concat(COMMON.stream(), jvmOptions(cluster, cluster.member(id)).stream())
+        .toList();
+  }
+
   /** Any subcommand. {@code LUMEN_JAVA_OPTS} comes after the given options, and so wins. */
   public static List<String> java(List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-XX:+ExitOnOutOfMemoryError");
-    command.add("-XX:-UsePerfData");
-    command.add("-Dio.netty.leakDetection.level=disabled");
+    command.addAll(COMMON);
     command.addAll(jvmOptions);
     String extra = System.getenv().getOrDefault("LUMEN_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
@@ -113,14 +130,15 @@ public final class NodeLauncher {
   }
 
   private static List<String> edgeOptions(ClusterFile cluster, String id) {
-    int heapMb = cluster.site(id).cacheMemoryMb() + EDGE_HEAP_MB;
+    int cacheMb = cluster.site(id).cacheMemoryMb();
+    int heapMb = (int) (cacheMb * EDGE_HEAP_SHARE) + EDGE_HEAP_MB;
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
     if (!isSmallEdge(cluster, id)) {
       // A heap that grows touches each new region while it holds the lock that allocation needs.
       options.add("-Xms" + heapMb + "m");
     }
     options.add("-Xmx" + heapMb + "m");
-    options.add("-XX:MaxDirectMemorySize=2g");
+    options.add("-XX:MaxDirectMemorySize=" + (cacheMb + EDGE_BUFFERS_MB) + "m");
     return options;
   }
 }

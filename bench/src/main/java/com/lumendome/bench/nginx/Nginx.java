@@ -1,6 +1,7 @@
 package com.lumendome.bench.nginx;
 
 import static com.lumendome.bench.nginx.NginxSite.SITE;
+import static com.lumendome.node.config.SiteSpec.MBPS_A_VIEWER;
 
 import com.lumendome.bench.Bench;
 import com.lumendome.bench.nginx.TileFiles.Wanted;
@@ -38,8 +39,6 @@ import tools.jackson.databind.JsonNode;
 /** Prints a row for each way of filling one site's link. */
 @Command(name = "nginx", description = "Compares the edge's CPU with nginx's, on the same link.")
 public final class Nginx implements Callable<Integer> {
-  private static final double MBPS_A_VIEWER = 5;
-
   /** Of a viewer's 625 kB a second, what leaves the link as full as the edge does. */
   private static final int BYTES_A_SECOND = 578_000;
 

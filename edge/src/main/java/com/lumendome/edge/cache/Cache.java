@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -51,15 +52,23 @@ public final class Cache implements Library, AutoCloseable {
   private final CacheThread thread = new CacheThread();
   private final ExecutorService verifiers =
       Executors.newFixedThreadPool(VERIFIERS, new DefaultThreadFactory("cache-verify", true));
+  private final Memory memory;
   private final Disk disk;
   private final Fetcher fetcher;
   private final Loader loader;
   private final Demand demand;
 
-  public Cache(Path folder, CacheLimits limits, MeterRegistry meters) throws IOException {
+  /**
+   * @param afterReaders runs a task once no payload that the site has been given so far is in use
+   */
+  public Cache(Path folder, CacheLimits limits, Executor afterReaders, MeterRegistry meters)
+      throws IOException {
+    memory =
+        new Memory(
+            limits.memoryBytes(), task -> afterReaders.execute(() -> thread.execute(task)), meters);
     disk = new Disk(folder, limits.diskBytes(), meters);
     fetcher = new Fetcher(limits, thread, verifiers, meters);
-    loader = new Loader(thread, fetcher, new Memory(limits.memoryBytes(), meters), disk);
+    loader = new Loader(thread, fetcher, memory, disk);
     demand = new Demand(thread, loader, meters);
   }
 
@@ -120,7 +129,7 @@ public final class Cache implements Library, AutoCloseable {
         .thenComposeAsync(
             cached ->
                 loader
-                    .pieces(cached, Pieces.between(0, Pieces.IN_SEGMENT - 1), Need.AHEAD)
+                    .pieces(cached, Pieces.ALL, Need.AHEAD)
                     .thenCompose(
                         pieces ->
                             disk.complete(cached, pieces)
@@ -135,6 +144,11 @@ public final class Cache implements Library, AutoCloseable {
       bytes += Grid.sphereBytes(level) * manifest.byteScale();
     }
     return (long) (bytes * manifest.segments());
+  }
+
+  /** From origins and neighbors, since the start. */
+  public long fetchedBytes() {
+    return fetcher.fetchedBytes.get();
   }
 
   public long diskLimitBytes() {
@@ -171,7 +185,8 @@ public final class Cache implements Library, AutoCloseable {
         : loader
             .catalog(id, need)
             .thenApply(
-                catalog -> shows.computeIfAbsent(id, _ -> new CachedShow(id, catalog, demand)));
+                catalog ->
+                    shows.computeIfAbsent(id, _ -> new CachedShow(id, catalog, memory, demand)));
   }
 
   private <T> CompletableFuture<T> onThread(Supplier<CompletableFuture<T>> task) {

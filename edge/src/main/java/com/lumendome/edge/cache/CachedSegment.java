@@ -2,14 +2,12 @@ package com.lumendome.edge.cache;
 
 import com.lumendome.media.Bytes;
 import com.lumendome.media.SegmentIndex;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** A segment's index, and those of its {@link Pieces} that are in memory. */
 final class CachedSegment {
@@ -17,8 +15,8 @@ final class CachedSegment {
   final int number;
   final SegmentIndex index;
 
-  /** Written by the cache's thread. */
-  final AtomicReferenceArray<Bytes> pieces = new AtomicReferenceArray<>(Pieces.IN_SEGMENT);
+  /** For each piece its place and its last use, side by side: a lookup needs both. */
+  private final AtomicLongArray pieces = new AtomicLongArray(2 * Pieces.IN_SEGMENT);
 
   /** Where each piece is in the segment's file, or 0. Written by the disk's thread. */
   final AtomicIntegerArray diskOffsets;
@@ -30,16 +28,11 @@ final class CachedSegment {
   /** The cache's thread has yet to look at a raised flag. */
   final AtomicBoolean unread = new AtomicBoolean();
 
-  // Hints for eviction, from any thread.
+  /** A hint for eviction, from any thread. */
   volatile long usedAtMs;
-  final AtomicLongArray pieceUsedAtMs = new AtomicLongArray(Pieces.IN_SEGMENT);
 
-  // The cache's thread only.
+  /** The cache's thread only. */
   final Map<Integer, Batch> running = new HashMap<>();
-  long baseBytes;
-
-  /** The sharp tiles in memory, by the fetch that brought them: they share its array. */
-  final List<Pieces> sharp = new ArrayList<>();
 
   /** The fetch that will bring some pieces. */
   record Batch(Pieces pieces, Fetch<List<Bytes>> fetch) {}
@@ -55,7 +48,25 @@ final class CachedSegment {
     if (usedAtMs < nowMs) {
       usedAtMs = nowMs;
     }
-    pieceUsedAtMs.setOpaque(piece, nowMs);
+    pieces.setOpaque(2 * piece + 1, nowMs);
+  }
+
+  long usedAtMs(int piece) {
+    return pieces.getOpaque(2 * piece + 1);
+  }
+
+  boolean has(int piece) {
+    return place(piece) != Slabs.NOWHERE;
+  }
+
+  /** Where a piece is in the {@link Slabs}. */
+  long place(int piece) {
+    return pieces.get(2 * piece);
+  }
+
+  /** The cache's thread only. */
+  void place(int piece, long place) {
+    pieces.setRelease(2 * piece, place);
   }
 
   void lowerFlags(int piece) {

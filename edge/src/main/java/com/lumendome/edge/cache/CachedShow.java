@@ -8,7 +8,7 @@ import com.lumendome.media.SegmentIndex;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The site's view of a show. A hit is two array reads; a miss is passed on once. */
+/** The site's view of a show. A hit takes no lock; a miss is passed on once. */
 final class CachedShow implements Library.Show {
   final Digest id;
 
@@ -19,13 +19,15 @@ final class CachedShow implements Library.Show {
   final Flags missed;
 
   private final Catalog catalog;
+  private final Memory memory;
   private final Demand demand;
   private final ReadAhead readAhead;
 
-  CachedShow(Digest id, Catalog catalog, Demand demand) {
+  CachedShow(Digest id, Catalog catalog, Memory memory, Demand demand) {
     int length = catalog.manifest().segments();
     this.id = id;
     this.catalog = catalog;
+    this.memory = memory;
     this.demand = demand;
     segments = new AtomicReferenceArray<>(length);
     missed = new Flags(length);
@@ -64,7 +66,7 @@ final class CachedShow implements Library.Show {
   public void expect(int segment, int tile, int level) {
     int piece = Pieces.piece(tile, level);
     CachedSegment cached = use(segment, piece);
-    if (cached != null && cached.pieces.get(piece) == null && cached.expected.raise(piece)) {
+    if (cached != null && !cached.has(piece) && cached.expected.raise(piece)) {
       demand.flagged(cached);
     }
   }
@@ -78,7 +80,7 @@ final class CachedShow implements Library.Show {
     if (cached == null) {
       return null;
     }
-    Payload payload = cached.pieces.get(piece);
+    Payload payload = memory.lend(cached, piece);
     if (payload == null && cached.missed.raise(piece)) {
       demand.missed(cached, piece);
     }

@@ -39,8 +39,7 @@ final class Demand {
             loader
                 .segment(show, segment, Need.NOW)
                 // The site asks for the base layer next, so this saves a newcomer a tick.
-                .thenAccept(
-                    cached -> loader.request(cached, piece -> piece == Pieces.BASE, Need.NOW))
+                .thenAccept(cached -> loader.request(cached, Pieces.BASE_LAYER, Need.NOW))
                 .whenComplete(
                     (_, failure) ->
                         thread.after(
@@ -57,8 +56,8 @@ final class Demand {
       thread.gather(
           () -> {
             segment.unread.set(false);
-            loader.request(segment, segment.missed::isRaised, Need.NOW);
-            loader.request(segment, segment.expected::isRaised, Need.AHEAD);
+            loader.request(segment, new Pieces(segment.missed.raised()), Need.NOW);
+            loader.request(segment, new Pieces(segment.expected.raised()), Need.AHEAD);
           });
     }
   }

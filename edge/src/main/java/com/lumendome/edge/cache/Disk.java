@@ -1,7 +1,9 @@
 package com.lumendome.edge.cache;
 
+import static com.lumendome.node.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.lumendome.edge.site.TokenBucket;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
@@ -39,6 +41,13 @@ final class Disk implements AutoCloseable {
   /** What a queued write is counted as, on top of its bytes: it keeps its segment in memory. */
   private static final int WRITE_OVERHEAD_BYTES = 8_192;
 
+  /**
+   * Sharp tiles may take half of the disk at once, and then the whole of it in this time. Any
+   * faster, they would be gone before they are wanted again, and take read-ahead and warmed shows
+   * along.
+   */
+  private static final double TURNOVER_S = 300;
+
   private final Path folder;
   private final DiskSpace space;
   private final ExecutorService readers =
@@ -54,6 +63,7 @@ final class Disk implements AutoCloseable {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Counter readBytes;
   private final Counter skippedWrites;
+  private final TokenBucket sharpBytes; // the cache's thread only
   private boolean failing; // the writer only
 
   private interface FileTask<T> {
@@ -63,6 +73,7 @@ final class Disk implements AutoCloseable {
   Disk(Path folder, long limitBytes, MeterRegistry meters) throws IOException {
     this.folder = folder;
     space = new DiskSpace(folder, limitBytes);
+    sharpBytes = new TokenBucket(limitBytes / TURNOVER_S, limitBytes / 2.0, nowUs());
     meters.gauge("lumen.cache.disk.bytes", space, DiskSpace::bytes);
     readBytes = meters.counter("lumen.cache.disk.read.bytes");
     skippedWrites = meters.counter("lumen.cache.disk.writes.skipped");
@@ -119,13 +130,16 @@ final class Disk implements AutoCloseable {
     }
   }
 
-  /** Stores pieces, unless the disk is behind. */
+  /** Stores pieces, unless the disk is behind or turns over too fast. */
   void offer(CachedSegment segment, Pieces which, List<Bytes> pieces) {
-    if (hasRoom(MAX_QUEUED_WRITE_BYTES / (which.sharp() ? 2 : 1))) {
-      write(
-          nameOf(segment),
-          which.bytes(segment.index),
-          file -> SegmentFile.append(file, segment, which, pieces));
+    int bytes = which.bytes(segment.index);
+    if (!hasRoom(MAX_QUEUED_WRITE_BYTES / (which.sharp() ? 2 : 1))) {
+      return;
+    }
+    if (which.sharp() && !sharpBytes.take(bytes, nowUs())) {
+      skippedWrites.increment();
+    } else {
+      write(nameOf(segment), bytes, file -> SegmentFile.append(file, segment, which, pieces));
     }
   }
 

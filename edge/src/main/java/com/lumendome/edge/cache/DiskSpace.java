@@ -1,16 +1,18 @@
 package com.lumendome.edge.cache;
 
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the cache's files within their limit, by deleting those that were used longest ago. */
@@ -35,14 +37,20 @@ final class DiskSpace {
     this.folder = folder;
     this.limitBytes = limitBytes;
     List<Found> found = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(Files.createDirectories(folder), 2)) {
-      for (Path file : files.toList()) {
-        String name = folder.relativize(file).toString();
-        if (OURS.matcher(name).matches()) {
-          found.add(new Found(name, Files.readAttributes(file, BasicFileAttributes.class)));
-        }
-      }
-    }
+    Files.walkFileTree(
+        Files.createDirectories(folder),
+        Set.of(),
+        2,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            String name = folder.relativize(file).toString();
+            if (OURS.matcher(name).matches()) {
+              found.add(new Found(name, attributes));
+            }
+            return FileVisitResult.CONTINUE;
+          }
+        });
     found.sort(Comparator.comparing(file -> file.attributes().lastModifiedTime()));
     for (Found file : found) {
       wrote(file.name(), file.attributes().size());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ final class Fetcher {
 
   /** A sharp tile that has queued this long may be past its time. If not, the site asks again. */
   private static final long SHARP_STALE_MS = 500;
+
+  /** Hashing this much takes about as long as waking another thread to do it. */
+  private static final int QUICK_BYTES = 32 << 10;
+
+  /** From every remote source. Any thread may read it. */
+  final AtomicLong fetchedBytes = new AtomicLong();
 
   /** Each lane's bytes in flight cross a 1 Gbps path in about the fetcher's patience. */
   private final Lane baseLane = new Lane(48, 8 << 20);
@@ -193,7 +200,8 @@ final class Fetcher {
     fetch.unanswered++;
     source
         .get(fetch.part)
-        .thenApplyAsync(bytes -> new Answer<>(fetch.verify.apply(bytes), bytes.length), workers)
+        .thenApplyAsync(
+            bytes -> new Answer<>(fetch.verify.apply(bytes), bytes.length), verifierOf(fetch.part))
         .whenCompleteAsync(
             (answer, failure) -> {
               fetch.unanswered--;
@@ -206,9 +214,14 @@ final class Fetcher {
             thread);
   }
 
+  private Executor verifierOf(Part part) {
+    return part.isWhole() || part.length() > QUICK_BYTES ? workers : thread;
+  }
+
   private <T> void succeeded(Fetch<T> fetch, @Nullable Remote remote, Answer<T> answer) {
     if (remote != null) {
       remote.answered(answer.bytes(), CacheThread.nowMs());
+      fetchedBytes.addAndGet(answer.bytes());
     }
     if (end(fetch)) {
       fetch.fromDisk = remote == null;

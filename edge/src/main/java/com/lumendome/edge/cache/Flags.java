@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache;
 
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A fixed set of bits that any thread may use. Raising a raised flag costs one read. */
@@ -10,7 +12,14 @@ final class Flags {
     words = new AtomicLongArray(Math.ceilDiv(size, Long.SIZE));
   }
 
-  boolean isRaised(int flag) {
+  /** Those that are raised, in rising order. */
+  int[] raised() {
+    long[] copy = new long[words.length()];
+    Arrays.setAll(copy, words::get);
+    return BitSet.valueOf(copy).stream().toArray();
+  }
+
+  private boolean isRaised(int flag) {
     return (words.get(flag / Long.SIZE) & 1L << flag) != 0;
   }
 

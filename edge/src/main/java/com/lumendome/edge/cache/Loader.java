@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -86,14 +85,16 @@ final class Loader {
   }
 
   /** Starts to fetch the wanted pieces that are neither in memory nor on their way. */
-  void request(CachedSegment segment, IntPredicate wanted, Need need) {
-    if (wanted.test(Pieces.BASE) && !isComing(segment, Pieces.BASE, need)) {
-      fetch(segment, new Pieces(Pieces.BASE), need);
-    }
+  void request(CachedSegment segment, Pieces wanted, Need need) {
     List<Integer> onDisk = new ArrayList<>();
     List<Integer> elsewhere = new ArrayList<>();
-    for (int piece = Pieces.BASE + 1; piece < Pieces.IN_SEGMENT; piece++) {
-      if (wanted.test(piece) && !isComing(segment, piece, need)) {
+    for (int piece : wanted.numbers()) {
+      if (isComing(segment, piece, need)) {
+        continue;
+      }
+      if (piece == Pieces.BASE) {
+        fetch(segment, Pieces.BASE_LAYER, need);
+      } else {
         (segment.diskOffsets.get(piece) > 0 ? onDisk : elsewhere).add(piece);
       }
     }
@@ -102,7 +103,7 @@ final class Loader {
   }
 
   CompletableFuture<List<Bytes>> pieces(CachedSegment segment, Pieces which, Need need) {
-    request(segment, piece -> Arrays.binarySearch(which.numbers(), piece) >= 0, need);
+    request(segment, which, need);
     List<CompletableFuture<Bytes>> pieces =
         Arrays.stream(which.numbers()).mapToObj(piece -> coming(segment, piece)).toList();
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new))
@@ -111,9 +112,9 @@ final class Loader {
 
   /** Sees to it that the base layer can be had with no other node. */
   CompletableFuture<?> secureBase(CachedSegment segment) {
-    return segment.diskOffsets.get(Pieces.BASE) != 0
+    return segment.diskOffsets.get(Pieces.BASE) != 0 || segment.has(Pieces.BASE)
         ? completedFuture(segment)
-        : pieces(segment, new Pieces(Pieces.BASE), Need.AHEAD);
+        : pieces(segment, Pieces.BASE_LAYER, Need.AHEAD);
   }
 
   private static Manifest manifest(Digest show, byte[] bytes) {
@@ -176,7 +177,7 @@ final class Loader {
   }
 
   private boolean isComing(CachedSegment segment, int piece, Need need) {
-    if (segment.pieces.get(piece) != null) {
+    if (segment.has(piece)) {
       segment.lowerFlags(piece);
       return true;
     }
@@ -187,10 +188,10 @@ final class Loader {
     return batch != null;
   }
 
-  private static CompletableFuture<Bytes> coming(CachedSegment segment, int piece) {
+  private CompletableFuture<Bytes> coming(CachedSegment segment, int piece) {
     Batch batch = segment.running.get(piece);
     if (batch == null) {
-      return completedFuture(segment.pieces.get(piece));
+      return completedFuture(memory.copy(segment, piece));
     }
     int position = Arrays.binarySearch(batch.pieces().numbers(), piece);
     return batch.fetch().settled().thenApply(all -> all.get(position));

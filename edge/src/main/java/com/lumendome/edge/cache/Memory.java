@@ -1,25 +1,33 @@
 package com.lumendome.edge.cache;
 
+import static com.lumendome.edge.cache.Slabs.NOWHERE;
+
+import com.lumendome.edge.cache.Slabs.Slab;
+import com.lumendome.edge.cache.Slabs.Tenant;
 import com.lumendome.media.Bytes;
+import com.lumendome.node.NodeLauncher;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what is in memory within its limit, by dropping what was used longest ago. A policy that
- * admits by frequency would turn away exactly what was read ahead. The cache's thread only.
+ * Keeps what is in memory within its limit. Pieces leave in the order they came, but one that was
+ * used lately goes round again. A policy that admits by frequency would turn away exactly what was
+ * read ahead. The cache's thread only, but for {@link #lend}.
  */
 final class Memory {
-  /** A decoded index with its hash trees, and the segment's own tables. */
-  static final int SEGMENT_BYTES = 43_000;
+  /** An index with its hash trees and tables, on the heap. */
+  static final int SEGMENT_BYTES = 46_000;
 
-  private static final int PIECE_OVERHEAD_BYTES = 96;
+  /** Any edge's heap has room for this many bytes of indexes, however small its share is. */
+  private static final long LEAST_INDEX_BYTES = 128 << 20;
 
   /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
   private static final long BASE_GRACE_MS = 5_000;
@@ -27,29 +35,71 @@ final class Memory {
   /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */
   private static final long AHEAD_AGE_MS = 2 * BASE_GRACE_MS;
 
-  /** Each eviction sorts everything, so it frees a tenth at once. */
-  private static final double KEPT_SHARE = 0.9;
+  /** Kept empty: an emptied slab waits about a tick for its readers, and fetches keep coming. */
+  private static final double RESERVE_SHARE = 0.04;
+
+  private static final int LEAST_RESERVE_SLABS = 4;
+
+  /** Of one slab, the most that goes round again, so that emptying it always makes room. */
+  private static final double KEPT_SHARE = 0.75;
+
+  /** Evicting indexes looks at all of them, so it frees this much of their limit at once. */
+  private static final double INDEX_STEP = 0.1;
+
+  private static final long INDEX_SWEEP_MS = 1_000;
 
   private final long limitBytes;
+  private final long heapBytes;
+  private final long reserveBytes;
+  private final Slabs slabs;
   private final Set<CachedSegment> resident = new HashSet<>();
   private final AtomicLong bytes = new AtomicLong();
   private final Counter evictedBytes;
+  private final Counter skippedBytes;
+  private long sweptAtMs = CacheThread.nowMs();
 
-  /** Some sharp tiles of a segment, or if null all of it. */
-  private record Candidate(CachedSegment segment, @Nullable Pieces sharp, long usedAtMs) {}
+  /** A segment, and its last use when it was looked at: a sort needs keys that stand still. */
+  private record Use(CachedSegment segment, long atMs) {}
 
-  Memory(long limitBytes, MeterRegistry meters) {
-    this.limitBytes = limitBytes;
+  /** See {@link Slabs#Slabs} for {@code afterReaders}. */
+  Memory(long limitBytes, Executor afterReaders, MeterRegistry meters) {
+    slabs = new Slabs(limitBytes, afterReaders);
+    this.limitBytes = Math.min(limitBytes, slabs.maxBytes());
+    heapBytes = (long) (this.limitBytes * NodeLauncher.EDGE_HEAP_SHARE);
+    reserveBytes =
+        Math.max(
+            (long) (this.limitBytes * RESERVE_SHARE),
+            (long) LEAST_RESERVE_SLABS * slabs.slabBytes());
     meters.gauge("lumen.cache.memory.bytes", bytes);
     evictedBytes = meters.counter("lumen.cache.memory.evicted.bytes");
+    skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");
+  }
+
+  /** A piece where it lies, for a reader that {@code afterReaders} waits for. */
+  @Nullable Bytes lend(CachedSegment segment, int piece) {
+    long place = segment.place(piece);
+    return place == NOWHERE ? null : slabs.read(place);
+  }
+
+  /** A piece that is in memory, for the caller to keep. */
+  Bytes copy(CachedSegment segment, int piece) {
+    Bytes lent = slabs.read(segment.place(piece));
+    return new Bytes(ByteBuffer.allocate(lent.length()).put(lent.buffer()).flip());
   }
 
   void add(CachedSegment segment, Need need) {
+    if (indexBytes() + SEGMENT_BYTES > indexLimitBytes()) {
+      resident.stream()
+          .map(held -> new Use(held, held.usedAtMs))
+          .sorted(Comparator.comparingLong(Use::atMs))
+          .limit((long) Math.ceil(resident.size() * INDEX_STEP))
+          .toList()
+          .forEach(use -> drop(use.segment()));
+    }
     segment.usedAtMs = CacheThread.nowMs() - (need.now() ? 0 : AHEAD_AGE_MS);
-    segment.baseBytes = SEGMENT_BYTES;
     resident.add(segment);
     segment.show.segments.set(segment.number, segment);
-    grow(SEGMENT_BYTES);
+    makeRoom();
   }
 
   /** Does nothing if the segment has been evicted meanwhile. */
@@ -57,69 +107,93 @@ final class Memory {
     if (!resident.contains(segment)) {
       return;
     }
+    if (which.sharp()) {
+      segment.usedAtMs = CacheThread.nowMs();
+    }
     for (int i = 0; i < pieces.size(); i++) {
-      segment.pieces.set(which.numbers()[i], pieces.get(i));
-    }
-    long added = weight(segment, which);
-    if (!which.sharp()) {
-      segment.baseBytes += added;
-    } else {
-      segment.sharp.add(which);
-      segment.touch(which.numbers()[0], CacheThread.nowMs());
-    }
-    grow(added);
-  }
-
-  private void grow(long added) {
-    if (bytes.get() + added > limitBytes) {
-      evict(bytes.get() + added - (long) (limitBytes * KEPT_SHARE));
-    }
-    bytes.addAndGet(added);
-  }
-
-  private void evict(long wantedBytes) {
-    List<Candidate> candidates = new ArrayList<>(4 * resident.size());
-    for (CachedSegment segment : resident) {
-      candidates.add(new Candidate(segment, null, segment.usedAtMs + BASE_GRACE_MS));
-      for (Pieces sharp : segment.sharp) {
-        long usedAtMs = Long.MIN_VALUE;
-        for (int piece : sharp.numbers()) {
-          usedAtMs = Math.max(usedAtMs, segment.pieceUsedAtMs.getOpaque(piece));
-        }
-        candidates.add(new Candidate(segment, sharp, usedAtMs));
+      if (!put(segment, which.numbers()[i], pieces.get(i))) {
+        skippedBytes.increment(pieces.get(i).length());
       }
     }
-    candidates.sort(Comparator.comparingLong(Candidate::usedAtMs));
-    long freed = 0;
-    for (int i = 0; i < candidates.size() && freed < wantedBytes; i++) {
-      Candidate oldest = candidates.get(i);
-      freed += oldest.sharp == null ? drop(oldest.segment) : drop(oldest.segment, oldest.sharp);
-    }
-    bytes.addAndGet(-freed);
-    evictedBytes.increment((double) freed);
+    makeRoom();
   }
 
-  private long drop(CachedSegment segment) {
-    long freed = segment.baseBytes;
-    for (Pieces sharp : List.copyOf(segment.sharp)) {
-      freed += drop(segment, sharp);
+  /** If the reserve has run out, a sharp tile is left out. The site will ask for it again. */
+  private boolean put(CachedSegment segment, int piece, Bytes content) {
+    int length = content.length();
+    boolean room =
+        piece == Pieces.BASE
+            || slabs.fits(length)
+            || slabs.hasSpareFor(length)
+            || slabs.heldBytes() + slabs.slabBytes() <= slabLimitBytes();
+    segment.place(piece, room ? slabs.write(segment, content) : NOWHERE);
+    return room;
+  }
+
+  private void makeRoom() {
+    while (slabs.filledBytes() > Math.max(slabs.slabBytes(), slabLimitBytes() - reserveBytes)) {
+      empty(slabs.takeOldest());
+      dropStaleIndexes();
     }
+    slabs.shrinkTo(slabLimitBytes());
+    bytes.set(slabs.filledBytes() + indexBytes());
+  }
+
+  private void empty(Slab slab) {
+    long lateMs = (slab.begunAtMs + CacheThread.nowMs()) / 2;
+    long keepBytes = (long) (slabs.slabBytes() * KEPT_SHARE);
+    long evicted = 0;
+    for (Tenant tenant : slab.tenants) {
+      CachedSegment segment = tenant.show().segments.get(tenant.segment());
+      for (int piece = 0; segment != null && piece < Pieces.IN_SEGMENT; piece++) {
+        long place = segment.place(piece);
+        if (slab.holds(place)) {
+          int length = Slabs.lengthOf(place);
+          long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
+          if (usedAtMs > lateMs && length <= keepBytes && put(segment, piece, slabs.read(place))) {
+            keepBytes -= length;
+          } else {
+            segment.place(piece, NOWHERE);
+            evicted += length;
+          }
+        }
+      }
+    }
+    slabs.recycle(slab);
+    evictedBytes.increment((double) evicted);
+  }
+
+  /** Drops the segments that have not been used for longer than any piece has stayed. */
+  private void dropStaleIndexes() {
+    long nowMs = CacheThread.nowMs();
+    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
+      sweptAtMs = nowMs;
+      long staleMs = slabs.oldestMs() - BASE_GRACE_MS;
+      resident.stream().filter(held -> held.usedAtMs < staleMs).toList().forEach(this::drop);
+    }
+  }
+
+  private void drop(CachedSegment segment) {
     resident.remove(segment);
     segment.show.segments.set(segment.number, null);
-    return freed;
+    // A fetch may still hold the segment, and its slabs will no longer find it.
+    long evicted = SEGMENT_BYTES;
+    for (int piece = 0; piece < Pieces.IN_SEGMENT; piece++) {
+      evicted += Slabs.lengthOf(segment.place(piece));
+      segment.place(piece, NOWHERE);
+    }
+    evictedBytes.increment((double) evicted);
   }
 
-  private static long drop(CachedSegment segment, Pieces sharp) {
-    if (!segment.sharp.remove(sharp)) {
-      return 0;
-    }
-    for (int piece : sharp.numbers()) {
-      segment.pieces.lazySet(piece, null);
-    }
-    return weight(segment, sharp);
+  private long indexBytes() {
+    return (long) resident.size() * SEGMENT_BYTES;
   }
 
-  private static long weight(CachedSegment segment, Pieces pieces) {
-    return pieces.bytes(segment.index) + (long) pieces.numbers().length * PIECE_OVERHEAD_BYTES;
+  private long indexLimitBytes() {
+    return Math.max(heapBytes, Math.min(LEAST_INDEX_BYTES, limitBytes * 2 / 3));
+  }
+
+  private long slabLimitBytes() {
+    return limitBytes - Math.max(heapBytes, indexBytes());
   }
 }

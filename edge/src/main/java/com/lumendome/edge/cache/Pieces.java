@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 record Pieces(int... numbers) {
   static final int BASE = 0;
   static final int IN_SEGMENT = 1 + (LEVELS - 1) * TILES;
+  static final Pieces BASE_LAYER = new Pieces(BASE);
+  static final Pieces ALL = between(BASE, IN_SEGMENT - 1);
 
   /** The piece that holds a tile. */
   static int piece(int tile, int level) {

@@ -77,7 +77,7 @@ final class ReadAhead {
     for (int next = from; next < from + CROWD_SEGMENTS && show.has(next); next++) {
       loader
           .segment(show, next, Need.AHEAD)
-          .thenAccept(segment -> loader.request(segment, _ -> true, Need.AHEAD));
+          .thenAccept(segment -> loader.request(segment, Pieces.ALL, Need.AHEAD));
     }
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param overload viewers that were admitted past the limit for a failover
  * @param sentBytes WebSocket frames to viewers, before TLS
+ * @param fetchedBytes what the cache has had from origins and neighbors
  * @param clearingMs from taking in a tick's bids until its grants are ready
  * @param recentClearingMs the longest of the last 40 clearings, which is one second
  * @param tickGapMs from the start of one tick to that of the next, which shows any pause
@@ -18,6 +19,7 @@ record EdgeStatus(
     int peakViewers,
     long overload,
     long sentBytes,
+    long fetchedBytes,
     Timings.@Nullable Summary clearingMs,
     double recentClearingMs,
     Timings.@Nullable Summary tickGapMs) {}

@@ -1,6 +1,9 @@
 package com.lumendome.edge.server;
 
+import static com.lumendome.node.MachineLoop.nowUs;
+
 import com.lumendome.edge.server.ViewerMeters.Cut;
+import com.lumendome.edge.site.TokenBucket;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import io.netty.channel.ChannelHandlerContext;
@@ -11,20 +14,20 @@ import io.netty.util.ReferenceCountUtil;
 final class FrameLimit extends ChannelInboundHandlerAdapter {
   private final SocketLink link;
   private final int perSecond;
-  private final Allowance frames;
+  private final TokenBucket frames;
   private final ViewerMeters meters;
 
   FrameLimit(SocketLink link, int perSecond, ViewerMeters meters) {
     this.link = link;
     this.perSecond = perSecond;
     this.meters = meters;
-    frames = new Allowance(perSecond, (double) perSecond * ViewerLimits.FRAME_BURST_S);
+    frames = new TokenBucket(perSecond, (double) perSecond * ViewerLimits.FRAME_BURST_S, nowUs());
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
     meters.receivedFrames.increment();
-    if (frames.take(1)) {
+    if (frames.take(1, nowUs())) {
       context.fireChannelRead(frame);
     } else {
       ReferenceCountUtil.release(frame);

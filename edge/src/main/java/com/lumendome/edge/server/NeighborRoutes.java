@@ -1,8 +1,10 @@
 package com.lumendome.edge.server;
 
 import static com.lumendome.edge.server.Answers.await;
+import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.site.TokenBucket;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -29,12 +31,12 @@ final class NeighborRoutes {
   private static final Pattern PACK = Pattern.compile("([0-" + Grid.TOP_LEVEL + "])\\.pack");
 
   private final Cache cache;
-  private final Allowance sharpBytes; // guarded by this
+  private final TokenBucket sharpBytes; // guarded by this
 
   NeighborRoutes(Cache cache, double wireBytesPerSecond) {
     this.cache = cache;
     double perSecond = wireBytesPerSecond * SHARP_SHARE;
-    sharpBytes = new Allowance(perSecond, perSecond);
+    sharpBytes = new TokenBucket(perSecond, perSecond, nowUs());
   }
 
   void addTo(Routes routes) {
@@ -72,7 +74,7 @@ final class NeighborRoutes {
   }
 
   private synchronized boolean maySendSharp(int bytes) {
-    return sharpBytes.take(bytes);
+    return sharpBytes.take(bytes, nowUs());
   }
 
   private static Digest show(Request request) {

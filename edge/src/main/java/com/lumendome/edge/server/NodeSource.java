@@ -1,5 +1,7 @@
 package com.lumendome.edge.server;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.lumendome.edge.cache.Failures;
 import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.Refusal;
@@ -7,6 +9,8 @@ import com.lumendome.edge.cache.Source;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.NodeClient;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +22,11 @@ import java.util.concurrent.CompletableFuture;
 record NodeSource(NodeClient client, String node, boolean origin) implements Source {
   /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
   private static final int STALL_MS = 1_500;
+
+  /** By node id. */
+  static Map<String, Source> all(NodeClient client, List<String> nodes, boolean origins) {
+    return nodes.stream().collect(toMap(id -> id, id -> new NodeSource(client, id, origins)));
+  }
 
   @Override
   public CompletableFuture<byte[]> get(Part part) {

@@ -13,6 +13,7 @@ import com.lumendome.edge.site.SiteStatus;
 import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Peers;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.seats.Registrar;
@@ -24,6 +25,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -59,7 +61,8 @@ final class Rehearsal {
 
   private static final String SITE = "rehearsal";
   private static final List<String> REGISTRARS = List.of("r1", "r2", "r3");
-  private static final double WIRE_BYTES_PER_SECOND = VIEWERS * 5e6 / 8 * BYTE_SCALE;
+  private static final double WIRE_BYTES_PER_SECOND =
+      VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
 
   private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketOffice {
     @Override
@@ -91,12 +94,17 @@ final class Rehearsal {
       throws IOException, InterruptedException {
     MeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     RehearsalShow show = new RehearsalShow();
-    EventLoopGroup clients = ViewerPort.group("rehearsal", 2);
+    EventLoopGroup clients = ViewerPort.group("rehearsal", 2, EpollIoHandler.newFactory());
+    Outbox outbox = new Outbox();
     try (Cache cache =
-        new Cache(folder, new CacheLimits(32 << 20, 0, CacheLimits.PATIENCE), meters)) {
+        new Cache(
+            folder,
+            new CacheLimits(32 << 20, 0, CacheLimits.PATIENCE),
+            outbox::afterWrites,
+            meters)) {
       MachineLoop loop = new MachineLoop(meters);
       cache.useSources(Map.of("origin", show), Map.of());
-      SiteDriver driver = driver(cache, allocator, loop, meters);
+      SiteDriver driver = driver(cache, outbox, allocator, loop, meters);
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       ViewerLimits limits = ViewerLimits.standard(BYTE_SCALE);
       TicketOffice office = new OpenDoor(show.id(), ticketCheck);
@@ -105,7 +113,7 @@ final class Rehearsal {
               new ViewerPort(
                   anyPort, () -> tls, 2, driver, office, limits, new ViewerMeters(meters));
           loop) {
-        loop.afterEachCycle(driver.outbox()::dispatch);
+        loop.afterEachCycle(outbox::dispatch);
         loop.start(driver, Site.TICK_US);
         // It dials its own socket, and sends nothing secret.
         SslContext clientTls =
@@ -131,7 +139,7 @@ final class Rehearsal {
   }
 
   private static SiteDriver driver(
-      Cache cache, Allocator allocator, MachineLoop loop, MeterRegistry meters) {
+      Cache cache, Outbox outbox, Allocator allocator, MachineLoop loop, MeterRegistry meters) {
     SeatMap seats = new SeatMap(List.of(REGISTRARS), SeatMap.MIN_LEASE_US);
     Map<String, Registrar> registrars = new HashMap<>();
     for (String name : REGISTRARS) {
@@ -153,6 +161,7 @@ final class Rehearsal {
             List.of(List.of("t1", "t2", "t3")));
     return new SiteDriver(
         log -> new Site(config, new Site.Ports(cache, peers, log, allocator), nowUs()),
+        outbox,
         new SiteLog() {},
         meters);
   }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   private final Queue<LongConsumer> inbox = new ConcurrentLinkedQueue<>();
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox;
 
   // The site's thread only.
   private final List<LongConsumer> taken = new ArrayList<>();
@@ -44,7 +44,8 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   private long tickStartUs;
 
   /** The site is made with this driver as its log, and the record hears it in turn. */
-  SiteDriver(Function<SiteLog, Site> sites, SiteLog record, MeterRegistry meters) {
+  SiteDriver(Function<SiteLog, Site> sites, Outbox outbox, SiteLog record, MeterRegistry meters) {
+    this.outbox = outbox;
     this.record = record;
     clearingTimer = meters.timer("lumen.site.clearing");
     site = sites.apply(this);
@@ -56,12 +57,13 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   }
 
   /** On the site's thread. */
-  EdgeStatus status(long sentBytes) {
+  EdgeStatus status(long sentBytes, long fetchedBytes) {
     return new EdgeStatus(
         site.status(),
         peakViewers,
         overloaded,
         sentBytes,
+        fetchedBytes,
         clearings.summary(),
         clearings.recentMaxMs(),
         tickGaps.summary());
@@ -79,6 +81,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
       tickGaps.add(dueUs - tickStartUs);
     }
     tickStartUs = dueUs;
+    outbox.naps.ticked(dueUs);
     for (LongConsumer event = inbox.poll(); event != null; event = inbox.poll()) {
       taken.add(event);
     }

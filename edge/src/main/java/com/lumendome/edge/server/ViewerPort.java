@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -39,8 +40,8 @@ final class ViewerPort implements AutoCloseable {
       ViewerLimits limits,
       ViewerMeters meters)
       throws IOException {
-    handshaking = group("handshake", threads);
-    serving = group("viewers", threads);
+    handshaking = group("handshake", threads, EpollIoHandler.newFactory());
+    serving = group("viewers", threads, EpollIoHandler.newFactory(0, lobby.outbox().naps));
     Handshake.Shared shared =
         new Handshake.Shared(lobby, office, limits, meters, new Doorway(limits, meters), serving);
     ChannelFuture bound =
@@ -89,9 +90,8 @@ final class ViewerPort implements AutoCloseable {
         .addLast(new HttpServerCodec(http), new HttpObjectAggregator(0), new Handshake(shared));
   }
 
-  static EventLoopGroup group(String name, int threads) {
-    return new MultiThreadIoEventLoopGroup(
-        threads, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+  static EventLoopGroup group(String name, int threads, IoHandlerFactory io) {
+    return new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), io);
   }
 
   @Override

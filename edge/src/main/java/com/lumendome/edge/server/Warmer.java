@@ -3,7 +3,10 @@ package com.lumendome.edge.server;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
+import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Routes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +35,18 @@ final class Warmer {
     this.cache = cache;
   }
 
+  void addTo(Routes routes) {
+    routes.post(
+        "/v1/warm/{show}",
+        Access.OPERATOR,
+        request -> Response.json(warm(Digest.parse(request.path("show")))));
+  }
+
   /**
    * Starts, or tells how far it has come. A job's end is told once, so the next call starts anew,
    * which checks what is on disk and fetches only what has gone.
    */
-  Progress warm(Digest show) {
+  private Progress warm(Digest show) {
     Manifest manifest = Answers.await(cache.catalog(show)).manifest();
     long neededMb = Cache.diskBytes(manifest) >> 20;
     if (Cache.diskBytes(manifest) > cache.diskLimitBytes()) {

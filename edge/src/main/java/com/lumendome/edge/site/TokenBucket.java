@@ -1,13 +1,13 @@
 package com.lumendome.edge.site;
 
 /** A balance that starts full, grows at a steady rate up to that, and may be overdrawn. */
-final class TokenBucket {
+public final class TokenBucket {
   private final double perSecond;
   private final double full;
   private double left;
   private long atUs;
 
-  TokenBucket(double perSecond, double full, long nowUs) {
+  public TokenBucket(double perSecond, double full, long nowUs) {
     this.perSecond = perSecond;
     this.full = full;
     left = full;
@@ -26,5 +26,15 @@ final class TokenBucket {
 
   void spend(double amount) {
     left -= amount;
+  }
+
+  /** Succeeds while a whole token is left, so a large amount passes and is paid off later. */
+  public boolean take(double amount, long nowUs) {
+    refill(nowUs);
+    boolean allowed = left >= 1;
+    if (allowed) {
+      spend(amount);
+    }
+    return allowed;
   }
 }

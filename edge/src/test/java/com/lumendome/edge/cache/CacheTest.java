@@ -316,6 +316,21 @@ class CacheTest {
   }
 
   @Test
+  void sharpTilesCannotFlushTheBaseLayerOffASmallDisk() throws IOException {
+    Show show = start(ENDLESS, AMPLE, 2_000_000);
+    assertBase(show, 99);
+    for (int segment = 0; segment < 20; segment++) {
+      for (int level = 1; level < 6; level++) {
+        cache.pack(SHOW.id, segment, level, 0, SHOW.indexes.getFirst().packBytes(level)).join();
+      }
+    }
+    cache.close();
+    everySource(SILENT);
+
+    assertBase(start(ENDLESS, AMPLE, 2_000_000), 99);
+  }
+
+  @Test
   void aDiskThatCannotBeWrittenCostsOnlyWarming() throws IOException {
     Files.writeString(folder.resolve(SHOW.id.toString()), "in the way");
 
@@ -330,7 +345,8 @@ class CacheTest {
 
   private void open(Duration patience, long memoryBytes, long diskBytes) throws IOException {
     meters = new SimpleMeterRegistry();
-    cache = new Cache(folder, new CacheLimits(memoryBytes, diskBytes, patience), meters);
+    cache =
+        new Cache(folder, new CacheLimits(memoryBytes, diskBytes, patience), Runnable::run, meters);
     cache.useSources(Map.of("o1", origin1, "o2", origin2), Map.of("s2", neighbor));
     caches.add(cache);
   }

@@ -1,6 +1,7 @@
 package com.lumendome.lab.scenario;
 
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.node.config.SiteSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -50,7 +51,7 @@ public record Scenario(
    */
   public record Site(String id, double linkMbps, List<String> neighbors, boolean realSize) {
     /** A site normally admits one viewer for this much of its link. */
-    public static final double MBPS_PER_VIEWER = 5;
+    public static final double MBPS_PER_VIEWER = SiteSpec.MBPS_A_VIEWER;
 
     public Site(String id, double linkMbps, List<String> neighbors) {
       this(id, linkMbps, neighbors, false);

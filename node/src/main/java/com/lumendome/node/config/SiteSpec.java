@@ -26,6 +26,9 @@ public record SiteSpec(
   public static final int DEFAULT_CACHE_MEMORY_MB = 2_048;
   public static final int DEFAULT_CACHE_DISK_MB = 20_000;
 
+  /** A site normally admits one viewer for each 5 Mbps of its link. */
+  public static final double MBPS_A_VIEWER = 5;
+
   public SiteSpec {
     neighbors = List.copyOf(neighbors);
   }

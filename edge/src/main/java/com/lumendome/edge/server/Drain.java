@@ -1,0 +1,59 @@
+package com.lumendome.edge.server;
+
+import static com.lumendome.edge.server.Answers.await;
+
+import com.lumendome.edge.site.Site;
+import com.lumendome.node.MachineLoop;
+import com.lumendome.node.Node;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Routes;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
+/** Moves a site's viewers to its neighbors, for the operator or before the process ends. */
+final class Drain {
+  /** How long an edge that is told to stop waits for its viewers to move. */
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  private final Node node;
+  private final Site site; // the node's loop only
+
+  Drain(Node node, Site site) {
+    this.node = node;
+    this.site = site;
+  }
+
+  void addTo(Routes routes) {
+    routes
+        .post(
+            "/v1/drain",
+            Access.OPERATOR,
+            _ -> Response.json(Map.of("viewers", viewersAfter(site::drain))))
+        .delete(
+            "/v1/drain",
+            Access.OPERATOR,
+            _ -> Response.json(Map.of("viewers", viewersAfter(site::undrain))));
+  }
+
+  void drainAndClose() {
+    try (node) {
+      boolean canMove = !node.cluster().site(node.id()).neighbors().isEmpty();
+      long untilUs = MachineLoop.nowUs() + PATIENCE.toNanos() / 1_000;
+      while (canMove
+          && !node.loop().ended().isDone()
+          && MachineLoop.nowUs() < untilUs
+          && viewersAfter(site::drain) > 0) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+  }
+
+  private int viewersAfter(Runnable change) {
+    node.loop().execute(_ -> change.run());
+    return await(node.loop().call(_ -> site.status().viewers()));
+  }
+}

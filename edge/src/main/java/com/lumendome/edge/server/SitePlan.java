@@ -1,0 +1,64 @@
+package com.lumendome.edge.server;
+
+import com.lumendome.edge.cache.CacheLimits;
+import com.lumendome.edge.site.SiteConfig;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.seats.SeatMap;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** What the cluster file means for one site's edge. */
+record SitePlan(ClusterFile cluster, String id) {
+  /** What one thread encrypts and sends with about half its time to spare. */
+  private static final double MBPS_A_THREAD = 2_500;
+
+  /** A handshake takes about 1 ms at any byte scale, so a full site joins in half a second. */
+  private static final double VIEWERS_A_THREAD = 500;
+
+  SiteSpec spec() {
+    return cluster.site(id);
+  }
+
+  /** Each call makes a new incarnation. */
+  SiteConfig config() {
+    return new SiteConfig(
+        id,
+        new SecureRandom().nextLong(),
+        spec().linkMbps() * 1e6 / 8 * cluster.byteScaleAt(id),
+        cluster.byteScaleAt(id),
+        capacity(),
+        neighborUrls(),
+        SeatMap.of(cluster),
+        cluster.traceIds());
+  }
+
+  CacheLimits cacheLimits() {
+    return new CacheLimits(
+        (long) spec().cacheMemoryMb() << 20,
+        (long) spec().cacheDiskMb() << 20,
+        CacheLimits.PATIENCE);
+  }
+
+  /** That serve viewers. As many again take handshakes. */
+  int threads() {
+    double forBytes = spec().linkMbps() * cluster.byteScaleAt(id) / MBPS_A_THREAD;
+    double wanted = Math.ceil(Math.max(forBytes, capacity() / VIEWERS_A_THREAD));
+    return Math.clamp((long) wanted, 1, Math.min(16, Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** Where viewers reach each neighbor, by site id. */
+  Map<String, String> neighborUrls() {
+    String scheme = cluster.settings().tls() ? "wss://" : "ws://";
+    Map<String, String> urls = new LinkedHashMap<>();
+    spec().neighbors().forEach(site -> urls.put(site, scheme + cluster.site(site).viewerAddress()));
+    return urls;
+  }
+
+  private int capacity() {
+    return spec()
+        .capacity()
+        .orElse(Math.max(1, (int) (spec().linkMbps() / SiteSpec.MBPS_A_VIEWER)));
+  }
+}

@@ -1,0 +1,135 @@
+package com.lumendome.edge.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.media.Bytes;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Manifest;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The test plays the cache's thread, and says when the readers have finished. */
+class MemoryTest {
+  private static final TestShow SHOW = new TestShow(1, 40);
+  private static final int LIMIT = 1 << 20;
+  private static final int TILE_BYTES = 8_000;
+
+  private final MeterRegistry meters = new SimpleMeterRegistry();
+  private final List<Runnable> afterReaders = new ArrayList<>();
+  private final Memory memory = new Memory(LIMIT, afterReaders::add, meters);
+  private CachedShow show;
+  private CachedSegment segment;
+
+  @Test
+  void whatIsLentIsNotOverwrittenUntilItsReadersHaveFinished() {
+    put(1, TILE_BYTES);
+    Bytes lent = Objects.requireNonNull(memory.lend(segment, 1));
+
+    for (int piece = 2; piece < Pieces.IN_SEGMENT; piece++) {
+      put(piece, TILE_BYTES);
+    }
+
+    assertThat(segment.has(1)).isFalse();
+    assertThat(lent).isEqualTo(bytes(1, TILE_BYTES));
+    assertThat(meters.counter("lumen.cache.memory.skipped.bytes").count()).isPositive();
+    put(Pieces.BASE, TILE_BYTES);
+    assertThat(memory.lend(segment, Pieces.BASE)).isEqualTo(bytes(Pieces.BASE, TILE_BYTES));
+  }
+
+  @Test
+  void aTileInUseOutstaysThoseThatCameWithIt() {
+    for (int piece = 1; piece < Pieces.IN_SEGMENT; piece++) {
+      put(piece, TILE_BYTES);
+      segment.touch(1, CacheThread.nowMs() + 1_000);
+      finishReading();
+    }
+
+    assertThat(memory.lend(segment, 1)).isEqualTo(bytes(1, TILE_BYTES));
+    assertThat(segment.has(2)).isFalse();
+    assertThat(meters.counter("lumen.cache.memory.skipped.bytes").count()).isZero();
+  }
+
+  @Test
+  void everyPieceThatIsHeldIsRightWhateverItsSize() {
+    Random random = new Random(7);
+    int[] sizes = new int[Pieces.IN_SEGMENT];
+    for (int step = 0; step < 2_000; step++) {
+      int piece = random.nextInt(sizes.length);
+      segment.touch(random.nextInt(sizes.length), CacheThread.nowMs() + 1_000);
+      if (!segment.has(piece)) {
+        sizes[piece] = 1 + random.nextInt(step % 10 == 0 ? 50_000 : 9_000);
+        put(piece, sizes[piece]);
+      } else {
+        assertThat(memory.copy(segment, piece)).isEqualTo(bytes(piece, sizes[piece]));
+      }
+      finishReading();
+      assertThat(meters.get("lumen.cache.memory.bytes").gauge().value()).isLessThan(LIMIT);
+    }
+
+    assertThat(meters.counter("lumen.cache.memory.evicted.bytes").count()).isGreaterThan(LIMIT);
+  }
+
+  @Test
+  void indexesTakeAtMostTwoThirdsAndAnEvictedOneKeepsNoPlace() {
+    put(1, TILE_BYTES);
+    segment.usedAtMs = CacheThread.nowMs() - 1_000;
+
+    List<CachedSegment> later = new ArrayList<>();
+    for (int number = 1; number < 40; number++) {
+      later.add(add(number));
+    }
+
+    int most = LIMIT * 2 / 3 / Memory.SEGMENT_BYTES;
+    assertThat(later.stream().filter(held -> show.segments.get(held.number) != null))
+        .hasSizeBetween(most - 1, most);
+    assertThat(show.segments.get(0)).isNull();
+    assertThat(segment.has(1)).isFalse();
+  }
+
+  /** The show's lookups are not used, so nothing is ever fetched. */
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    Manifest manifest = Manifest.decode(ByteBuffer.wrap(SHOW.files.get("manifest")));
+    Catalog catalog = Catalog.decode(manifest, ByteBuffer.wrap(SHOW.files.get("catalog")));
+    try (CacheThread thread = new CacheThread();
+        Disk disk = new Disk(folder, 0, meters)) {
+      Fetcher fetcher =
+          new Fetcher(new CacheLimits(LIMIT, 0, CacheLimits.PATIENCE), thread, thread, meters);
+      Loader loader = new Loader(thread, fetcher, memory, disk);
+      show = new CachedShow(SHOW.id, catalog, memory, new Demand(thread, loader, meters));
+    }
+    segment = add(0);
+  }
+
+  private CachedSegment add(int number) {
+    CachedSegment added =
+        new CachedSegment(show, number, SHOW.indexes.get(number), new int[Pieces.IN_SEGMENT]);
+    memory.add(added, Need.NOW);
+    return added;
+  }
+
+  private void put(int piece, int size) {
+    memory.add(segment, new Pieces(piece), List.of(bytes(piece, size)));
+  }
+
+  private void finishReading() {
+    afterReaders.forEach(Runnable::run);
+    afterReaders.clear();
+  }
+
+  private static Bytes bytes(int piece, int size) {
+    byte[] bytes = new byte[size];
+    new Random(piece).nextBytes(bytes);
+    return new Bytes(ByteBuffer.wrap(bytes));
+  }
+}
