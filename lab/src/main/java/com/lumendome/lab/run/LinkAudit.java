@@ -2,7 +2,6 @@ package com.lumendome.lab.run;
 
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.report.Json;
-import com.lumendome.lab.run.net.Network.Counters;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -21,21 +20,29 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
    *
    * @param payloadBytes {@code wireBytes} less 66 bytes of headers for each packet
    * @param receivedBytes the TCP payload that viewers read from their sockets
+   * @param fetchedBytes what the site's cache had from origins and neighbors, warming aside
    */
-  record Link(long wireBytes, long packets, long drops, long payloadBytes, long receivedBytes) {}
+  record Link(
+      long wireBytes,
+      long packets,
+      long drops,
+      long payloadBytes,
+      long receivedBytes,
+      long fetchedBytes) {}
 
-  static LinkAudit of(Map<String, Counters> shapers, List<CrowdFacts> crowds) {
+  static LinkAudit of(Map<String, SiteMeters.Traffic> traffic, List<CrowdFacts> crowds) {
     Map<String, Link> sites = new TreeMap<>();
-    shapers.forEach(
-        (site, shaper) ->
+    traffic.forEach(
+        (site, seen) ->
             sites.put(
                 site,
                 new Link(
-                    shaper.wireBytes(),
-                    shaper.packets(),
-                    shaper.drops(),
-                    shaper.payloadBytes(),
-                    crowds.stream().mapToLong(c -> c.tcpBytes().getOrDefault(site, 0L)).sum())));
+                    seen.shaper().wireBytes(),
+                    seen.shaper().packets(),
+                    seen.shaper().drops(),
+                    seen.shaper().payloadBytes(),
+                    crowds.stream().mapToLong(c -> c.tcpBytes().getOrDefault(site, 0L)).sum(),
+                    seen.fetchedBytes())));
     return new LinkAudit(sites, crowds.stream().mapToLong(CrowdFacts::messageBytes).sum());
   }
 
@@ -49,11 +56,12 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
     return String.format(
         Locale.ROOT,
         "The shapers passed %,.1f MB of TCP payload and dropped %,d packets; viewers read %,.1f MB"
-            + " (%.2f%%).%n",
+            + " (%.2f%%).%nThe sites fetched %,.1f MB from origins and neighbors.%n",
         payload / 1e6,
         sum(Link::drops),
         received / 1e6,
-        100.0 * received / Math.max(1, payload));
+        100.0 * received / Math.max(1, payload),
+        sum(Link::fetchedBytes) / 1e6);
   }
 
   private long sum(ToLongFunction<Link> figure) {

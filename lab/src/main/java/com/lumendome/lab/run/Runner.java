@@ -101,7 +101,7 @@ public final class Runner {
   private Outcome finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {
     listener.step("Reading the traces back and checking the promises");
     Finish finish = new Finish(folder);
-    LinkAudit audit = LinkAudit.of(seen.shapers(), CrowdFacts.read(folder.root()));
+    LinkAudit audit = LinkAudit.of(seen.traffic(), CrowdFacts.read(folder.root()));
     audit.write(folder.root());
     finish.note(audit.summary());
     finish.readBack(rig.cluster(), store -> rig.node(store).running());

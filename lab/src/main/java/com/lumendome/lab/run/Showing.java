@@ -2,7 +2,6 @@ package com.lumendome.lab.run;
 
 import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.report.RunFacts;
-import com.lumendome.lab.run.net.Network.Counters;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
@@ -32,7 +31,9 @@ final class Showing {
    * @param faults as they happened
    */
   record Seen(
-      List<Fault> faults, Map<String, RunFacts.Site> sites, Map<String, Counters> shapers) {}
+      List<Fault> faults,
+      Map<String, RunFacts.Site> sites,
+      Map<String, SiteMeters.Traffic> traffic) {}
 
   private final Scenario scenario;
   private final Rig rig;
@@ -69,7 +70,7 @@ final class Showing {
       watch();
       meters.ended();
       awaitCrowds();
-      return new Seen(faults.finish(), meters.finish(), meters.shapers());
+      return new Seen(faults.finish(), meters.finish(), meters.traffic());
     }
   }
 

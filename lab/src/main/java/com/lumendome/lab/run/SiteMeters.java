@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
 final class SiteMeters implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** Out of a site through its shaper, and into it from origins and neighbors. */
+  record Traffic(Counters shaper, long fetchedBytes) {}
+
   private final Network network;
   private final double seconds;
   private final List<Meter> meters;
@@ -52,9 +55,9 @@ final class SiteMeters implements AutoCloseable {
     return meters.parallelStream().collect(Collectors.toMap(meter -> meter.site, Meter::finish));
   }
 
-  /** What each shaper passed between the start and {@link #finish}. */
-  Map<String, Counters> shapers() {
-    return meters.stream().collect(Collectors.toMap(meter -> meter.site, meter -> meter.shaper));
+  /** What each site sent and fetched between the start and {@link #finish}. */
+  Map<String, Traffic> traffic() {
+    return meters.stream().collect(Collectors.toMap(meter -> meter.site, Meter::traffic));
   }
 
   @Override
@@ -66,6 +69,7 @@ final class SiteMeters implements AutoCloseable {
     final String site;
     final NodeProcess node;
     final SiteWatch watch;
+    final long fetchedBefore;
     Counters shaper;
     Usage atStart = Usage.NONE;
     Usage atEnd = Usage.NONE;
@@ -74,7 +78,13 @@ final class SiteMeters implements AutoCloseable {
       this.site = site;
       this.node = node;
       watch = new SiteWatch(site, operator);
+      watch.poll();
+      fetchedBefore = watch.fetchedBytes();
       shaper = network.counters(site);
+    }
+
+    Traffic traffic() {
+      return new Traffic(shaper, watch.fetchedBytes() - fetchedBefore);
     }
 
     boolean pollUntilInterrupted() throws InterruptedException {

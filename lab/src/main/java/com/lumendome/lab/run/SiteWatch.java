@@ -41,6 +41,11 @@ final class SiteWatch {
         peakViewers(), sentGbps, cpuCores, peakRssMb, clearingMs(), overload());
   }
 
+  /** What its caches have had from origins and neighbors. */
+  long fetchedBytes() {
+    return all("fetched_bytes").mapToLong(JsonNode::asLong).sum();
+  }
+
   private @Nullable Integer peakViewers() {
     return all("peak_viewers").map(JsonNode::asInt).reduce(Math::max).orElse(null);
   }
