@@ -13,7 +13,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "edge", description = "Runs one site, which serves viewers.")
 final class EdgeCommand implements Callable<Integer> {
@@ -34,8 +36,19 @@ final class EdgeCommand implements Callable<Integer> {
       description = "Writes every grant to a file in this folder, for 'lumen check'.")
   private @Nullable Path recordFolder;
 
+  @Option(
+      names = "--jvm-options",
+      description = "Only prints the JVM options that suit this site, which ./lumen then uses.")
+  private boolean printOptions;
+
+  @Spec private CommandSpec spec;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (printOptions) {
+      arguments.jvmOptions().forEach(spec.commandLine().getOut()::println);
+      return Lumen.OK;
+    }
     Policy chosen = new Policies(jars).forRun(policy);
     try (Node node = arguments.open(Role.EDGE)) {
       EdgeServer edge = new EdgeServer(node, chosen.allocator(), recordFolder);

@@ -1,7 +1,9 @@
 package com.lumendome.cli;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.Role;
+import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
@@ -11,6 +13,10 @@ final class NodeArguments {
 
   @Parameters(index = "1", paramLabel = "ID", description = "This node's id in it.")
   private String id;
+
+  List<String> jvmOptions() {
+    return NodeLauncher.options(clusterFile.read(), id);
+  }
 
   Node open(Role role) {
     return new Node(clusterFile.path(), id, role);

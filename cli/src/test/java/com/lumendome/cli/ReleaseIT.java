@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -14,10 +16,7 @@ class ReleaseIT {
 
   @Test
   void playsTheDemoFromAnotherFolder() throws Exception {
-    Path archive = Path.of(System.getProperty("lumen.archive"));
-    Path installed = Files.createDirectory(folder.resolve("my programs"));
-    run(installed, "tar", "-xzf", archive.toString());
-    Path release = installed.resolve(archive.getFileName().toString().replace(".tar.gz", ""));
+    Path release = unpack();
     for (String file :
         new String[] {
           "README.md", "docs/operating.md", "scenarios/small.yaml", "deploy/lumen@.service"
@@ -32,9 +31,39 @@ class ReleaseIT {
     assertThat(elsewhere).isEmptyDirectory();
   }
 
+  @Test
+  void anEdgeStartedByHandBecomesAJvmWithItsSitesOptions() throws Exception {
+    String lumen = unpack().resolve("lumen").toString();
+    run(folder, lumen, "init", "cluster");
+    Path file = folder.resolve("cluster/cluster.yaml");
+    // It waits for its policy's jar, so it never listens.
+    run(folder, "mkfifo", "policy.jar");
+
+    try (Launched edge =
+        start(folder, lumen, "edge", file.toString(), "s1", "--policy-jar", "policy.jar")) {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () ->
+                  assertThat(edge.process().info().arguments().orElse(new String[0]))
+                      .contains("-XX:+UseShenandoahGC", "-Xmx896m"));
+    }
+  }
+
+  private Path unpack() throws IOException, InterruptedException {
+    Path archive = Path.of(System.getProperty("lumen.archive"));
+    Path installed = Files.createDirectory(folder.resolve("my programs"));
+    run(installed, "tar", "-xzf", archive.toString());
+    return installed.resolve(archive.getFileName().toString().replace(".tar.gz", ""));
+  }
+
   private String run(Path in, String... command) throws IOException, InterruptedException {
+    return start(in, command).exitsWith(0);
+  }
+
+  private Launched start(Path in, String... command) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command).directory(in.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    return Launched.start(builder, folder).exitsWith(0);
+    return Launched.start(builder, folder);
   }
 }
