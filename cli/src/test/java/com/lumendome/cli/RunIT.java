@@ -48,6 +48,7 @@ class RunIT {
         .allSatisfy(promise -> assertThat(promise.at("/checked").asLong()).isPositive());
     assertThat(report.at("/sites/s2/peak_viewers").asInt()).isEqualTo(6);
     assertThat(report.at("/sites/s1/cpu_cores").asDouble()).isPositive();
+    assertThat(json("backend.json").at("/traces1/cpu_cores").asDouble()).isPositive();
     JsonNode link = json("links.json").at("/sites/s2");
     assertThat(link.at("/received_bytes").asLong())
         .isCloseTo(link.at("/payload_bytes").asLong(), withPercentage(3));

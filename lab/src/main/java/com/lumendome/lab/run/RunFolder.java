@@ -22,6 +22,7 @@ public record RunFolder(Path root) {
           "plan.json",
           "report.json",
           "links.json",
+          "backend.json",
           "sites.json",
           "keys",
           "data",

@@ -67,8 +67,10 @@ final class Showing {
       faults.start(this::nowUs);
       sleepUntil(0);
       meters.started();
+      BackendMeters backend = new BackendMeters(scenario, rig);
       watch();
       meters.ended();
+      backend.write();
       awaitCrowds();
       return new Seen(faults.finish(), meters.finish(), meters.traffic());
     }

@@ -101,8 +101,8 @@ final class SiteMeters implements AutoCloseable {
       shaper = network.counters(site).since(shaper);
       return watch.facts(
           Json.rounded(shaper.wireBytes() * 8 / 1e9 / seconds, 4),
-          Json.rounded(atEnd.cpu().minus(atStart.cpu()).toMillis() / 1e3 / seconds, 2),
-          Json.rounded(atEnd.peakRssKb() / 1024.0, 0));
+          atEnd.coresSince(atStart, seconds),
+          atEnd.peakRssMb());
     }
   }
 }

@@ -144,7 +144,8 @@ final class Generator {
     int real = recipe.realSizeSites();
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
-      sites.add(new Site("s" + (i + 1), links.draw(random), neighbors, i < real));
+      Range link = i < real ? recipe.realSizeLinkMbps().orElse(links) : links;
+      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());

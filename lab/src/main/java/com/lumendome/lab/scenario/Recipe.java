@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * @param siteLinkMbps if absent, one site is exactly full, and several have 10 Gbps each
  * @param siteViewers each site's audience; if empty, sizes follow Zipf's law
  * @param realSizeSites how many sites, from the first, are exempt from the byte scale
+ * @param realSizeLinkMbps of those sites; if absent, like the others'
  * @param videos recorded traces, one show for each; if empty, heads are synthetic
  * @param history how many earlier viewers each show has
  */
@@ -22,6 +23,7 @@ record Recipe(
     int sites,
     List<Integer> siteViewers,
     int realSizeSites,
+    Optional<Range> realSizeLinkMbps,
     int shows,
     int showSeconds,
     Timing timing,
@@ -76,6 +78,7 @@ record Recipe(
         "sites",
         "site_viewers",
         "real_size_sites",
+        "real_size_link_mbps",
         "shows",
         "show_seconds",
         "timing",
@@ -114,6 +117,7 @@ record Recipe(
         sites,
         siteViewers,
         integer(block, "real_size_sites", 0, sites, 0),
+        block.find("real_size_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
         videos.isEmpty() ? integer(block, "shows", 1, MAX_SHOWS, 1) : videos.size(),
         integer(block, "show_seconds", 1, Manifest.MAX_SEGMENTS, runSeconds),
         block.find("timing").map(timing -> timing.choice(Timing.class)).orElse(Timing.ALIGNED),

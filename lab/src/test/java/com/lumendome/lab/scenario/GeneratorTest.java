@@ -55,8 +55,10 @@ class GeneratorTest {
 
   @Test
   void sitesAtRealSizeHaveTheirOwnRingAndShow() throws IOException {
-    Scenario mixed = read("byte_scale: 0.1\ngenerate: {sites: 5, shows: 3, real_size_sites: 2}");
-    assertThat(mixed.sites()).map(mixed::scaledMbps).containsExactly(1e4, 1e4, 1e3, 1e3, 1e3);
+    Scenario mixed =
+        read(
+            "byte_scale: 0.1\ngenerate: {sites: 5, shows: 3, real_size_sites: 2, real_size_link_mbps: [2000]}");
+    assertThat(mixed.sites()).map(mixed::scaledMbps).containsExactly(2e3, 2e3, 1e3, 1e3, 1e3);
     assertThat(mixed.site("s1").neighbors()).containsExactly("s2");
     assertThat(mixed.site("s5").neighbors()).containsExactly("s3", "s4");
     assertThat(mixed.viewers())

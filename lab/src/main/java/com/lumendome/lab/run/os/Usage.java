@@ -25,6 +25,15 @@ public record Usage(Duration cpu, long peakRssKb) {
     }
   }
 
+  /** The mean number of cores that were busy since {@code earlier}, to a hundredth. */
+  public double coresSince(Usage earlier, double seconds) {
+    return Math.round(cpu.minus(earlier.cpu).toMillis() / 10.0 / seconds) / 100.0;
+  }
+
+  public double peakRssMb() {
+    return (double) Math.round(peakRssKb / 1024.0);
+  }
+
   /** The usage of two processes that ran one after the other. */
   public Usage then(Usage next) {
     return new Usage(cpu.plus(next.cpu), Math.max(peakRssKb, next.peakRssKb));

@@ -1,0 +1,36 @@
+package com.lumendome.lab.run;
+
+import com.lumendome.lab.report.Json;
+import com.lumendome.lab.run.os.Usage;
+import com.lumendome.lab.scenario.Scenario;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What origins, registrars and trace stores use while viewers play: {@code backend.json}. */
+final class BackendMeters {
+  record Figures(double cpuCores, double peakRssMb) {}
+
+  private final Rig rig;
+  private final double seconds;
+  private final Map<String, Usage> atStart = new TreeMap<>();
+
+  /** Starts to measure. */
+  BackendMeters(Scenario scenario, Rig rig) {
+    this.rig = rig;
+    seconds = scenario.durationUs() / 1e6;
+    scenario.backend().nodes().forEach(node -> atStart.put(node, rig.node(node).usage()));
+  }
+
+  /** Call this at the end of the run. */
+  void write() {
+    Map<String, Figures> nodes = new TreeMap<>();
+    atStart.forEach(
+        (node, before) -> {
+          Usage now = rig.node(node).usage();
+          nodes.put(node, new Figures(now.coresSince(before, seconds), now.peakRssMb()));
+        });
+    Json.MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(rig.folder().root().resolve("backend.json"), nodes);
+  }
+}
