@@ -8,7 +8,6 @@ import com.lumendome.edge.site.Library;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +75,11 @@ public final class Cache implements Library, AutoCloseable {
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */
   public void useSources(Map<String, Source> origins, Map<String, Source> neighbors) {
     thread.execute(() -> fetcher.useSources(origins, neighbors));
+  }
+
+  /** Sets how to learn one viewer's share of the link, which decides how few make a crowd. */
+  public void useShare(DoubleSupplier bytesPerSecond) {
+    thread.execute(() -> demand.shareBytesPerSecond = bytesPerSecond);
   }
 
   @Override
@@ -139,10 +144,7 @@ public final class Cache implements Library, AutoCloseable {
 
   /** About how much disk a show takes, whole. */
   public static long diskBytes(Manifest manifest) {
-    double bytes = SegmentFile.HEAD_BYTES;
-    for (int level = 0; level < Grid.LEVELS; level++) {
-      bytes += Grid.sphereBytes(level) * manifest.byteScale();
-    }
+    double bytes = SegmentFile.HEAD_BYTES + Pieces.usualBytes(manifest.byteScale());
     return (long) (bytes * manifest.segments());
   }
 

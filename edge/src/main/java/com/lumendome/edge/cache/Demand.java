@@ -2,6 +2,7 @@ package com.lumendome.edge.cache;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.DoubleSupplier;
 
 /** Carries the site's misses to the cache's thread, where they become fetches. */
 final class Demand {
@@ -9,6 +10,9 @@ final class Demand {
   static final long RETRY_MS = 100;
 
   private static final long CLOCK_STEP_MS = 50;
+
+  /** One viewer's share of the link. The cache's thread only. */
+  DoubleSupplier shareBytesPerSecond = () -> 0;
 
   private final CacheThread thread;
   private final Loader loader;
@@ -30,7 +34,7 @@ final class Demand {
   }
 
   ReadAhead readAheadFor(int segments) {
-    return new ReadAhead(segments, thread, loader);
+    return new ReadAhead(segments, thread, loader, () -> shareBytesPerSecond.getAsDouble());
   }
 
   void missedIndex(CachedShow show, int segment) {

@@ -6,6 +6,7 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
+import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +23,11 @@ record Pieces(int... numbers) {
   static final int IN_SEGMENT = 1 + (LEVELS - 1) * TILES;
   static final Pieces BASE_LAYER = new Pieces(BASE);
   static final Pieces ALL = between(BASE, IN_SEGMENT - 1);
+
+  /** About what all of a segment's pieces weigh. */
+  static double usualBytes(double byteScale) {
+    return IntStream.range(0, LEVELS).map(Grid::sphereBytes).sum() * byteScale;
+  }
 
   /** The piece that holds a tile. */
   static int piece(int tile, int level) {

@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache;
 
 import java.util.Arrays;
+import java.util.function.DoubleSupplier;
 
 /**
  * Fetches ahead of one show's playheads: the base layer far ahead of anyone, and every level just
@@ -16,19 +17,26 @@ final class ReadAhead {
   /** A whole segment weighs as much as what this many viewers of a full site are sent of it. */
   static final int CROWD = 32;
 
-  private static final int CROWD_SEGMENTS = 3;
+  /** The same, for viewers who are sent all that they want. */
+  static final int LEAST_CROWD = 5;
+
+  /** A crowd's first viewer is a segment ahead of its last, and bids for two more. */
+  private static final int CROWD_SEGMENTS = 4;
+
   private static final int CROWD_WINDOW_S = 3;
   private static final int NEVER = Integer.MIN_VALUE / 2;
 
   private final CacheThread thread;
   private final Loader loader;
+  private final DoubleSupplier shareBytesPerSecond;
 
   // For each segment. The cache's thread only.
   private final int[] baseReadAtS;
   private final int[] firstArrivalAtS;
   private final int[] arrivals;
 
-  ReadAhead(int segments, CacheThread thread, Loader loader) {
+  ReadAhead(int segments, CacheThread thread, Loader loader, DoubleSupplier shareBytesPerSecond) {
+    this.shareBytesPerSecond = shareBytesPerSecond;
     this.thread = thread;
     this.loader = loader;
     baseReadAtS = new int[segments];
@@ -66,14 +74,24 @@ final class ReadAhead {
     }
   }
 
+  /**
+   * A crowd is sent as many bytes as a whole segment weighs. At real size it must also be large
+   * enough to want most tiles; smaller tiles cost less than the requests that pick them out.
+   */
+  private int crowd(double byteScale) {
+    double forBytes = Pieces.usualBytes(byteScale) / shareBytesPerSecond.getAsDouble();
+    return Math.clamp(Math.round(Math.max(forBytes, CROWD * byteScale)), LEAST_CROWD, CROWD);
+  }
+
   private void readForCrowd(CachedShow show, int from, int nowS) {
     if (nowS - firstArrivalAtS[from] > CROWD_WINDOW_S) {
       firstArrivalAtS[from] = nowS;
       arrivals[from] = 0;
     }
-    if (++arrivals[from] != CROWD) {
+    if (++arrivals[from] < crowd(show.catalog().manifest().byteScale())) {
       return;
     }
+    arrivals[from] = NEVER;
     for (int next = from; next < from + CROWD_SEGMENTS && show.has(next); next++) {
       loader
           .segment(show, next, Need.AHEAD)

@@ -66,6 +66,7 @@ public final class EdgeServer {
             record,
             node.metrics());
     meters = new ViewerMeters(node.metrics());
+    cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
     new NeighborRoutes(cache, config.wireBytesPerSecond()).addTo(node.routes());
     new Warmer(cache).addTo(node.routes());
     drain = new Drain(node, driver.site());

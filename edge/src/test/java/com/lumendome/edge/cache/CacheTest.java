@@ -278,6 +278,21 @@ class CacheTest {
   }
 
   @Test
+  void aFewViewersWithLargeSharesAreACrowd() throws IOException {
+    Show show = start(ENDLESS, AMPLE, AMPLE);
+    cache.useShare(() -> Pieces.usualBytes(0.01) / 8);
+    for (int viewer = 1; viewer < 8; viewer++) {
+      show.playing(10);
+    }
+    await().until(() -> !fromOrigins("30/0.pack").isEmpty());
+    assertThat(fromOrigins("10/5.pack")).isEmpty();
+
+    show.playing(10);
+
+    await().until(() -> fetchedBytes("13/5.pack") == SHOW.files.get("13/5.pack").length);
+  }
+
+  @Test
   void sharpTilesThatHangDoNotHoldUpTheBaseLayer() throws IOException {
     Show show = start(ENDLESS, AMPLE, AMPLE);
     bothOrigins(
