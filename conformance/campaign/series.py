@@ -1,8 +1,9 @@
 """Plays plans one after another, and judges each while the next one plays."""
 
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
+import io
+import sys
 from contextlib import redirect_stdout
+from multiprocessing import Process
 from pathlib import Path
 
 from conformance.campaign import plan, random_plan
@@ -12,6 +13,7 @@ from conformance.machines import isolation
 
 PLANS = Path(__file__).parent.parent / "plans"
 ALL = ["control", "sites", "backend", "clocks", "upkeep", "deletes", "random-1"]
+OUTCOMES = {0: "passed", 1: "FAILED", isolation.RUN_FAILED: "DID NOT FINISH"}
 
 
 def choose(words: list[str]) -> dict[str, Plan]:
@@ -35,29 +37,35 @@ def run(
     if obstacle := isolation.obstacle():
         raise OSError(f"a campaign cannot run here: {obstacle}")
     folder.mkdir(parents=True)
-    judged = {}
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as judges:
-        for name, one in plans.items():
-            print(f"{name}: {one.about} ({one.seconds:.0f} s)", flush=True)
-            (folder / name).mkdir()
-            one.write(folder / name / "plan.json")
-            arguments = [str((folder / name).resolve()), str(viewers), *lumen]
-            with isolation.start("conformance.campaign.play", *arguments, under=under) as player:
-                if player.wait() == 0:
-                    judged[name] = judges.submit(_judge, folder / name)
+    judges = {}
+    for name, one in plans.items():
+        print(f"{name}: {one.about} ({one.seconds:.0f} s)", flush=True)
+        (folder / name).mkdir()
+        one.write(folder / name / "plan.json")
+        arguments = [str((folder / name).resolve()), str(viewers), *lumen]
+        with isolation.start("conformance.campaign.play", *arguments, under=under) as player:
+            if player.wait() == 0:
+                judges[name] = Process(target=_judge, args=(folder / name,), daemon=True)
+                judges[name].start()
     statuses = []
     for name in plans:
-        statuses.append(judged[name].result() if name in judged else isolation.RUN_FAILED)
-        print(f"\n{name}: {['passed', 'FAILED', '', 'DID NOT FINISH'][statuses[-1]]}")
-        if name in judged:
-            print((folder / name / "verdict.txt").read_text(), end="")
+        status, verdict = isolation.RUN_FAILED, folder / name / "verdict.txt"
+        if name in judges:
+            judges[name].join()
+        if verdict.exists():
+            status = 1 if judges[name].exitcode else 0
+        print(f"\n{name}: {OUTCOMES[status]}")
+        print(verdict.read_text() if verdict.exists() else "", end="")
+        statuses.append(status)
     return 1 if 1 in statuses else max(statuses)
 
 
-def _judge(folder: Path) -> int:
+def _judge(folder: Path) -> None:
     evidence = case.read(folder / "cluster.yaml", folder / "record", folder / "shows")
+    must_fail = plan.read(folder / "plan.json").must_fail
     with (folder / "timeline.txt").open("w") as file, redirect_stdout(file):
         report.print_timeline(evidence)
-    with (folder / "verdict.txt").open("w") as file, redirect_stdout(file):
-        must_fail = plan.read(folder / "plan.json").must_fail
-        return 0 if report.print_verdicts(evidence, report.CAMPAIGN_JUDGES, must_fail) else 1
+    with redirect_stdout(io.StringIO()) as verdict:
+        passed = report.print_verdicts(evidence, report.CAMPAIGN_JUDGES, must_fail)
+    (folder / "verdict.txt").write_text(verdict.getvalue())
+    sys.exit(0 if passed else 1)

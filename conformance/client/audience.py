@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import logging
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
@@ -35,6 +36,8 @@ class Audience:
 
     def play_part(self, part: int) -> None:
         gc.set_threshold(100_000)  # a full collection holds every viewer up
+        # A viewer that has stopped reading bids on after its site has closed, which is no news.
+        logging.getLogger("asyncio").addFilter(lambda line: line.msg != "SSL connection is closed")
         recorder = Recorder(self.out / f"viewers{part}.jsonl")
         asyncio.run(self._play(part, recorder))
         recorder.close()
