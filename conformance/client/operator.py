@@ -5,6 +5,7 @@ import json
 import ssl
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
 from conformance.client.player import Setting
@@ -71,8 +72,10 @@ class Operator:
 
     def read_back(self, recorder: Recorder) -> None:
         self.await_ready(self.cluster.stores)
-        for store in self.cluster.stores:
-            for chunk in self._chunks_of(store):
+        with ThreadPoolExecutor() as threads:
+            contents = threads.map(lambda store: list(self._chunks_of(store)), self.cluster.stores)
+        for store, chunks in zip(self.cluster.stores, contents):
+            for chunk in chunks:
                 recorder.add(store, chunk)
 
     def _chunks_of(self, store: str) -> Iterator[Stored]:
