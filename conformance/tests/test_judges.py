@@ -212,6 +212,19 @@ class JudgesTest(unittest.TestCase):
         self.rejects(one_site, "perhaps")
         self.assertEqual(self.verdict(one_site).undecided, 1)
 
+    def test_a_nearer_viewer_settles_a_doubtful_pair_either_way(self) -> None:
+        self.join("bob", "bob", arrival(0, 1, 0) + burst(1030, 1, round_trip_ms=2))
+        self.join("eve", "eve", arrival(0, 2, 0) + burst(1030, 2, round_trip_ms=2))
+        self.join("twin", "ann", arrival(0, 2, 0) + burst(1028, 2))
+        self.passes(one_site)
+        self.join("twin", "ann", arrival(0, 2, 0) + burst(1022, 2))
+        self.rejects(one_site, "ann: two sites at once")
+
+    def test_two_viewers_that_are_told_different_times(self) -> None:
+        self.join("bob", "bob", arrival(0, 1, 0) + burst(1000, 1)[:1])
+        self.record["bob"].insert(-1, Beat(1020 * MS, 1, 10**9 + 1060 * MS, 1000, 10**9, 1))
+        self.rejects(one_site, "fits no steady clock")
+
     def test_a_site_clock_that_steps(self) -> None:
         stepped = 10**9 + 121_000 * MS
         self.change([], [Asked(1100 * MS, 1, 1100, 1, 2), Beat(1120 * MS, 1, stepped, 1100, 0, 1)])
