@@ -25,6 +25,9 @@ public final class Player {
   /** With less than this, a player that is short of CPU asks for no sharp tiles. */
   private static final long SAFE_BUFFER_US = 3_000_000;
 
+  /** Further behind than this, most sharp tiles would be late, however full the buffer is. */
+  private static final long FAR_BEHIND_US = 300_000;
+
   /** The longest that a caller should leave between two ticks. */
   private static final long TICK_US = 40_000;
 
@@ -82,7 +85,7 @@ public final class Player {
       if (inHandUs >= LOW_BUFFER_US) {
         connection.fedAtUs = nowUs;
       }
-      bidding.wantSharp(inHandUs >= SAFE_BUFFER_US || lag.us(nowUs) == 0);
+      bidding.wantSharp(lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
       bidding.bidIfDue(connection, nowUs);
       uploader.send(connection.socket, nowUs);
     }

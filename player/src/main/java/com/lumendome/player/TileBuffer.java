@@ -3,6 +3,7 @@ package com.lumendome.player;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
+import com.lumendome.protocol.Hello;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,8 +18,7 @@ final class TileBuffer {
    */
   static final int SEGMENTS_AHEAD = 10;
 
-  /** With room for what a site sends before it hears of a pause. */
-  private static final int SLOTS = SEGMENTS_AHEAD + 4;
+  private static final int SLOTS = SEGMENTS_AHEAD + Hello.SPARE_SEGMENTS;
 
   private final @Nullable Segment[] slots = new Segment[SLOTS];
   private final ArrayDeque<Decoding> decoding = new ArrayDeque<>();

@@ -86,6 +86,16 @@ class FailoverTest {
   }
 
   @Test
+  void aPlayerThatIsFarBehindBidsForNothingWhateverItsBuffer() {
+    rig.player.heldUp(500_000, rig.nowUs);
+    rig.runTo(3_790);
+    assertThat(home.sent(Bid.class).getLast().windows()).isEmpty();
+
+    rig.runTo(3_820);
+    assertThat(home.sent(Bid.class).getLast().windows()).isNotEmpty();
+  }
+
+  @Test
   void anAttemptIsCalledOffIfHomeSpeaksFirst() {
     home.beating = false;
     rig.runTo(3_600);

@@ -10,6 +10,9 @@ import com.lumendome.media.BadInputException;
  */
 public record Hello(
     long counter, long nonce, Need need, int bufferSegments, Playhead playhead, LinkReport link) {
+  /** What a player accepts beyond its buffer, such as a site sends before it hears of a pause. */
+  public static final int SPARE_SEGMENTS = 4;
+
   public static final int MIN_BUFFER_SEGMENTS = 5;
   public static final int MAX_BUFFER_SEGMENTS = 16;
 

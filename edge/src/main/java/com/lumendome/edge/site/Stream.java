@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.auction.Bidder;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -75,7 +76,13 @@ final class Stream implements Bidder {
 
   /** How many more segments of base layer the viewer can hold. */
   int baseWanted() {
-    return Math.min(segments, playing + session.hello.bufferSegments()) - base.next();
+    int limit = playing + session.hello.bufferSegments();
+    if (!base.started()) {
+      // Even a full buffer gets one, to show that the site serves. This must not rest on a guess.
+      int reported = session.playhead.positionMs() / Grid.SEGMENT_MS;
+      limit = reported + session.hello.bufferSegments() + Hello.SPARE_SEGMENTS;
+    }
+    return Math.min(segments, limit) - base.next();
   }
 
   boolean mayDrawDueBase() {

@@ -78,10 +78,17 @@ final class SiteRig implements Library, Library.Show, SiteLog {
     int bytesPerSecond = 10_000_000;
     int epoch;
     long startUs = nowUs + 2_000_000;
+    private final int held;
     private int bids;
     private long bytes;
 
     Viewer(String name, long counter, Hello.Need need) {
+      this(name, counter, need, 0);
+    }
+
+    /** One that comes with so many segments of base layer. */
+    Viewer(String name, long counter, Hello.Need need, int held) {
+      this.held = held;
       Hello hello =
           new Hello(counter, viewers.size(), need, 10, playhead(), new LinkReport(0, 0, 0));
       session = site.open(this, name, SHOW, hello, nowUs);
@@ -110,7 +117,7 @@ final class SiteRig implements Library, Library.Show, SiteLog {
     private Playhead playhead() {
       int positionMs = (int) Math.max(0, (nowUs - startUs) / 1_000);
       int waitMs = paused ? Playhead.PAUSED : (int) Math.max(0, (startUs - nowUs) / 1_000);
-      return new Playhead(epoch, positionMs, waitMs, positionMs / 1_000);
+      return new Playhead(epoch, positionMs, waitMs, Math.max(held, positionMs / 1_000));
     }
 
     @Override

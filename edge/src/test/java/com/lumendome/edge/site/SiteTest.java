@@ -108,6 +108,21 @@ class SiteTest {
   }
 
   @Test
+  void aDisplacedViewerGetsOneSegmentAsSoonAsItCanHoldIt() {
+    Viewer overfull = rig.new Viewer("ann", 2, Need.DISPLACED, 13);
+    Viewer brimming = rig.new Viewer("bob", 2, Need.DISPLACED, 14);
+    rig.run(25);
+    assertThat(overfull.got(BasePiece.class)).isNotEmpty();
+
+    rig.run(2_975);
+    assertThat(overfull.got(SegmentHead.class)).hasSize(1);
+    assertThat(brimming.got(SegmentHead.class)).isEmpty();
+
+    rig.run(25);
+    assertThat(brimming.got(BasePiece.class)).isNotEmpty();
+  }
+
+  @Test
   void aViewersNewestConnectionWins() {
     Viewer first = rig.new Viewer("ann", 5, Need.NEWCOMER);
     Viewer stale = rig.new Viewer("ann", 4, Need.NEWCOMER);
