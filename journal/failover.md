@@ -16,3 +16,8 @@ tiles, while the old seat lapses.
 expecting that one round trip later. But a 20 kB burst on a cold connection measures TCP's slow start,
 not the link, so the estimate crept up over 250 to 600 ms, and two viewers of 2,200 missed a deadline at
 a mass join. A viewer with an empty buffer now gets a whole segment at once, in pieces of 100 ms.
+
+**A full buffer hid a resumption.** The conformance suite saw one viewer in 2,158 get its first base bytes 3.25 s after
+a crash. It held 12 s, left over from seeks, so the new site had nothing to send. The judge could have excused it. A site
+now sends one segment into the four spare ones instead, going by the reported playhead, since a guess that ran ahead
+would leave a hole.

@@ -50,6 +50,7 @@ rehearsed for longer.
 | `site-cut-off` | 22, partly shared | 0 | 1,089 |
 
 So the joins were short of CPU. The first two rows differ in little but the machine's load.
+[Short of CPU](short-of-cpu.md) has what was done about it.
 
 ## 120 edges on one machine
 

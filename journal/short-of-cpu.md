@@ -1,0 +1,72 @@
+# What gives way when CPU is short
+
+**Problem.** A mass join on a busy machine missed thousands of base deadlines ([fault runs](fault-runs.md)).
+All runs here are `scenarios/faults/mass-join.yaml`, one each, at a load of 25 to 50 on 32 cores.
+
+## Where the time went
+
+On 10 cores, before any change, in the three busiest seconds:
+
+| Part | Cores |
+|---|---|
+| The edges' optimising compilers, after five rehearsals each | 2.3-3.6 |
+| The crowd's event loops | 1.7-2.5 |
+| The edges' handshakes | 1.1-1.4 |
+| The crowd's optimising compiler | 0.9-1.4 |
+| The edges' serving threads | 0.8-1.2 |
+
+The crowd took about a third and the edges over half. Handshakes finished at 550 a second where 1,500 were needed,
+and meanwhile the first viewers drew a full link of sharp tiles. Of 11,049 dials, 3,700 followed an unanswered
+handshake and 4,300 a silence. The sites had not been silent: the crowd had read its sockets late.
+
+## Options
+
+| Cores | Version | Missed | Dials | Ready p99, ms |
+|---|---|---|---|---|
+| 10 | Before | 1,771 | 11,049 | 4,347 |
+| 10 | **Sites give way, and players allow for their own delay** | 0 | 3,000 | 1,212 |
+| 10 | The same, compilers at nice 10 | 0 | 3,000 | 914 |
+| 6 | Before | 5,982 | 21,033 | |
+| 6 | **Sites give way, and players allow for their own delay** | 679 | 3,043 | 2,559 |
+| 6 | The same, compilers at nice 19 | 3,474 | 15,221 | 6,662 |
+| 1 an edge | **The same, with distance left out** | 89 | 5,536 | 2,075 |
+
+The two halves were not measured apart. Starving the compilers looked good on 10 cores, and on 6 it kept the crowd in
+slow code until it ran 3 s late. That run is why a player that is far behind now bids for nothing.
+
+With one core an edge, the players keep up, so they try a neighbor after 800 ms. That is right when the neighbor is
+another machine, and it is the only way past a paused site, so it stays. It cost 0.85 more dials a viewer.
+
+**Which sign a site goes by.** Late ticks would have shown little: a thread that mostly sleeps is scheduled
+promptly, and clearings took 12 to 17 ms (p99) in the worst of the storm. The count of unfinished handshakes was
+rejected because anyone can raise it without a ticket. A slow join takes a ticket, and shows a queue at either end.
+
+**A wrong guess about distance.** At first any join over 500 ms was slow. A simulated mass join at round trips
+of 150 ms then lost 1.9 dB of `worst5_db` (34.09 against 35.95) with CPU to spare. With the round trips taken out it
+scores 35.96. A player that is behind draws out every round trip alike, so its empty bid is the second sign.
+
+**Not built:** a due base layer of 2 s in place of 3.5 s during a rush. By the counts of one run it would free
+about 6% of an edge's core, and it spends the margin that rides out a crash.
+
+## Longer bursts: no gain
+
+At an average site an edge writes 19 bursts a second to each viewer, and its serving threads take 60% of its CPU.
+The guess was that CPU follows flushes. Simulated, 333 viewers on 10 Gbps:
+
+| Sharp tiles may queue for | Bursts a second | `worst5_db` | `regrant_ms` p99 |
+|---|---|---|---|
+| **25 ms** | 18.7 | 42.84 | 47 |
+| 50 ms, before their segment | 12.9 | 42.78 | 68 |
+| 100 ms | 8.8 | 42.60 | 116 |
+
+It was built for sites whose ticks ran a little late, and then measured on real processes at a byte scale of 0.02. The
+serving threads took 0.73 ms a viewer-second against 0.74, 0.87 against 0.81, and 0.66 against 0.68. With no sharp
+tiles at all, and 6 bursts, they still took 0.47. So the cost is in messages and in waking with cold caches. It was removed.
+
+## The player's own cost
+
+In the simulator's profile of average sites, the player took 0.2 ms a viewer-second and the site, without its
+auction, 0.06: about a fifth of a real crowd's cost, and under a tenth of a real edge's. Keeping the buffer's answers in
+fields, a table in place of a bid's logarithms, and one copy of the tiles for each frame cut the samples in `Player.pose`
+from 2,038 to 1,316, while code that was not changed moved by 3 to 30% either way. Hashing a proof without allocation
+changed nothing (698 ns against 705): the compiler had already removed it.
