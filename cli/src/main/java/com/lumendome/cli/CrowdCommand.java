@@ -86,13 +86,16 @@ final class CrowdCommand implements Callable<Integer> {
     if (startAt == null) {
       return Instant.now().plusMillis(500);
     }
-    String text = startAt.equals("-") ? String.valueOf(IO.readln()) : startAt;
+    Instant start = time(startAt.equals("-") ? String.valueOf(IO.readln()) : startAt);
+    if (start.isBefore(Instant.now())) {
+      throw new BadInputException("the start, " + start + ", passed before the crowd was ready");
+    }
+    return start;
+  }
+
+  static Instant time(String text) {
     try {
-      Instant start = Instant.parse(text.strip());
-      if (start.isBefore(Instant.now())) {
-        throw new BadInputException("the start, " + start + ", passed before the crowd was ready");
-      }
-      return start;
+      return Instant.parse(text.strip());
     } catch (DateTimeParseException e) {
       throw new BadInputException("'" + text + "' is not a time like 2030-01-31T20:00:00Z", e);
     }

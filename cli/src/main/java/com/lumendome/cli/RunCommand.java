@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import com.lumendome.lab.run.NetworkMode;
 import com.lumendome.lab.run.Outcome;
+import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.SlowClock;
@@ -31,19 +32,10 @@ final class RunCommand implements Callable<Integer> {
       })
   @Nullable NetworkMode network;
 
-  @Option(
-      names = "--slowdown",
-      paramLabel = "F",
-      description = "Slows every clock F times, so that a machine plays a fleet too large for it.")
-  double slowdown = 1;
-
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!(slowdown >= 1 && slowdown <= 100)) {
-      throw new BadInputException("--slowdown is from 1 to 100, not " + slowdown);
-    }
     if (OwnNamespace.entered()) {
       return run(NetworkMode.KERNEL);
     }
@@ -53,7 +45,8 @@ final class RunCommand implements Callable<Integer> {
     Optional<String> obstacle = OwnNamespace.obstacle();
     if (obstacle.isEmpty()) {
       return OwnNamespace.enterWith(
-          SlowClock.launcher(slowdown), spec.root().commandLine().getParseResult().originalArgs());
+          SlowClock.treeLauncher(options.plan().slowdown()),
+          spec.root().commandLine().getParseResult().originalArgs());
     }
     String cause = "this machine allows no kernel network (" + obstacle.get() + ")";
     if (network == NetworkMode.KERNEL) {
@@ -64,11 +57,12 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private int run(NetworkMode mode) throws IOException, InterruptedException {
-    if (slowdown != 1 && mode != NetworkMode.KERNEL) {
+    RunPlan plan = options.plan();
+    if (plan.slowdown() != 1 && mode != NetworkMode.KERNEL) {
       throw new BadInputException("--slowdown needs the kernel network; see docs/running.md");
     }
     try (RunProgress progress = new RunProgress(spec.commandLine().getErr())) {
-      return print(new Runner(options.plan(slowdown), mode, options.out, progress).run(), spec);
+      return print(new Runner(plan, mode, options.out, progress).run(), spec);
     }
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.sim.Settings;
+import com.lumendome.media.BadInputException;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +30,17 @@ final class RunOptions {
   @Option(names = "--plain", description = "No TLS on any connection. For benchmarks.")
   boolean plain;
 
-  RunPlan plan(double slowdown) {
+  @Option(
+      names = "--slowdown",
+      paramLabel = "F",
+      description =
+          "Slows every clock F times, to play a fleet that is too large for its machines.")
+  double slowdown = 1;
+
+  RunPlan plan() {
+    if (!(slowdown >= 1 && slowdown <= 100)) {
+      throw new BadInputException("--slowdown is from 1 to 100, not " + slowdown);
+    }
     Settings.checkLinkScale(linkScale);
     return new RunPlan(scenario, policy, policies.jars, linkScale, plain, slowdown);
   }

@@ -58,7 +58,7 @@ final class StageCommand {
       throws IOException {
     Placement placement =
         new Placement(hosts, Objects.requireNonNullElse(pinned, Map.of()), firstPort);
-    ClusterFile cluster = Staging.prepare(options.plan(1), options.out, placement);
+    ClusterFile cluster = Staging.prepare(options.plan(), options.out, placement);
     cluster.members().stream()
         .collect(
             Collectors.groupingBy(
@@ -79,8 +79,7 @@ final class StageCommand {
 
   @Command(name = "warm-up", description = "3. Waits for the nodes, and uploads the history.")
   int warmUp(@Mixin Prepared prepared) throws IOException, InterruptedException {
-    open(prepared).warmUp();
-    return Lumen.OK;
+    return open(prepared).warmUp();
   }
 
   @Command(name = "crowd", description = "4. Plays this machine's part of the viewers.")
@@ -93,7 +92,7 @@ final class StageCommand {
               paramLabel = "TIME",
               description = "The same for every crowd, such as 2030-01-31T20:00:00Z.")
           String startAt) {
-    return open(prepared).crowd(Crowd.Part.parse(part), startAt);
+    return open(prepared).crowd(Crowd.Part.parse(part), CrowdCommand.time(startAt));
   }
 
   @Command(name = "collect", description = "5. Reads the traces and the sites' figures back.")

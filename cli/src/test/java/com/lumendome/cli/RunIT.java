@@ -4,6 +4,7 @@ import static com.lumendome.cli.Launched.lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.run.net.OwnNamespace;
@@ -71,6 +72,7 @@ class RunIT {
 
   @Test
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     Files.writeString(
         folder.resolve("scenario.yaml"),
         """

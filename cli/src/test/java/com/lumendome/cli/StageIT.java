@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static com.lumendome.cli.Launched.lumen;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.node.config.LocalCluster;
@@ -9,15 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run on separate machines, each played by a loopback address and a folder. */
 class StageIT {
   @TempDir Path folder;
 
-  @Test
-  void twoMachinesFoldersMakeOneReport() throws Exception {
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 1.5})
+  void twoMachinesFoldersMakeOneReport(double slowdown) throws Exception {
+    assumeTrue(slowdown == 1 || Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     Files.writeString(
         folder.resolve("s.yaml"),
         """
@@ -28,7 +32,9 @@ class StageIT {
         generate: {site_viewers: [3, 3], site_link_mbps: [40], history: 5}
         """);
     String port = "--first-port=" + LocalCluster.freePorts(12);
-    assertThat(stage("prepare", "a", "--hosts=127.0.0.1,127.0.0.2", port).exitsWith(0))
+    assertThat(
+            stage("prepare", "a", "--hosts=127.0.0.1,127.0.0.2", port, "--slowdown=" + slowdown)
+                .exitsWith(0))
         .contains("127.0.0.2: origin2 registrar2 traces1 traces3 s2");
     Tool.run(List.of("env", "--chdir=" + folder), "cp -a a b");
 

@@ -6,9 +6,12 @@ import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
+import com.lumendome.lab.run.os.SlowClock;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
 
@@ -34,11 +39,17 @@ import tools.jackson.core.type.TypeReference;
  */
 public final class Staging {
   /** What {@code plan.json} keeps, so that every machine makes the same choices. */
-  record Choices(String policy, List<String> policyJars, double linkScale, boolean plain) {}
+  record Choices(
+      String policy,
+      List<String> policyJars,
+      double linkScale,
+      boolean plain,
+      @Nullable SlowClock clock) {}
 
   private final RunPlan plan;
   private final Scenario scenario;
   private final RunFolder folder;
+  private final SlowClock clock;
   private final RunListener listener;
 
   /** Writes the cluster file, the keys and the plan. */
@@ -49,7 +60,13 @@ public final class Staging {
     RunFolder folder = new RunFolder(out);
     try (Closeable _ = folder.claim()) {
       List<String> jars = plan.policyJars().stream().map(Path::toString).toList();
-      Choices choices = new Choices(plan.policy(), jars, plan.linkScale(), plan.plain());
+      Choices choices =
+          new Choices(
+              plan.policy(),
+              jars,
+              plan.linkScale(),
+              plan.plain(),
+              new SlowClock(plan.slowdown(), Instant.now()));
       Json.MAPPER.writeValue(folder.root().resolve("plan.json"), choices);
       return new ClusterLayout(plan, staged, folder)
           .write(node -> Objects.requireNonNull(places.get(node)));
@@ -61,9 +78,16 @@ public final class Staging {
     this.folder = new RunFolder(out);
     this.listener = listener;
     Choices choices = read("plan.json", new TypeReference<>() {}, "prepare");
+    clock = Objects.requireNonNullElse(choices.clock(), new SlowClock(1, Instant.now()));
     List<Path> jars = choices.policyJars().stream().map(Path::of).toList();
     plan =
-        new RunPlan(scenarioFile, choices.policy(), jars, choices.linkScale(), choices.plain(), 1);
+        new RunPlan(
+            scenarioFile,
+            choices.policy(),
+            jars,
+            choices.linkScale(),
+            choices.plain(),
+            clock.slowdown());
     scenario = ScenarioReader.read(scenarioFile);
   }
 
@@ -93,7 +117,7 @@ public final class Staging {
       for (Member member : members) {
         Process process =
             children.start(
-                new ProcessBuilder(layout.command(cluster, member.id(), true))
+                slowed(layout.command(cluster, member.id(), true))
                     .redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(folder.log(member.id()).toFile())));
         processes.add(process);
@@ -104,21 +128,32 @@ public final class Staging {
     }
   }
 
-  /** Waits for every node, uploads the history, and warms caches if the scenario says so. */
-  public void warmUp() throws IOException, InterruptedException {
+  /**
+   * Waits for every node, uploads the history, and warms caches if the scenario says so.
+   *
+   * @return an exit status
+   */
+  public int warmUp() throws IOException, InterruptedException {
+    if (clock.slowdown() != 1 && !SlowClock.inEffect()) {
+      // History is uploaded by players, which would take slowed sites for silent ones.
+      return runSlowed(
+          NodeLauncher.java(
+              List.of(),
+              List.of(
+                  "stage", "warm-up", plan.scenarioFile().toString(), "--out=" + folder.root())));
+    }
     ClusterFile cluster = ClusterFile.read(folder.clusterFile());
     try (OperatorClient operator = new OperatorClient(cluster, Runner.CALL_TIMEOUT)) {
       new Warmup(Rehearsal.withSite(scenario), cluster, operator, listener, new Alarm()).run();
     }
+    return 0;
   }
 
   /** Runs one crowd in a JVM that suits it, and returns its exit status. */
-  public int crowd(Crowd.Part part, String startAt) {
+  public int crowd(Crowd.Part part, Instant startAt) {
     List<String> command = CrowdProcess.command(plan, scenario, part, folder);
-    command.add("--start-at=" + startAt);
-    try (Children children = new Children()) {
-      return children.start(new ProcessBuilder(command).inheritIO()).onExit().join().exitValue();
-    }
+    command.add("--start-at=" + clock.at(startAt));
+    return runSlowed(command);
   }
 
   /** Reads the traces and the sites' figures from the nodes that still run. */
@@ -157,6 +192,16 @@ public final class Staging {
               sites);
       return new Finish(folder).judge(facts, folders.stream().distinct().toList());
     }
+  }
+
+  private int runSlowed(List<String> command) {
+    try (Children children = new Children()) {
+      return children.start(slowed(command).inheritIO()).onExit().join().exitValue();
+    }
+  }
+
+  private ProcessBuilder slowed(List<String> command) {
+    return new ProcessBuilder(Tool.concat(clock.launcher(), command));
   }
 
   private static Stream<Member> named(ClusterFile cluster, String name) {
