@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The fetches of one layer that wait for their turn. Those that are needed now go first. */
@@ -11,8 +11,8 @@ final class Lane {
   /** A lane that is held back has an eighth of its usual fetches in flight. */
   private static final int HELD_BACK_SHARE = 8;
 
-  private final Deque<Fetch<?>> now = new ArrayDeque<>();
-  private final Deque<Fetch<?>> ahead = new ArrayDeque<>();
+  private final SequencedSet<Fetch<?>> now = new LinkedHashSet<>();
+  private final SequencedSet<Fetch<?>> ahead = new LinkedHashSet<>();
   private final int maxFetches;
   private final long maxBytes;
   private int fetches;
@@ -26,8 +26,13 @@ final class Lane {
 
   /** False if the queue is full. A fetch is added again when it comes to be needed now. */
   boolean add(Fetch<?> fetch) {
-    Deque<Fetch<?>> queue = fetch.need.now() ? now : ahead;
-    return queue.size() < MAX_QUEUED && queue.add(fetch);
+    SequencedSet<Fetch<?>> queue = fetch.need.now() ? now : ahead;
+    if (queue.size() >= MAX_QUEUED) {
+      return false;
+    }
+    // Left there, it would keep its bytes on the heap for as long as read-ahead is held up.
+    ahead.remove(fetch);
+    return queue.add(fetch);
   }
 
   boolean hasUrgent() {
@@ -36,22 +41,16 @@ final class Lane {
 
   /** The next fetch that may start, which counts as in flight until it has {@link #ended}. */
   @Nullable Fetch<?> take(boolean holdBack) {
-    while (true) {
-      int share = holdBack ? HELD_BACK_SHARE : now.isEmpty() ? 2 : 1;
-      if (fetches >= maxFetches / share || bytes >= maxBytes / share) {
-        return null;
-      }
-      Fetch<?> fetch = (now.isEmpty() ? ahead : now).poll();
-      if (fetch == null) {
-        return null;
-      }
-      if (!fetch.started) {
-        fetch.started = true;
-        fetches++;
-        bytes += fetch.part.length();
-        return fetch;
-      }
+    int share = holdBack ? HELD_BACK_SHARE : now.isEmpty() ? 2 : 1;
+    SequencedSet<Fetch<?>> queue = now.isEmpty() ? ahead : now;
+    if (queue.isEmpty() || fetches >= maxFetches / share || bytes >= maxBytes / share) {
+      return null;
     }
+    Fetch<?> fetch = queue.removeFirst();
+    fetch.started = true;
+    fetches++;
+    bytes += fetch.part.length();
+    return fetch;
   }
 
   void ended(Fetch<?> fetch) {
