@@ -53,14 +53,19 @@ final class Appraiser {
     lot.lift = DemandTable.decay(fromUs - lot.startUs());
     float total = lot.wants.list(seconds);
     int boost = lot.book.account.boostSteps() + (lot.startUs() < fromUs ? ON_SCREEN_STEPS : 0);
-    float distortion = curve.draw(lot, ladder, floor - boost - Hardship.MAX_STEPS, seconds, price);
+    value(lot, ladder);
+    float distortion = lot.wants.distortion(ladder.index(), seconds, price);
+    lot.wants.keepAt(floor - boost - Hardship.MAX_STEPS);
+    curve.draw(lot.wants, ladder);
     lot.boost = boost + (total > 0 ? hardship.steps(curve, price, distortion / total, total) : 0);
     post(lot, ladder, fromUs);
   }
 
   /** Takes off the market what has been sent of a lot since it was weighed. */
   void redraw(Lot lot, Ladder ladder, long fromUs) {
-    curve.draw(lot, ladder, floor - lot.boost, seconds, price);
+    value(lot, ladder);
+    lot.wants.keepAt(floor - lot.boost);
+    curve.draw(lot.wants, ladder);
     post(lot, ladder, fromUs);
   }
 
@@ -71,6 +76,11 @@ final class Appraiser {
     for (int i = 0; i < count; i++) {
       bidder.expect(lot.segment, lot.wants.tile(Wants.want(choices[i])), Wants.level(choices[i]));
     }
+  }
+
+  private static void value(Lot lot, Ladder ladder) {
+    lot.wants.lookUp(ladder, lot.book.bidder, lot.segment);
+    lot.wants.value(lot.maxLevel);
   }
 
   private void post(Lot lot, Ladder ladder, long fromUs) {

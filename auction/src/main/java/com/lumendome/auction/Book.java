@@ -33,6 +33,7 @@ final class Book {
   boolean stuck;
 
   private @Nullable Bid bid;
+  private int epoch;
   private long reviewAtUs;
   private long refusingSinceUs = NEVER;
 
@@ -56,15 +57,15 @@ final class Book {
     if (latest == bid && (latest == null || nowUs < reviewAtUs)) {
       return;
     }
-    boolean sought =
-        bid != null && latest != null && bid.playhead().epoch() != latest.playhead().epoch();
-    if (latest == null || latest.windows().isEmpty() || sought) {
-      withdraw(desk.appraiser());
-    }
     if (latest == null || latest.windows().isEmpty()) {
+      withdraw(desk.appraiser());
       return;
     }
+    if (latest.playhead().epoch() != epoch) { // it has sought
+      withdraw(desk.appraiser());
+    }
     bid = latest;
+    epoch = latest.playhead().epoch();
     account.bids();
     long fromUs = fromUs();
     long firstUs = Math.max(fromUs, latest.playhead().positionMs() * 1_000L);

@@ -5,11 +5,12 @@ import com.lumendome.media.Grid;
 /**
  * The five levels above the one that a viewer holds of a tile, as rungs of 12 bits in one {@code
  * long}, so that one addition values them all and one subtraction compares them with a price. The
- * next level is in the lowest bits, and no rung is above the one before it.
+ * next level is in the lowest bits, no rung is above the one before it, and the top four bits are
+ * the level held.
  *
  * <pre>
- * in a ladder:  the log of the fall in MSE for a byte, from a base too low for any price
- * once valued:  0 0 0 | the slot of the highest price that buys the rung, 9 bits
+ * a rung in a ladder:  the log of the fall in MSE for a byte, from a base too low for any price
+ * once it is valued:   0 0 0 | the slot of the highest price that buys the rung, 9 bits
  * </pre>
  */
 final class Climb {
@@ -29,6 +30,7 @@ final class Climb {
   private static final int BASE_LOG =
       Price.LOWEST_LOG - MIN_LOG_SECONDS - STEP_ZERO * Price.LOG_PER_STEP;
   private static final int RUNG_BITS = 12;
+  private static final int HELD_SHIFT = RUNGS * RUNG_BITS;
   private static final int MAX_RUNG = (1 << RUNG_BITS) - 1 + MIN_LOG_SECONDS;
   private static final long EACH_RUNG = 0x001_001_001_001_001L;
   private static final long TOP_BITS = EACH_RUNG << (RUNG_BITS - 1);
@@ -41,10 +43,23 @@ final class Climb {
     return (long) Math.clamp(Price.log(slope) - BASE_LOG, 0, MAX_RUNG) << (rung * RUNG_BITS);
   }
 
-  /** Values the first rungs for a time in view of at most a second. The others get slot 0. */
-  static long value(long climb, int logSeconds, int rungs) {
+  /** A climb with no rung yet. */
+  static long from(int held) {
+    return (long) held << HELD_SHIFT;
+  }
+
+  static int held(long climb) {
+    return (int) (climb >>> HELD_SHIFT);
+  }
+
+  /** Values a climb for a time in view of at most a second. Rungs past the level get slot 0. */
+  static long value(long climb, int logSeconds, int maxLevel) {
     long logs = climb + (logSeconds - MIN_LOG_SECONDS) * EACH_RUNG;
-    return (logs >>> Price.LOG_BITS_IN_STEP) & (SLOT_BITS >>> ((RUNGS - rungs) * RUNG_BITS));
+    long slots = (logs >>> Price.LOG_BITS_IN_STEP) & SLOT_BITS;
+    if (maxLevel < Grid.TOP_LEVEL) {
+      slots &= (1L << (Math.max(0, maxLevel - held(climb)) * RUNG_BITS)) - 1;
+    }
+    return from(held(climb)) | slots;
   }
 
   static int slot(long valued, int rung) {

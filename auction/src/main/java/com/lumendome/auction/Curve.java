@@ -1,6 +1,5 @@
 package com.lumendome.auction;
 
-import com.lumendome.media.SegmentIndex;
 import java.util.Arrays;
 
 /** The bytes that one lot would buy at each price. One curve is drawn again for every lot. */
@@ -34,42 +33,19 @@ final class Curve {
     return entry & MAX_BYTES;
   }
 
-  /**
-   * Values a lot's wants from the levels now held, and drops those that {@code lowestStep} would
-   * not buy. Steps here leave out the lot's boost.
-   *
-   * @return the sum of each want's {@code seconds} times the MSE that it has at the price
-   */
-  float draw(Lot lot, Ladder ladder, int lowestStep, float[] seconds, int price) {
-    int[] bytes = slots;
-    Arrays.fill(bytes, 0);
-    Wants wants = lot.wants;
-    Bidder bidder = lot.book.bidder;
-    SegmentIndex index = ladder.index();
-    int segment = lot.segment;
-    int maxLevel = lot.maxLevel;
-    float distortion = 0;
+  /** Starts again from a lot's valued wants. */
+  void draw(Wants wants, Ladder ladder) {
+    Arrays.fill(slots, 0);
     int highest = 0;
-    int kept = 0;
-    for (int want = 0, count = wants.count(); want < count; want++) {
-      int tile = wants.tile(want);
-      int held = bidder.level(segment, tile);
-      long valued =
-          Climb.value(
-              ladder.climb(tile, held), wants.logSeconds(want), Math.max(0, maxLevel - held));
-      distortion += seconds[tile] * index.mse(tile, held + Climb.rungsBought(valued, price));
-      int first = Climb.slot(valued, 0);
-      if (first >= Climb.STEP_ZERO + lowestStep) {
-        wants.keep(want, kept++, held, valued);
-        highest = Math.max(highest, first);
-        for (int rung = 0; rung < Climb.RUNGS; rung++) {
-          bytes[Climb.slot(valued, rung)] += ladder.bytes(tile, held, rung);
-        }
+    for (int want = 0; want < wants.count(); want++) {
+      long climb = wants.climb(want);
+      int first = Ladder.firstRung(wants.tile(want), Climb.held(climb));
+      highest = Math.max(highest, Climb.slot(climb, 0));
+      for (int rung = 0; rung < Climb.RUNGS; rung++) {
+        slots[Climb.slot(climb, rung)] += ladder.bytes(first + rung);
       }
     }
-    wants.keepOnly(kept);
     topSlot = highest;
-    return distortion;
   }
 
   /** The fall in MSE x seconds that a step buys beyond the one above it, before any boost. */

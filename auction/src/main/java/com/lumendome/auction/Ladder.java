@@ -38,9 +38,13 @@ final class Ladder {
     return climb == UNKNOWN ? workOut(tile, held) : climb;
   }
 
+  static int firstRung(int tile, int held) {
+    return at(tile, held) * Climb.RUNGS;
+  }
+
   /** Known once its climb is. */
-  int bytes(int tile, int held, int rung) {
-    return bytes[at(tile, held) * Climb.RUNGS + rung];
+  int bytes(int rung) {
+    return bytes[rung];
   }
 
   int baseBytes() {
@@ -57,7 +61,7 @@ final class Ladder {
   }
 
   private long workOut(int tile, int held) {
-    long climb = 0;
+    long climb = Climb.from(held);
     int paid = 0;
     int level = held;
     while (level < Grid.TOP_LEVEL) {
@@ -77,7 +81,7 @@ final class Ladder {
       for (; level < best; level++) {
         int more = Math.max(0, Math.min(cost(tile, level + 1), cost(tile, best)) - paid);
         climb |= Climb.rung(level - held, bestSlope);
-        bytes[at(tile, held) * Climb.RUNGS + level - held] = more;
+        bytes[firstRung(tile, held) + level - held] = more;
         paid += more;
       }
     }

@@ -65,7 +65,7 @@ final class Seller {
       int want = Wants.want(orders[i]);
       int tile = wants.tile(want);
       int level = Wants.level(orders[i]);
-      float fall = index.mse(tile, wants.held(want)) - index.mse(tile, level);
+      float fall = index.mse(tile, Climb.held(wants.climb(want))) - index.mse(tile, level);
       orders[i] |= -(wants.logSeconds(want) + Price.log(fall / index.size(tile, level))) << 16;
     }
     Arrays.sort(orders, 0, count);

@@ -2,19 +2,20 @@ package com.lumendome.auction;
 
 import static com.lumendome.media.Grid.TILES;
 
+import com.lumendome.media.SegmentIndex;
+
 /**
- * The tiles of one lot that some likely price buys. Their prices leave out the lot's boost, which
- * is known only once all of them have been valued.
+ * The tiles of one lot that some likely price buys. Steps here leave out the lot's boost, which is
+ * known only once all of them have been valued.
+ *
+ * <p>These loops are most of a clearing. Each is short, and only {@link #lookUp} makes calls, so
+ * that the compiler keeps the others in registers.
  */
 final class Wants {
-  private static final int HELD_SHIFT = 60;
-
   /** Log seconds in view (24 bits), and position (8). */
   private final int[] tiles = new int[TILES];
 
-  /** The level held (4 bits), and the valued {@link Climb} from it. */
   private final long[] climbs = new long[TILES];
-
   private int count;
 
   /** What {@link #choose} writes: which want (8 bits), and the level bought (8). */
@@ -40,6 +41,54 @@ final class Wants {
     return total;
   }
 
+  /** Takes each tile's climb from the level that the viewer holds now. */
+  void lookUp(Ladder ladder, Bidder bidder, int segment) {
+    for (int want = 0; want < count; want++) {
+      int tile = tile(want);
+      climbs[want] = ladder.climb(tile, bidder.level(segment, tile));
+    }
+  }
+
+  /** Values the climbs that have just been looked up. */
+  void value(int maxLevel) {
+    for (int want = 0; want < count; want++) {
+      climbs[want] = Climb.value(climbs[want], logSeconds(want), maxLevel);
+    }
+  }
+
+  /** The sum of each tile's seconds in view times the MSE that it has at a step. */
+  float distortion(SegmentIndex index, float[] seconds, int step) {
+    float sum = 0;
+    for (int want = 0; want < count; want++) {
+      int level = Climb.held(climbs[want]) + Climb.rungsBought(climbs[want], step);
+      sum += seconds[tile(want)] * index.mse(tile(want), level);
+    }
+    return sum;
+  }
+
+  /** Forgets the tiles that this step would not upgrade. */
+  void keepAt(int step) {
+    int kept = 0;
+    for (int want = 0; want < count; want++) {
+      long climb = climbs[want];
+      tiles[kept] = tiles[want];
+      climbs[kept] = climb;
+      kept += (Climb.STEP_ZERO + step - 1 - Climb.slot(climb, 0)) >>> 31;
+    }
+    count = kept;
+  }
+
+  /** Writes the upgrades that are bought at a step, and returns how many there are. */
+  int choose(int step, int[] choices) {
+    int chosen = 0;
+    for (int want = 0; want < count; want++) {
+      int rungs = Climb.rungsBought(climbs[want], step);
+      choices[chosen] = want << 8 | (Climb.held(climbs[want]) + rungs);
+      chosen += -rungs >>> 31;
+    }
+    return chosen;
+  }
+
   int count() {
     return count;
   }
@@ -52,28 +101,7 @@ final class Wants {
     return tiles[want] >> 8;
   }
 
-  int held(int want) {
-    return (int) (climbs[want] >>> HELD_SHIFT);
-  }
-
-  /** Keeps a want, as number {@code as}, which is not after its own. */
-  void keep(int want, int as, int held, long valued) {
-    tiles[as] = tiles[want];
-    climbs[as] = (long) held << HELD_SHIFT | valued;
-  }
-
-  void keepOnly(int first) {
-    count = first;
-  }
-
-  /** Writes the upgrades that are bought at a step, and returns how many there are. */
-  int choose(int step, int[] choices) {
-    int chosen = 0;
-    for (int want = 0; want < count; want++) {
-      int rungs = Climb.rungsBought(climbs[want], step);
-      choices[chosen] = want << 8 | (held(want) + rungs);
-      chosen += -rungs >>> 31;
-    }
-    return chosen;
+  long climb(int want) {
+    return climbs[want];
   }
 }

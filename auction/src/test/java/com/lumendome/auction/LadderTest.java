@@ -2,6 +2,7 @@ package com.lumendome.auction;
 
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
+import static com.lumendome.media.Grid.TOP_LEVEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
@@ -30,13 +31,14 @@ class LadderTest {
       int held = random.nextInt(LEVELS);
       int price = random.nextInt(Price.STEPS - Climb.MAX_BOOST_STEPS);
       float seconds = (float) Math.pow(2, -random.nextDouble(20));
-      long valued = Climb.value(ladder.climb(tile, held), Price.log(seconds), Climb.RUNGS);
+      long valued = Climb.value(ladder.climb(tile, held), Price.log(seconds), TOP_LEVEL);
       int rungs = Climb.rungsBought(valued, price);
 
       double perByte = Price.perByte(price) / seconds;
       assertThat(held + rungs)
           .isBetween(best(tile, held, perByte * ROUNDING), best(tile, held, perByte / ROUNDING));
-      assertThat(IntStream.range(0, rungs).map(rung -> ladder.bytes(tile, held, rung)).sum())
+      int first = Ladder.firstRung(tile, held);
+      assertThat(IntStream.range(first, first + rungs).map(ladder::bytes).sum())
           .isEqualTo(cost(tile, held, held + rungs));
     }
   }
@@ -44,10 +46,10 @@ class LadderTest {
   @Test
   void noBoostBuysARungThatIsNotThereOrIsPastTheViewersLimit() {
     int lowestStep = -Climb.MAX_BOOST_STEPS;
-    long steep = Climb.rung(0, Float.MAX_VALUE) | Climb.rung(1, Float.MAX_VALUE);
-    assertThat(Climb.rungsBought(Climb.value(steep, 0, Climb.RUNGS), lowestStep)).isEqualTo(2);
-    assertThat(Climb.rungsBought(Climb.value(steep, 0, 1), lowestStep)).isEqualTo(1);
-    assertThat(Climb.rungsBought(Climb.value(steep, 0, 0), lowestStep)).isZero();
+    long steep = Climb.from(2) | Climb.rung(0, Float.MAX_VALUE) | Climb.rung(1, Float.MAX_VALUE);
+    assertThat(Climb.rungsBought(Climb.value(steep, 0, TOP_LEVEL), lowestStep)).isEqualTo(2);
+    assertThat(Climb.rungsBought(Climb.value(steep, 0, 3), lowestStep)).isEqualTo(1);
+    assertThat(Climb.rungsBought(Climb.value(steep, 0, 1), lowestStep)).isZero();
   }
 
   private int best(int tile, int held, double perByte) {
