@@ -97,6 +97,66 @@ By reasoning, slow viewers also pulled the fair share down and would have put al
 | Lots sold up to 2 s early | 36.09 | 36.32 |
 | True future poses | 36.86 | 36.86 |
 
+## Hardship, judged after the sale
+
+The last levers left no knob to turn, so we printed every viewer-second of one run (100 viewers, spread, seed 1). The guess was that the worst 5%
+were frames at the base layer. They were not: half were seconds of a firework's turn, 0.7 dB under a still head, and the rest
+was a scatter of 0.4 dB among like viewers. `oracle` had both too. So the allocator was failing to level what it could see.
+
+A stronger factor had never helped, because it was judged by the MSE at the plain price. A lot just short of a 3 dB upgrade got
+the whole boost and overshot. Now the factor is the fixed point: the steps that the MSE left after those steps deserves. The lot's
+curve already holds what each step buys, so that is a walk of a few steps.
+
+100 viewers, 60 s, mean of seeds 1 to 4; `worst5_db`. *Crash* is `site-crash.yaml` at a tenth of the size, with 60 and 180 viewers.
+
+| Change, each on top of the last bold one | Aligned | Spread | Crash |
+|---|---|---|---|
+| None | 36.22 | 36.47 | 35.28 |
+| Fixed point, power 1.2 / 2 / 4 / 8 | 36.21 / 36.26 / 36.25 / 36.20 | 36.43 / 36.48 / 36.44 / 36.44 | 35.37 / 35.48 / 35.59 / 35.60 |
+| **A spike does not raise the usual price** (see below) | 36.26 | 36.49 | 35.65 |
+| **Fixed point, power 3** | 36.35 | 36.54 | 35.78 |
+| **Read-ahead sees the price without the site's habit** | 36.40 | 36.59 | 35.56 |
+| Power 2 | 36.35 | 36.56 | 35.57 |
+| Factor limited to 10 steps, not 16 (kept) | 36.39 | 36.60 | 35.62 |
+| On-screen tiles worth 0 / 6 steps more, not 3 | 36.33 / 36.39 | 36.58 / 36.53 | 35.59 / 35.50 |
+| Bids after a turn worth 4 steps more (`turn_db` gains 0.15 to 0.2, but viewers declare their own turns) | 36.39 | 36.55 | 35.56 |
+| Read-ahead twice as eager | 36.43 | 36.63 | 35.56 |
+| A slow usual price: 12 s, and 12 steps from the price | 36.24 | 36.41 | 35.35 |
+| The store counted as full at 0.89, which is all that it reaches | 36.41 | 36.59 | 35.56 |
+| Lots sold up to 2 s early | 36.40 | 36.61 | 35.58 |
+
+Alone, the fixed point gained nearly nothing. A trace showed why: as the site's usual MSE moves, every factor moves and the
+price with them, and read-ahead took that for cheap or dear seconds. Over seeds 1 to 8:
+
+| Read-ahead's pace for an octave / for an empty store | Aligned | Spread | Crash |
+|---|---|---|---|
+| Before any of this | 36.17 | 36.44 | 35.20 |
+| 4 / 1 | 36.38 | 36.59 | 35.46 |
+| **3 / 2** | 36.34 | 36.55 | 35.60 |
+
+The first left the store empty for seconds after any lasting rise, so the second was chosen. `mean_db` pays 0.03 to 0.05 dB. Nine other settings
+(no history, mirrored history, lively heads, no fireworks, 2 and 6 times the link, 12 and 25 Mbps links, 200 ms) gained up to 0.42 dB in
+`worst5_db`, and none lost. `equal`, which uses the same code, gained 0.07 to 0.09.
+
+Twice the link is still out of reach. The mean is only 0.4 to 0.7 dB above the rival's worst 5% at twice the link, and the mean of the worst 5% of a
+normal scatter is two deviations down. A power of 5 left a scatter of about 0.2 dB within each second, and lowered the mean.
+
+## A failover that looked worse than in v0.1.0
+
+One real run of each had `worst5_db` 35.07 against 35.67, and grants resuming in 1,233 ms against 1,037. Simulated at
+full size (`site-crash.yaml` with `site_viewers: [600, 1800]`), for seeds 1001, 1 and 2:
+
+| Version | `worst5_db` | Grants resume, p99, ms |
+|---|---|---|
+| `v0.1.0` | 35.53, 35.57, 35.64 | 1,128, 1,038, 1,140 |
+| 0.2.0 | 35.08, 35.28, 35.40 | 1,128, 1,039, 1,140 |
+| Now | 35.74, 35.49, 35.89 | 1,128, 1,038, 1,141 |
+
+The grants were never slower: they wait for the old seat, whose last renewal falls anywhere in 300 ms. The quality was really worse, for six seconds.
+The newcomers' segments on screen all fall due at once, which spiked the price by nearly three octaves. The
+usual price is held near the price, so it jumped too, and the dear seconds that followed looked cheap: the site read ahead at 1.3 to 1.5 times its pace just when
+it was shortest. (`v0.1.0` gave such upgrades 175 ms, not 50, which probably kept its spike lower.) Now the usual price follows a rise only as that lasts.
+
 ## Real runs that left the link idle
 
 Two of four early real runs of `lumen` were far below the simulator: 34.68 at 1.91 of 2.5 Gbps (500 viewers, aligned), and 33.15 at
@@ -135,3 +195,41 @@ both on a busy machine. It times the choice of every tile and its payment, not t
 
 Ranking tiles only when a lot may be late took the fastest of three busy runs from 9.5 to 8.4 ms. What remains is spread over
 three passes up each tile's ladder: for the hardship factor, for the curve, and for the sale.
+
+### Half the time
+
+That was 55 ns a tile. These are medians for 2,000 viewers on a machine with a load of 10 to
+40, where the same code varies by a third, so the fastest clearing is given too.
+
+| Step | Median, ms | Fastest |
+|---|---|---|
+| Before | 9.0 | 7.8 |
+| A tile's five rungs in one `long`, compared with a price by one subtraction and a bit count | 6.8 | 6.2 |
+| Factors in whole steps, so that a curve is drawn once and then shifted; the lot keeps its valued rungs for the cache's hint and the sale | 4.8 | 3.7 |
+| **Five short loops in place of one** | 3.5 to 4.8 | 3.4 |
+| Lots that keep 4 bytes a tile, not 12, and value them again at the sale | 4.0 to 4.5 | 3.7 |
+
+The long loop compiled to 190 instructions a tile. The call that works out a climb on first use sat in it, so every array was loaded and checked again at each turn.
+Splitting off only the curve, and leaving the call, gained nothing. Whole steps changed `worst5_db` by 0.01 dB or less on the reference show.
+
+For 20,000 viewers a clearing waits for memory, about one miss for each object that a viewer has. Nothing cured that:
+
+| 20,000 viewers | Fastest, ms |
+|---|---|
+| As chosen | 51 to 53 |
+| Huge pages | 49 |
+| The smaller lots | 51 |
+| Reading 16 lots ahead of the sale, to overlap their misses (2,000 viewers were then about 5% slower) | 44 to 47 |
+| The same for new bids too | 46 |
+
+Flat arrays for all viewers' lots might, but bids and viewers would still be objects, and no site has more than 2,400.
+
+A running site had other costs. Ordering the lots read all 6,000 of them in every tick to sell about a hundred (6% of the site's thread); the lineup now keeps
+its own copy of five numbers. The table added up every step of every row, whatever the number of viewers; rows now keep their totals. And on demand each
+viewer's segment needed a ladder of 432 climbs, of which it used about a tenth; they are now worked out when asked for.
+
+## A test that was replaced by weaker ones
+
+A test that a debt from an empty site is not owed on a full one was once replaced by tests of `Credit` alone. Of eight faults put in on purpose, two
+passed every test: charging every sale at price 0, and settling at price 1 when the link is free. The old test is back, with uneven
+shares so that it does not hang on one price step, and now all eight fail.
