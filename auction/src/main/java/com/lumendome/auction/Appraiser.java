@@ -4,18 +4,12 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.ViewerMessage.Bid;
-import com.lumendome.protocol.Window;
-import java.util.Arrays;
-import java.util.List;
 
 /**
  * Turns a bid into a lot's demand curve. An upgrade is worth the time for which its tile is
  * expected in view, times the fall in distortion, times the viewer's credit and hardship factors.
  */
 final class Appraiser {
-  /** Shares are rounded on the wire, so an honest window may add up to a little over one. */
-  private static final float MAX_WINDOW_SHARE = 1.03f;
-
   /** A lot is due this part of its sending time early, or it would finish late on a slow link. */
   private static final double HEAD_START = 0.75;
 
@@ -27,7 +21,7 @@ final class Appraiser {
   private final DemandTable table;
   private final Lineup lineup;
   private final Hardship hardship;
-  private final float[] seconds = new float[TILES];
+  private final ViewTime viewTime = new ViewTime();
   private final Curve curve = new Curve();
   private final int[] choices = new int[TILES];
   private int price;
@@ -47,7 +41,9 @@ final class Appraiser {
 
   /** Values the lot's tiles as they would be seen from media time {@code fromUs} on. */
   void weigh(Lot lot, Ladder ladder, Bid bid, long fromUs) {
-    addUpWindows(bid.windows(), Math.max(lot.startUs(), fromUs), lot.startUs() + Grid.SEGMENT_US);
+    float[] seconds =
+        viewTime.addUp(
+            bid.windows(), Math.max(lot.startUs(), fromUs), lot.startUs() + Grid.SEGMENT_US);
     lot.bid = bid;
     lot.maxLevel = bid.maxLevel();
     lot.lift = DemandTable.decay(fromUs - lot.startUs());
@@ -61,7 +57,7 @@ final class Appraiser {
     post(lot, ladder, fromUs);
   }
 
-  /** Takes off the market what has been sent of a lot since it was weighed. */
+  /** Puts what is left of a lot back on the market, after part of it has been sent. */
   void redraw(Lot lot, Ladder ladder, long fromUs) {
     value(lot, ladder);
     lot.wants.keepAt(floor - lot.boost);
@@ -111,33 +107,5 @@ final class Appraiser {
   void close(Lot lot) {
     table.remove(lot);
     lineup.remove(lot);
-  }
-
-  private void addUpWindows(List<Window> windows, long startUs, long endUs) {
-    Arrays.fill(seconds, 0);
-    for (int i = 0; i < windows.size(); i++) {
-      Window window = windows.get(i);
-      long overlapUs =
-          Math.min(endUs, window.endMs() * 1_000L) - Math.max(startUs, window.startMs() * 1_000L);
-      if (overlapUs > 0) {
-        float weight = overlapUs * 1e-6f;
-        float total = add(window, weight);
-        if (total > MAX_WINDOW_SHARE) {
-          // A view is one whole, so what the shares claim beyond that is taken back.
-          add(window, weight * MAX_WINDOW_SHARE / total - weight);
-        }
-      }
-    }
-  }
-
-  /** Returns the sum of the window's shares. */
-  private float add(Window window, float weight) {
-    float total = 0;
-    for (int tile = 0; tile < TILES; tile++) {
-      float share = window.share(tile);
-      seconds[tile] += weight * share;
-      total += share;
-    }
-    return total;
   }
 }

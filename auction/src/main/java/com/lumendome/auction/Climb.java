@@ -17,7 +17,7 @@ final class Climb {
   static final int RUNGS = Grid.LEVELS - 1;
   static final int SLOTS = 512;
 
-  /** The most that a lot's factors may raise its steps. */
+  /** Room for a lot's factors to raise its steps. Hardship and being on screen need 13. */
   static final int MAX_BOOST_STEPS = 3 * Price.STEPS_PER_OCTAVE;
 
   /** The slot of step 0. The last slot, boosted, is the last step. */

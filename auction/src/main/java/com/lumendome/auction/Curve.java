@@ -10,7 +10,7 @@ final class Curve {
   private static final int BYTES_BITS = 24;
   private static final int MAX_BYTES = (1 << BYTES_BITS) - 1;
 
-  /** By slot, the bytes whose highest price it is. Those below the floor are never read. */
+  /** By slot, the bytes whose highest price it is. */
   private final int[] slots = new int[Climb.SLOTS];
 
   /** By step, from the floor to one past the top: all that is bought at it. */

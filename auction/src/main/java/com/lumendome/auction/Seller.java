@@ -46,7 +46,7 @@ final class Seller {
         sent++;
       }
     }
-    boolean reopened = lot.served;
+    boolean reopened = lot.served; // its place in the lineup and the table depend on this
     lot.served = sent == count;
     if (sent > 0) {
       lot.book.account.pay(bytes, price);
