@@ -41,7 +41,8 @@ public final class NodeLauncher {
   private static final List<String> LARGE =
       List.of(
           "-XX:+UseShenandoahGC",
-          // Its control thread would otherwise wake every millisecond.
+          "-XX:ShenandoahGCMode=generational",
+          // Two of its threads would otherwise wake every millisecond.
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:ShenandoahControlIntervalMin=5",
           "-XX:+UseTransparentHugePages",
