@@ -53,7 +53,7 @@ With 2,000 viewers on demand the cache turns over 500-650 MB a second.
    region. Regions are now 8 MB, which cannot waste much, but it still ran out. The cause was the HTTP
    client's stall timer, which kept every answer for 1.5 s, at a gigabyte a second.
 
-Tiles off the heap, with reference counts, would avoid all three. That is the next thing to try.
+Tiles have since [left the heap](edge-cache.md#tiles-off-the-heap), which undoes the first two.
 
 ## Warm-up
 
@@ -130,3 +130,36 @@ None missed a base deadline or dropped a packet. The first two "before" runs wai
 46 s, against 20 and 28), which flatters the change. On 14 cores of a machine at a load of 75, and without the phase fix, `catalogue.yaml` had
 44 / 66 ms and 30.59 dB, and missed no deadline either. Before the eviction and collector fixes it had missed three, at 32.17 / 29.69 dB,
 and the real-size catalogue had carried 7.7 Gbps at 35.69 / 33.58.
+
+## Naps between ticks
+
+The threads that serve viewers woke 4,800 times a second, nearly always for one bid that then waited for the tick. In a virtual machine a
+wake-up is dear at both ends. They now sleep for up to 8 ms at a time, but not in the 2 ms before a tick.
+
+| One run each, load 16 to 30 | Wake-ups a second | User + system, cores | The whole edge |
+|---|---|---|---|
+| A full site, before (under `perf`) | 4,832 | 0.78 + 1.00 | 2.30 |
+| **With naps** | 1,132 | 0.58 + 0.63 | 1.54 |
+| 333 viewers at byte scale 0.02, before | 1,022 | 0.20 + 0.07 | 0.61 |
+| **With naps** | 498 | 0.18 + 0.07 | 0.57 |
+
+`perf` took about 0.2 core of the first row itself, and slabs and the new collector came in with the second, so the naps' own part is
+smaller than it looks. A small edge gains little: it has no optimising compiler, and most of its time is in Netty's Java code.
+
+Encrypting straight from the slabs, with no copy into the burst, was not built. The copy is 0.1 core, much of it cache misses that TLS would inherit, and
+without TLS the socket would hold the slab for as long as a viewer cared not to read.
+
+## A small heap
+
+With tiles gone, the heap holds sessions (about 120 MB) and indexes. `catalogue.yaml` is the hard case: it uses 14,400 indexes, 660 MB.
+One run each, shortened to 24-30 s, on 14 cores at a load of 22 to 55.
+
+| Scenario | Collector | Heap / indexes, MB | Collector, cores | Clearing p99 / max, ms | |
+|---|---|---|---|---|---|
+| Real size | G1 | 384, growing to 1,408 | 0.07 | 15.5 / 234 | it touched new regions inside its pauses |
+| | Generational Shenandoah | the same | 0.05 | 12.5 / 19 | it took all 1,408 |
+| | The same | 768 / 448 | 0.09 | 13.4 / 23 | |
+| | Shenandoah | 896 / 384 | 0.11 | 78.8 / 137 | [a leak](edge-cache.md#tiles-off-the-heap) at the cold start |
+| `catalogue.yaml` | Generational Shenandoah | 768 / 448 | 1.70 | 95.2 / 170 | 565 MB live: 38 degenerated and 4 full collections |
+| | Shenandoah | 896 / 384 | 1.17 | 25.5 / 37 | five cycles a second |
+| | G1 | 896 / 384 | 0.53 | 28.5 / 113 | evacuation failures, and full collections of 70 ms |
