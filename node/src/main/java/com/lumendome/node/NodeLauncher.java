@@ -49,10 +49,7 @@ public final class NodeLauncher {
           "-XX:+AlwaysPreTouch",
           "-XX:TrimNativeHeapInterval=5000");
 
-  /** Of an edge's cache, the part that is on its heap: the indexes. */
-  public static final double EDGE_HEAP_SHARE = 3.0 / 16;
-
-  /** An edge's heap beyond that. */
+  /** An edge's heap beyond {@link #indexCacheMb}. */
   private static final int EDGE_HEAP_MB = 512;
 
   /** The most that an edge's sockets take outside the heap, where the rest of its cache is. */
@@ -130,9 +127,18 @@ public final class NodeLauncher {
         && cluster.site(id).cacheMemoryMb() <= SMALL_CACHE_MB;
   }
 
+  /**
+   * Of an edge's cache, the part that is on its heap. A lone viewer keeps 3 parts of indexes in use
+   * to 13 of tiles, and only the tiles shrink with the byte scale.
+   */
+  public static int indexCacheMb(ClusterFile cluster, String id) {
+    double share = Math.min(3 / (3 + 13 * cluster.byteScaleAt(id)), 1.0 / 3);
+    return (int) (cluster.site(id).cacheMemoryMb() * share);
+  }
+
   private static List<String> edgeOptions(ClusterFile cluster, String id) {
     int cacheMb = cluster.site(id).cacheMemoryMb();
-    int heapMb = (int) (cacheMb * EDGE_HEAP_SHARE) + EDGE_HEAP_MB;
+    int heapMb = indexCacheMb(cluster, id) + EDGE_HEAP_MB;
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
     if (!isSmallEdge(cluster, id)) {
       // A heap that grows touches each new region while it holds the lock that allocation needs.

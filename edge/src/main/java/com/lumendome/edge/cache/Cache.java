@@ -63,9 +63,7 @@ public final class Cache implements Library, AutoCloseable {
    */
   public Cache(Path folder, CacheLimits limits, Executor afterReaders, MeterRegistry meters)
       throws IOException {
-    memory =
-        new Memory(
-            limits.memoryBytes(), task -> afterReaders.execute(() -> thread.execute(task)), meters);
+    memory = new Memory(limits, task -> afterReaders.execute(() -> thread.execute(task)), meters);
     disk = new Disk(folder, limits.diskBytes(), meters);
     fetcher = new Fetcher(limits, thread, verifiers, meters);
     loader = new Loader(thread, fetcher, memory, disk);

@@ -5,7 +5,6 @@ import static com.lumendome.edge.cache.Slabs.NOWHERE;
 import com.lumendome.edge.cache.Slabs.Slab;
 import com.lumendome.edge.cache.Slabs.Tenant;
 import com.lumendome.media.Bytes;
-import com.lumendome.node.NodeLauncher;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
@@ -62,14 +61,13 @@ final class Memory {
   private record Use(CachedSegment segment, long atMs) {}
 
   /** See {@link Slabs#Slabs} for {@code afterReaders}. */
-  Memory(long limitBytes, Executor afterReaders, MeterRegistry meters) {
-    slabs = new Slabs(limitBytes, afterReaders);
-    this.limitBytes = Math.min(limitBytes, slabs.maxBytes());
-    heapBytes = (long) (this.limitBytes * NodeLauncher.EDGE_HEAP_SHARE);
+  Memory(CacheLimits limits, Executor afterReaders, MeterRegistry meters) {
+    slabs = new Slabs(limits.memoryBytes(), afterReaders);
+    limitBytes = Math.min(limits.memoryBytes(), slabs.maxBytes());
+    heapBytes = Math.min(limits.heapBytes(), limitBytes / 2);
     reserveBytes =
         Math.max(
-            (long) (this.limitBytes * RESERVE_SHARE),
-            (long) LEAST_RESERVE_SLABS * slabs.slabBytes());
+            (long) (limitBytes * RESERVE_SHARE), (long) LEAST_RESERVE_SLABS * slabs.slabBytes());
     meters.gauge("lumen.cache.memory.bytes", bytes);
     evictedBytes = meters.counter("lumen.cache.memory.evicted.bytes");
     skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");

@@ -99,7 +99,7 @@ final class Rehearsal {
     try (Cache cache =
         new Cache(
             folder,
-            new CacheLimits(32 << 20, 0, CacheLimits.PATIENCE),
+            new CacheLimits(32 << 20, 8 << 20, 0, CacheLimits.PATIENCE),
             outbox::afterWrites,
             meters)) {
       MachineLoop loop = new MachineLoop(meters);

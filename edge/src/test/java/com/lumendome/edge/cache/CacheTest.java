@@ -361,7 +361,11 @@ class CacheTest {
   private void open(Duration patience, long memoryBytes, long diskBytes) throws IOException {
     meters = new SimpleMeterRegistry();
     cache =
-        new Cache(folder, new CacheLimits(memoryBytes, diskBytes, patience), Runnable::run, meters);
+        new Cache(
+            folder,
+            new CacheLimits(memoryBytes, memoryBytes / 4, diskBytes, patience),
+            Runnable::run,
+            meters);
     cache.useSources(Map.of("o1", origin1, "o2", origin2), Map.of("s2", neighbor));
     caches.add(cache);
   }

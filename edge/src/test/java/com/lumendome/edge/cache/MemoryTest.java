@@ -22,11 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 class MemoryTest {
   private static final TestShow SHOW = new TestShow(1, 40);
   private static final int LIMIT = 1 << 20;
+  private static final CacheLimits LIMITS =
+      new CacheLimits(LIMIT, LIMIT / 4, 0, CacheLimits.PATIENCE);
   private static final int TILE_BYTES = 8_000;
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final List<Runnable> afterReaders = new ArrayList<>();
-  private final Memory memory = new Memory(LIMIT, afterReaders::add, meters);
+  private final Memory memory = new Memory(LIMITS, afterReaders::add, meters);
   private CachedShow show;
   private CachedSegment segment;
 
@@ -103,8 +105,7 @@ class MemoryTest {
     Catalog catalog = Catalog.decode(manifest, ByteBuffer.wrap(SHOW.files.get("catalog")));
     try (CacheThread thread = new CacheThread();
         Disk disk = new Disk(folder, 0, meters)) {
-      Fetcher fetcher =
-          new Fetcher(new CacheLimits(LIMIT, 0, CacheLimits.PATIENCE), thread, thread, meters);
+      Fetcher fetcher = new Fetcher(LIMITS, thread, thread, meters);
       Loader loader = new Loader(thread, fetcher, memory, disk);
       show = new CachedShow(SHOW.id, catalog, memory, new Demand(thread, loader, meters));
     }
