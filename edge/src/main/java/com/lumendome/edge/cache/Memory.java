@@ -133,7 +133,6 @@ final class Memory {
       empty(slabs.takeOldest());
       dropStaleIndexes();
     }
-    slabs.shrinkTo(slabLimitBytes());
     bytes.set(slabs.filledBytes() + indexBytes());
   }
 

@@ -141,6 +141,9 @@ final class Slabs {
     return oldest;
   }
 
+  /**
+   * A usual slab is kept for good: the collector would be slow to free one, and memory would creep.
+   */
   void recycle(Slab slab) {
     afterReaders.execute(
         () -> {
@@ -152,13 +155,6 @@ final class Slabs {
             heldBytes -= slab.buffer.capacity();
           }
         });
-  }
-
-  /** Gives up spare slabs while all slabs together are over a limit. */
-  void shrinkTo(long limitBytes) {
-    while (heldBytes > limitBytes && spare.poll() != null) {
-      heldBytes -= slabBytes;
-    }
   }
 
   private Slab begin(int length) {
