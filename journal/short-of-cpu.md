@@ -30,8 +30,11 @@ handshake and 4,300 a silence. The sites had not been silent: the crowd had read
 | 6 | **Sites give way, and players allow for their own delay** | 679 | 3,043 | 2,559 |
 | 6 | The same, compilers at nice 19 | 3,474 | 15,221 | 6,662 |
 | 1 an edge | **The same, with distance left out** | 89 | 5,536 | 2,075 |
+| 10 | The same, on `7a97ec1` | 0 | 3,000 | 708 |
+| 6 | The same, on `7a97ec1` | 2,116 | 3,466 | 3,377 |
 
-The two halves were not measured apart. Starving the compilers looked good on 10 cores, and on 6 it kept the crowd in
+The last run on 6 cores is far worse than the first. Sharp tiles gave way in both, and the edge had changed in between;
+the cause is not known. The two halves were not measured apart. Starving the compilers looked good on 10 cores, and on 6 it kept the crowd in
 slow code until it ran 3 s late. That run is why a player that is far behind now bids for nothing.
 
 With one core an edge, the players keep up, so they try a neighbor after 800 ms. That is right when the neighbor is
@@ -47,6 +50,16 @@ scores 35.96. A player that is behind draws out every round trip alike, so its e
 
 **Not built:** a due base layer of 2 s in place of 3.5 s during a rush. By the counts of one run it would free
 about 6% of an edge's core, and it spends the margin that rides out a crash.
+
+## A full site's crash is no faster
+
+On 14 cores `full-site-crash` missed no deadline in two runs, where it had missed about 3,000. Its `resume_ms` p99 was
+1,532 and 1,742. In the second, viewers had dialed by 548 ms (p99) and their handshakes took 1,231, with every core busy, a
+quarter of it compiling. Giving way cannot help: a slow join shows only once it is too late. Sending no bids to a silent
+site would spare the crowd some work, but cost 0.1 dB in the simulated `site-crash`, and was dropped.
+
+A registrar's silence could overlap its JVM's start, if a lock taken first showed that no earlier process lives. An
+earlier release takes no such lock, so the silence still starts when the port is bound.
 
 ## Longer bursts: no gain
 
