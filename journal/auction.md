@@ -138,6 +138,12 @@ The first left the store empty for seconds after any lasting rise, so the second
 (no history, mirrored history, lively heads, no fireworks, 2 and 6 times the link, 12 and 25 Mbps links, 200 ms) gained up to 0.42 dB in
 `worst5_db`, and none lost. `equal`, which uses the same code, gained 0.07 to 0.09.
 
+On the measuring seeds, which nothing was tuned on, the reference show gained less: 0.08 / 0.03 dB. Without history it gained 0.25 / 0.31, and
+on the recorded heads 0.31 / 0.10.
+
+A site that is filling has a rising price, so its store stays empty until the first firework has passed. Filling it regardless, until it was 0.3 to 0.8 full and at
+1.5 to 3 times the pace, gained up to 0.12 dB in `turn_db`. In `worst5_db` the best gained 0.03 aligned and lost 0.02 spread, and the worst lost 0.7. It was left out.
+
 Twice the link is still out of reach. The mean is only 0.4 to 0.7 dB above the rival's worst 5% at twice the link, and the mean of the worst 5% of a
 normal scatter is two deviations down. A power of 5 left a scatter of about 0.2 dB within each second, and lowered the mean.
 
