@@ -3,8 +3,8 @@
 **Problem.** Each command had been timed once, by hand, at one size and by its own method, and `compare` and
 start-up never at ten times the input. `lumen bench waits` now does all of them the same way.
 
-Nothing grew faster than its input. A node starts as fast with 1,200 sites in its file as with 120, to within
-half a second. The guess was that `check` would be the fleet's worst wait. It takes a twentieth of the time of the
+No command's CPU grew much faster than its input, and a node starts about as fast with 1,200 sites in its file as with
+120. The guess was that `check` would be the fleet's worst wait. It takes a twentieth of the time of the
 simulation that makes its record, and the real record of `scenarios/fleet.yaml` (6.8 GB, 19 s on 4 cores) left 92 MB
 live in a heap of 256.
 
