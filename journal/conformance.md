@@ -19,9 +19,23 @@ viewers at a tenth of the real bytes on about half of 8 cores, and ran late by 2
 | What is an undecided pair of grants? | A count; or a failure | A failure. Each beat's own bounds would leave a burst that a partition held up for seconds undecided, so the judge keeps each connection's tightest bounds and lets them widen by the drift |
 | How does a missing second copy show? | Read two stores back after a crash; or cut all three and wipe one | The second. Repair hides a late copy from a read-back. With all three cut at once and one wiped, a chunk that only the wiped store had synced is gone |
 
-## What it found
+## What it found on separate machines
 
-No broken promise. The figures are in [the manual](../docs/conformance.md#results).
+No broken promise, on twelve virtual machines at 2d22615, with 540 viewers. Each node had a machine of 1 to 6 cores, and the
+client one of 8. Traffic went through tunnels, on processors whose speed may differ by a factor of 2. The faults were those
+that the plans `sites` and `backend` now have, and the clock steps of `clocks`. The last column is the repeat on loopback, below.
+
+| Cases checked; none broken, none undecided | Sites | The rest | Loopback |
+|---|---|---|---|
+| `tile_bytes` | 2,314,853 | 1,938,714 | 2,166,622 |
+| `link_capacity` (grants' highest share of a link) | 24,282 (91.8%) | 22,026 (91.6%) | 22,516 (91.6%) |
+| `grant_terms` | 4,527,700 | 3,670,394 | 4,150,877 |
+| `one_site`: handovers (least proven gap) | 7,441 (4 ms) | 4,968 (29 ms) | 5,857 (37 ms) |
+| `base_deadline` (least margin) | 80,267 (1.2 s) | 70,779 (1.6 s) | 74,597 (1.9 s) |
+| `order` | 2,292,574 | 1,919,456 | 2,143,767 |
+| `resume` (p50, p99, max) | 1,172 (0.83, 1.33, 1.55 s) | 131 (0.83, 1.47, 1.54 s) | 743 (0.51, 0.94, 1.49 s) |
+| `traces` | 81,703 | 73,405 | 76,865 |
+| `refusals` | 8,105 | 7,797 | 10,679 |
 
 - `docs/protocol.md` was enough: the client's first run against a real cluster passed every judge.
 - `docs/traces.md` named `GET /v1/traces?after=KEY`, but gave neither the entries' layout nor the key's.
@@ -33,7 +47,7 @@ No broken promise. The figures are in [the manual](../docs/conformance.md#result
 - With a store down, saving dips for about a second whenever sites try it again. The p99 of a save was 0.9 s
   in the run with site faults.
 
-## The repeat after the last fixes
+## The repeat on loopback
 
 The auction, the site and the edge changed after the runs on separate machines (2d22615), and no machines
 could be had again. So the check was repeated once on loopback, at dc41ceb, with the same 540 viewers and
@@ -50,11 +64,55 @@ an empty origin and the wiping of the second store. All ten judges held, with no
 - The client printed asyncio's "SSL connection is closed" hundreds of times during the faults. The cause
   was not traced. Its seven processes all exited with 0.
 
+## Machines out of namespaces
+
+Separate machines stayed out of reach, and the control with no fsync had never run. So the suite got machines of its own.
+
+| Need | Options | Choice |
+|---|---|---|
+| Lose unsynced writes | Device-mapper's `flakey`; copy a loop image at the cut; ext4's shutdown call | The shutdown call, with no log flush. This machine has no `/dev/mapper`, and a copy is not one instant. It is only ever aimed at a mount point of the run's own |
+| Delay | netem; a process on a TUN device | This kernel has neither netem nor `prio`. Six Python processes carry 900 viewers, since bursts pass whole |
+| A silent crash | Drop packets around a killed process; delete its namespace | Delete it. The killed process's sockets would otherwise deliver their FINs after the "boot" |
+| Clocks and fsync | The machine's clock, which others share; libfaketime and eatmydata; 70 lines of C | The C. It switches while the process runs, so the control differs from a real plan by one step, and its stores still open |
+| Cleaning up | Undo each step in `finally`; own a PID and a mount namespace | The namespaces. After `kill -9` of a running campaign, its 25 processes and 11 loop devices were gone in 3 s |
+| In CI | A short plan; tests of the machines alone | The tests, in 4 s. The shortest plan takes a minute, and fails on a busy machine |
+
+900 viewers keep 8 to 10 of 14 cores busy, and 12 to 14 while several nodes start. More were not tried.
+
+### What it found
+
+- **A chunk was called saved after its viewer's delete**, and was on no store. A store that had been restarting
+  during the delete took the chunk, and a peer with the tombstone confirmed it. Before, deletes were made only on a
+  healthy cluster. It showed once in the first run of `upkeep`; the plan `deletes` was written to aim at it, and
+  showed it for 6 of 40 viewers. Fixed in ee998f4.
+- **A viewer with a full buffer waited 3.25 and 3.37 s for base bytes** after a move, in 2 of 2,706 moves of `sites`
+  and `upkeep` at ba78e22. Each had been welcomed within 1 s, held 12 s of base layer from its seeks, and never stalled.
+  `measures.md` would count the welcome, but `protocol.md` said that base layer flows at once. The judge was left
+  alone, and the site now sends one segment at once.
+- **One pair of 3,529 in `clocks` was undecided**, which fails. On one machine the sites' true clocks are known, and the
+  pair was 37.7 ms apart. A site takes bids in once a tick, so one connection's anchors can be 38 ms loose at a round
+  trip of 4 ms. The judge now also uses other viewers' anchors for the same site. Its rule and its drift are unchanged:
+
+  | Record | Least gap, or overlaps: one connection's anchors | All viewers' | True |
+  |---|---|---|---|
+  | `clocks` | 1 undecided | 29 ms | 37 ms |
+  | `sites` | 14 ms | 37 ms | 95 ms |
+  | `control` | 68 proved, 741 undecided | 225 proved, 428 undecided | 430 among successive grants |
+
+- `lumen drain` never ended, because the viewers that break the rules ignore *leave*. The manual says that it waits, so
+  the plan was wrong. It now starts the drain over HTTP, and the judge asks that every honest viewer has gone.
+- asyncio's "SSL connection is closed" is a write after the peer's close, which a viewer that does not read cannot avoid.
+
+### Runs that said nothing
+
+Three small runs of `control` on shared cores failed for the suite's own reasons. The first plan took no site away, so `resume`
+had nothing to check. In the second the client stood still for 7 s, perhaps on a busy disk, so the record is now kept in memory.
+The third met a load of 125: renewals of 6 s tickets came too late, and no overlap could be proved.
+
 ## Not done
 
-A second pass was to put the product's own crowd on full-size sites, and to cut the power of stores whose
-fsync does nothing, where `traces` must fail. No machines could be had for it. Until that control has run, the
-power cuts count as evidence only as far as the machines really drop unsynced writes, as their manual says.
+The product's own crowd on full-size sites, on separate machines. The control has run on one machine only, so the power cuts
+on separate ones count only as far as those machines really drop unsynced writes, as their manual says.
 
 ## Mistakes
 
