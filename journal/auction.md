@@ -162,6 +162,7 @@ The grants were never slower: they wait for the old seat, whose last renewal fal
 The newcomers' segments on screen all fall due at once, which spiked the price by nearly three octaves. The
 usual price is held near the price, so it jumped too, and the dear seconds that followed looked cheap: the site read ahead at 1.3 to 1.5 times its pace just when
 it was shortest. (`v0.1.0` gave such upgrades 175 ms, not 50, which probably kept its spike lower.) Now the usual price follows a rise only as that lasts.
+One real run then had 35.72, and grants in 1,170 ms.
 
 ## Real runs that left the link idle
 
@@ -202,7 +203,7 @@ both on a busy machine. It times the choice of every tile and its payment, not t
 Ranking tiles only when a lot may be late took the fastest of three busy runs from 9.5 to 8.4 ms. What remains is spread over
 three passes up each tile's ladder: for the hardship factor, for the curve, and for the sale.
 
-### Half the time
+### Doing less for each tile
 
 That was 55 ns a tile. These are medians for 2,000 viewers on a machine with a load of 10 to
 40, where the same code varies by a third, so the fastest clearing is given too.
@@ -233,6 +234,15 @@ Flat arrays for all viewers' lots might, but bids and viewers would still be obj
 A running site had other costs. Ordering the lots read all 6,000 of them in every tick to sell about a hundred (6% of the site's thread); the lineup now keeps
 its own copy of five numbers. The table added up every step of every row, whatever the number of viewers; rows now keep their totals. And on demand each
 viewer's segment needed a ladder of 432 climbs, of which it used about a tenth; they are now worked out when asked for.
+
+One real run of each, on the same commit but for the auction, for 25 s on 14 cores at a load of about 30:
+
+| Scenario | `clearing_ms` p50 / p99 / max, before | After | `worst5_db` |
+|---|---|---|---|
+| `reference-spread.yaml` | 3.3 / 8.7 / 22.7 | 2.2 / 5.8 / 10.8 | 36.67, then 36.70 |
+| `catalogue-real-size.yaml` | 5.4 / 13.2 / 16.4 | 4.4 / 13.4 / 19.6 | 35.97, then 36.38 |
+
+So the ladders were not what makes the slowest clearings on demand.
 
 ## A test that was replaced by weaker ones
 
