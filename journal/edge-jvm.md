@@ -163,3 +163,9 @@ One run each, shortened to 24-30 s, on 14 cores at a load of 22 to 55.
 | `catalogue.yaml` | Generational Shenandoah | 768 / 448 | 1.70 | 95.2 / 170 | 565 MB live: 38 degenerated and 4 full collections |
 | | Shenandoah | 896 / 384 | 1.17 | 25.5 / 37 | five cycles a second |
 | | G1 | 896 / 384 | 0.53 | 28.5 / 113 | evacuation failures, and full collections of 70 ms |
+| | **Generational Shenandoah**, the whole 40 s | 1,194 / 682 | 0.07 | 21.2 / 25 | every index fits |
+
+No collector was the cure. With 384 MB of indexes the edge evicted and decoded about a thousand a second, and each lived just long enough to be costly. Indexes do not
+shrink with the byte scale, so their share of the cache now grows as tiles shrink. At real size it is still 384 MB, and a full site of viewers who
+are all alone in their shows will meet this state unless its cache is raised. Generational Shenandoah was not run in it at 896 MB.
+The hash trees are 29 kB of an index's 46; moving them into the slabs is the next thing to try.
