@@ -219,6 +219,9 @@ That was 55 ns a tile. These are medians for 2,000 viewers on a machine with a l
 The long loop compiled to 190 instructions a tile. The call that works out a climb on first use sat in it, so every array was loaded and checked again at each turn.
 Splitting off only the curve, and leaving the call, gained nothing. Whole steps changed `worst5_db` by 0.01 dB or less on the reference show.
 
+Medians of the final code went from 3.8 to 8.5 ms between runs. The guess was the compiler's inlining. But forbidding it, huge pages, one core in
+place of four, and a collection first all varied as much, so it is probably other work on the host.
+
 For 20,000 viewers a clearing waits for memory, about one miss for each object that a viewer has. Nothing cured that:
 
 | 20,000 viewers | Fastest, ms |
