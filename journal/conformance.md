@@ -88,7 +88,8 @@ Separate machines stayed out of reach, and the control with no fsync had never r
 - **A viewer with a full buffer waited 3.25 and 3.37 s for base bytes** after a move, in 2 of 2,706 moves of `sites`
   and `upkeep` at ba78e22. Each had been welcomed within 1 s, held 12 s of base layer from its seeks, and never stalled.
   `measures.md` would count the welcome, but `protocol.md` said that base layer flows at once. The judge was left
-  alone, and the site now sends one segment at once.
+  alone, and the site now sends one segment at once. In `sites`, the first base bytes followed a welcome by over 1 s on 70 of
+  4,604 connections before (900 viewers; at worst 3.1 s), and on none of 775 after (153 viewers; at worst 0.6 s).
 - **One pair of 3,529 in `clocks` was undecided**, which fails. On one machine the sites' true clocks are known, and the
   pair was 37.7 ms apart. A site takes bids in once a tick, so one connection's anchors can be 38 ms loose at a round
   trip of 4 ms. The judge now also uses other viewers' anchors for the same site. Its rule and its drift are unchanged:
