@@ -67,7 +67,7 @@ On demand at real size a full site took 4.7 cores, against 2.3 for a showing. Th
 said that it was the fourth largest cost. The cache held 1.4 GB and fetched so fast that a tile stayed about 2 s, while
 the auction asks for it up to 2.5 s ahead. And every fetched byte was written to a disk cache of 512 MB, which kept it for about a second.
 
-`catalogue-real-size.yaml`, cores over 10 s with all viewers in. One run each, on 14 cores of a machine at a load of 22 to 55.
+`catalogue-real-size.yaml`, cores over 10 s with all viewers in (the first under `perf`). One run each, on 14 cores of a machine at a load of 22 to 55.
 
 | Threads | Arrays on the heap | Slabs, 1,950 MB | Slabs, 1,790 MB | Slabs, 1,660 MB |
 |---|---|---|---|---|
@@ -81,7 +81,7 @@ the auction asks for it up to 2.5 s ahead. And every fetched byte was written to
 | Peak memory, MB | 2,941 | 3,801 | 2,919 | 2,923 |
 
 The first size let the heap grow beside the slabs, and broke the memory goal. The second left too little heap for
-indexes ([edge-jvm.md](edge-jvm.md#a-small-heap)). The third is what there is. The cost is steep in the size because this
+indexes ([edge-jvm.md](edge-jvm.md#a-small-heap)). The third is the size that stayed; that run still had one generation and the leak below. The cost is steep in the size because this
 scenario's tiles in use come to about 2 GB.
 
 | Option for reusing memory | Why not |

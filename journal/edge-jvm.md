@@ -143,7 +143,7 @@ wake-up is dear at both ends. They now sleep for up to 8 ms at a time, but not i
 | 333 viewers at byte scale 0.02, before | 1,022 | 0.20 + 0.07 | 0.61 |
 | **With naps** | 498 | 0.18 + 0.07 | 0.57 |
 
-`perf` took about 0.2 core of the first row itself, and slabs and the new collector came in with the second, so the naps' own part is
+`perf` itself slowed the first row, and slabs and the new collector came in with the second, so the naps' own part is
 smaller than it looks. A small edge gains little: it has no optimising compiler, and most of its time is in Netty's Java code.
 
 Encrypting straight from the slabs, with no copy into the burst, was not built. The copy is 0.1 core, much of it cache misses that TLS would inherit, and
@@ -165,7 +165,7 @@ One run each, shortened to 24-30 s, on 14 cores at a load of 22 to 55.
 | | G1 | 896 / 384 | 0.53 | 28.5 / 113 | evacuation failures, and full collections of 70 ms |
 | | **Generational Shenandoah**, the whole 40 s | 1,194 / 682 | 0.07 | 21.2 / 25 | every index fits |
 
-No collector was the cure. With 384 MB of indexes the edge evicted and decoded about a thousand a second, and each lived just long enough to be costly. Indexes do not
+No collector was the cure. With 384 MB of indexes the edge evicted and decoded them without end, and the hashing threads woke 750 times a second. Indexes do not
 shrink with the byte scale, so their share of the cache now grows as tiles shrink. At real size it is still 384 MB, and a full site of viewers who
 are all alone in their shows will meet this state unless its cache is raised. Generational Shenandoah was not run in it at 896 MB.
 The hash trees are 29 kB of an index's 46; moving them into the slabs is the next thing to try.
