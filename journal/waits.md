@@ -27,7 +27,13 @@ Small heaps showed two faults instead.
 | Fault | Before | Now |
 |---|---|---|
 | `compare` checked that one simulation fits the heap, then ran one on each core | 16 runs of 200 viewers in 96 MB: out of memory after 10 s | As many at once as fit in half the heap: done in 5.6 s |
-| `simulate` ran out of memory on a long show, since the estimate counts viewers and not their traces | A stack trace and status 1, which means a broken promise | One line with the option to set, and status 3 |
+| `simulate` ran out of memory on a long show, since the estimate counts viewers and not their traces | A stack trace and status 1, which means a broken promise | One line, and status 3 |
+
+| Way to end on a full heap | Outcome |
+|---|---|
+| Catch the error on the main thread | Its test failed on two cores: a pool's worker ran out again while it recorded the first failure, and printed a trace |
+| A handler for every thread, which prints a prepared line and halts | Hung in both of two loops of runs, idle and deaf to SIGTERM |
+| `-XX:+ExitOnOutOfMemoryError` in the launcher | Chosen: status 3 in 20 runs of 20. Its line does not name `LUMEN_JAVA_OPTS` |
 
 ## Export
 

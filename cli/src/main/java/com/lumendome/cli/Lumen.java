@@ -84,10 +84,6 @@ public final class Lumen {
 
   /** The JDK's commonest file failures give only a path, and leave the cause to their class. */
   static String describe(Throwable failure) {
-    if (failure instanceof OutOfMemoryError) {
-      return "Java ran out of memory; give it more, as with LUMEN_JAVA_OPTS=-Xmx%dg"
-          .formatted(Math.ceilDiv(2 * Runtime.getRuntime().maxMemory(), 1L << 30));
-    }
     Throwable cause = failure.getCause();
     if (cause != null && cause.toString().equals(failure.getMessage())) {
       return describe(cause); // a wrapper with nothing to add

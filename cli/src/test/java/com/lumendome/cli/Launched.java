@@ -20,14 +20,13 @@ record Launched(Process process, Path log) implements AutoCloseable {
 
   /** The packaged jar. */
   static Launched lumen(Path folder, Object... arguments) throws IOException {
-    return lumen(List.of(), folder, arguments);
-  }
-
-  static Launched lumen(List<String> javaOptions, Path folder, Object... arguments)
-      throws IOException {
-    List<String> command = new ArrayList<>(List.of(JAVA, "--sun-misc-unsafe-memory-access=allow"));
-    command.addAll(javaOptions);
-    command.addAll(List.of("-jar", System.getProperty("lumen.jar")));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                JAVA,
+                "--sun-misc-unsafe-memory-access=allow",
+                "-jar",
+                System.getProperty("lumen.jar")));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
     return start(new ProcessBuilder(command).directory(folder.toFile()), folder);
   }

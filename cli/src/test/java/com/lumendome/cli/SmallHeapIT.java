@@ -1,11 +1,12 @@
 package com.lumendome.cli;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,20 +19,17 @@ class SmallHeapIT {
     // The viewers fit, but their traces of ten minutes do not.
     Path scenario = scenario(400, 600);
 
-    String output =
-        Launched.lumen(List.of("-Xmx48m"), folder, "simulate", scenario, "--out", "run")
-            .exitsWith(Lumen.FAILED);
+    String output = lumen("-Xmx48m", "simulate", scenario, "--out", "run").exitsWith(Lumen.FAILED);
 
-    assertThat(output).contains("ran out of memory", "LUMEN_JAVA_OPTS=-Xmx1g");
+    assertThat(output).contains("OutOfMemoryError: Java heap space");
   }
 
   @Test
   void compareRunsOnlyAsManyAtOnceAsFit() throws Exception {
     Path scenario = scenario(200, 4);
 
-    Launched.lumen(
-            List.of("-Xmx96m"),
-            folder,
+    lumen(
+            "-Xmx96m",
             "compare",
             scenario,
             "--policies=lumen,sphere",
@@ -40,6 +38,19 @@ class SmallHeapIT {
         .exitsWith(Lumen.OK);
 
     assertThat(folder.resolve("compare.html")).isNotEmptyFile();
+  }
+
+  /** Through the launcher, laid out as in a release so that it builds nothing. */
+  private Launched lumen(String heap, Object... arguments) throws IOException {
+    Path launcher = folder.resolve("lumen");
+    Files.copy(Path.of(System.getProperty("lumen.root"), "lumen"), launcher, COPY_ATTRIBUTES);
+    Files.createSymbolicLink(
+        Files.createDirectory(folder.resolve("lib")).resolve("lumen.jar"),
+        Path.of(System.getProperty("lumen.jar")));
+    ProcessBuilder builder = new ProcessBuilder(launcher.toString()).directory(folder.toFile());
+    Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
+    builder.environment().put("LUMEN_JAVA_OPTS", heap);
+    return Launched.start(builder, folder);
   }
 
   private Path scenario(int viewers, int seconds) throws IOException {
