@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CreditTest {
   private static final int CHEAP = 8;
@@ -23,6 +25,15 @@ class CreditTest {
     round(CHEAP, 1_000, 0);
     round(CHEAP, 100, 100);
     assertThat(spender.boostSteps()).isEqualTo(-6 * Price.STEPS_PER_OCTAVE);
+  }
+
+  /** The two debts, of 9.054 and 9.071 shares, lie a hundredth either side of half a step. */
+  @ParameterizedTest
+  @CsvSource({"106, -48", "108, -49"})
+  void aDebtCostsTheNearestStep(int spenderBytes, int steps) {
+    round(CHEAP, 1_000, 0);
+    round(CHEAP, spenderBytes, 100);
+    assertThat(spender.boostSteps()).isEqualTo(steps);
   }
 
   @Test

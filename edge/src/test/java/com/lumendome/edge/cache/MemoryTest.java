@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,14 +87,18 @@ class MemoryTest {
     put(1, TILE_BYTES);
     segment.usedAtMs = CacheThread.nowMs() - 1_000;
 
-    List<CachedSegment> later = new ArrayList<>();
+    int most = LIMIT * 2 / 3 / Memory.SEGMENT_BYTES;
+    List<Integer> heldOnceFull = new ArrayList<>();
     for (int number = 1; number < 40; number++) {
-      later.add(add(number));
+      add(number);
+      if (number + 1 >= most) {
+        heldOnceFull.add(
+            (int) IntStream.range(0, 40).filter(n -> show.segments.get(n) != null).count());
+      }
     }
 
-    int most = LIMIT * 2 / 3 / Memory.SEGMENT_BYTES;
-    assertThat(later.stream().filter(held -> show.segments.get(held.number) != null))
-        .hasSizeBetween(most - 1, most);
+    // A tenth of them leave at once, which here is two.
+    assertThat(heldOnceFull).startsWith(most).containsOnly(most, most - 1);
     assertThat(show.segments.get(0)).isNull();
     assertThat(segment.has(1)).isFalse();
   }
