@@ -57,12 +57,15 @@ public final class Lumen {
   private Lumen() {}
 
   public static void main(String[] args) {
-    CommandLine command = commandLine();
+    System.exit(run(commandLine(), args));
+  }
+
+  static int run(CommandLine command, String... args) {
     try {
-      System.exit(command.execute(args));
+      return command.execute(args);
     } catch (Error e) {
       // Left to the JVM, it would exit with 1, which says that a promise was broken.
-      System.exit(failed(e, command));
+      return failed(e, command);
     }
   }
 

@@ -3,6 +3,8 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -10,6 +12,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
 
 class LumenTest {
   @Test
@@ -23,5 +27,21 @@ class LumenTest {
         .isEqualTo("/a: Read-only file system");
     assertThat(Lumen.describe(new IOException("no keys", new NoSuchFileException("/a"))))
         .isEqualTo("no keys");
+  }
+
+  @Test
+  void anErrorIsAFailedRunAndNotABrokenPromise() {
+    Runnable overflow =
+        () -> {
+          throw new StackOverflowError();
+        };
+    StringWriter err = new StringWriter();
+    CommandLine command =
+        Lumen.commandLine()
+            .addSubcommand("overflow", CommandSpec.wrapWithoutInspection(overflow))
+            .setErr(new PrintWriter(err));
+
+    assertThat(Lumen.run(command, "overflow")).isEqualTo(Lumen.FAILED);
+    assertThat(err).hasToString("lumen: java.lang.StackOverflowError\n");
   }
 }

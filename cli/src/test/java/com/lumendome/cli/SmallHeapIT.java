@@ -44,9 +44,9 @@ class SmallHeapIT {
   private Launched lumen(String heap, Object... arguments) throws IOException {
     Path launcher = folder.resolve("lumen");
     Files.copy(Path.of(System.getProperty("lumen.root"), "lumen"), launcher, COPY_ATTRIBUTES);
-    Files.createSymbolicLink(
-        Files.createDirectory(folder.resolve("lib")).resolve("lumen.jar"),
-        Path.of(System.getProperty("lumen.jar")));
+    Files.copy(
+        Path.of(System.getProperty("lumen.jar")),
+        Files.createDirectory(folder.resolve("lib")).resolve("lumen.jar"));
     ProcessBuilder builder = new ProcessBuilder(launcher.toString()).directory(folder.toFile());
     Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
     builder.environment().put("LUMEN_JAVA_OPTS", heap);
