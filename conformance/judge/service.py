@@ -36,11 +36,13 @@ def operations(case: Case) -> Verdict:
         if isinstance(event, Operated):
             verdict.expect(not event.trouble, event.what, event.trouble)
         elif isinstance(event, Drained):
+            checked = verdict.checked
             for visit in case.honest_visits:
                 beats = _beats_from(event.site, visit)
                 if any(event.since - SECOND <= t <= event.t for t in beats):
                     stayed = any(event.t - SECOND <= t <= event.t for t in beats)
                     verdict.expect(not stayed, visit.name, "still there at the end of", event)
+            verdict.expect(verdict.checked > checked, event.site, "no honest viewer met", event)
     return verdict
 
 

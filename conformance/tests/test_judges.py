@@ -221,9 +221,13 @@ class JudgesTest(unittest.TestCase):
         self.rejects(one_site, "ann: two sites at once")
 
     def test_two_viewers_that_are_told_different_times(self) -> None:
-        self.join("bob", "bob", arrival(0, 1, 0) + burst(1000, 1)[:1])
-        self.record["bob"].insert(-1, Beat(1020 * MS, 1, 10**9 + 1060 * MS, 1000, 10**9, 1))
-        self.rejects(one_site, "fits no steady clock")
+        """Bob's beat fits his own bid, so only Ann's can contradict it."""
+        for ahead_ms, steady in (20, True), (21, False):
+            site_us = 10**9 + (1010 + ahead_ms) * MS
+            beat = Beat(1020 * MS, 1, site_us, 1000, site_us, 1)
+            self.join("bob", "bob", [*arrival(0, 1, 0), Asked(1000 * MS, 1, 1000, 1, 0), beat])
+            self.assertEqual(self.verdict(one_site).held, steady)
+        self.rejects(one_site, "ann: fits no steady clock")
 
     def test_a_site_clock_that_steps(self) -> None:
         stepped = 10**9 + 121_000 * MS
@@ -302,6 +306,10 @@ class JudgesTest(unittest.TestCase):
         self.passes(operations)
         self.record["operator"] = [Drained(2020 * MS, "s1", since=500 * MS)]
         self.rejects(operations, "ann: still there")
+
+    def test_a_drain_that_had_nobody_to_move(self) -> None:
+        self.record["operator"].append(Drained(5000 * MS, "s1", since=2021 * MS))
+        self.rejects(operations, "s1: no honest viewer")
 
     def test_a_control_passes_only_if_it_breaks_its_promise_and_no_other(self) -> None:
         self.enterContext(redirect_stdout(io.StringIO()))
