@@ -100,9 +100,45 @@ Separate machines stayed out of reach, and the control with no fsync had never r
   | `sites` | 14 ms | 37 ms | 95 ms |
   | `control` | 68 proved, 741 undecided | 225 proved, 428 undecided | 430 among successive grants |
 
-- `lumen drain` never ended, because the viewers that break the rules ignore *leave*. The manual says that it waits, so
+- `lumen drain` never saw the site empty, because the viewers that break the rules ignore *leave*. The manual says that it waits, so
   the plan was wrong. It now starts the drain over HTTP, and the judge asks that every honest viewer has gone.
 - asyncio's "SSL connection is closed" is a write after the peer's close, which a viewer that does not read cannot avoid.
+
+### Earlier runs
+
+Each row is one run, from before any one commit had had the whole campaign. Runs of 900 viewers had 14 cores to
+themselves, and smaller ones shared theirs. Grants never took more than 92.5% of a link.
+
+| Plan | Commit | Viewers | Tiles | Handovers | Chunks and deletes | Least deadline margin | `resume` p99 / max | Result |
+|---|---|---|---|---|---|---|---|---|
+| `control` | f88c364 | 900 | 537,033 | 2,731 | 18,872 | 1.9 s | 0.94 / 0.96 s | Failed as it must: 3,886 violations of `traces`, and 225 of `one_site` |
+| `sites` | ba78e22 | 900 | 2,464,049 | 8,974 | 88,088 | 0.8 s | 1.22 / **3.25 s** | **`resume` failed** for 1 move of 2,158 |
+| `sites` | c4cabe7 | 153 | 431,049 | 1,495 | 15,359 | 1.4 s | 1.53 / 1.60 s | Passed |
+| `backend` | c4cabe7 | 900 | 2,587,255 | 6,055 | 96,679 | 0.6 s | 1.59 / 1.64 s | Passed |
+| `backend` | c4cabe7 | 153 | 441,349 | 1,001 | 16,826 | 1.4 s | 1.61 / 1.61 s | Passed |
+| `clocks` | ba78e22 | 900 | 1,038,635 | 3,529 | 37,307 | 1.5 s | 1.34 / 2.18 s | Passed; an earlier judge left one handover undecided |
+| `upkeep` | ba78e22 | 900 | 1,556,976 | 5,343 | 56,273 | 0.8 s | 1.69 / **3.37 s** | **`resume` failed** for 1 move of 548 |
+| `deletes` | f88c364 | 51 | 45,118 | 142 | 1,848 | 0.7 s | 0.91 / 0.91 s | Passed |
+| `random-1` | f88c364 | 900 | 1,665,424 | 4,817 | 57,059 | 1.5 s | 1.28 / 1.68 s | Passed |
+
+The whole campaign then passed at c3ec63d, on its first try; [the manual](../docs/conformance.md#results) has the figures.
+The slowest of the 2,652 moves of `sites` and `upkeep` took 1.68 s.
+
+### Checking the two judges that changed
+
+On one machine a site's clock is the viewers' times a known rate, so `one_site`'s bounds can be held against the truth.
+In the records of c3ec63d, every grant's true start and end lay within them.
+
+| Record | Grants | The judge | True |
+|---|---|---|---|
+| `clocks` | 327,307 | least gap 22 ms | 31 ms |
+| `upkeep` | 493,952 | least gap 30 ms | 91 ms |
+| `control` | 168,735 | 237 overlaps proved, 459 pairs undecided | 472 overlaps |
+
+- The test of two viewers that are told different times still passed with that check removed, since the one viewer's beat
+  contradicted its own bid. Now only the other viewer's can, and the test has a value on each side of the limit.
+- `operations` would have passed a drain of a site with no honest viewer on it. That now fails. The record of `upkeep`
+  was judged again, and held: all 240 honest viewers had left.
 
 ### Runs that said nothing
 
