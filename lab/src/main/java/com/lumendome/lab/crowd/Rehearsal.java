@@ -54,9 +54,11 @@ public final class Rehearsal {
   /** Viewers like the scenario's first ones come and go, so that joining and leaving warm too. */
   private static Scenario of(Scenario scenario, Crowd.Part part) {
     List<Viewer> models = models(scenario);
+    // The site has room for the crowds of one machine. More crowds than that share it.
+    int count = Math.min(VIEWERS, Math.ceilDiv(VIEWERS * Crowd.partsFor(scenario), part.of()));
     List<Viewer> viewers =
-        IntStream.range(0, VIEWERS)
-            .mapToObj(i -> extra(models.get(i % models.size()), part, i))
+        IntStream.range(0, count)
+            .mapToObj(i -> extra(models.get(i % models.size()), part, i, count))
             .toList();
     return recast(scenario, JOIN_OVER_US + WATCH_US, List.of(site(1)), viewers);
   }
@@ -85,12 +87,12 @@ public final class Rehearsal {
         scenario.backend());
   }
 
-  private static Viewer extra(Viewer model, Crowd.Part part, int number) {
+  private static Viewer extra(Viewer model, Crowd.Part part, int number, int count) {
     return new Viewer(
         SITE + "-" + part.number() + "-" + number,
         SITE,
         model.show(),
-        JOIN_OVER_US * number / VIEWERS,
+        JOIN_OVER_US * number / count,
         model.startUs(),
         WATCH_US,
         model.linkMbps(),
