@@ -33,5 +33,6 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Random fault schedules](random-fault-schedules.md) | Tame and wild schedules: what they found, and what they can miss |
 | [Run networks](run-networks.md) | Unnamed namespaces, so that the kernel does all cleaning up |
 | [Crowd](crowd.md) | Keep the crowd's own delays out of its measurements |
+| [Fleet](fleet.md) | Slowed clocks on one machine, and five runs on separate ones |
 | [Dashboard](dashboard.md) | The server asks the nodes, and the link holds a derived key |
 | [Browser viewer](browser-viewer.md) | How a browser gets into a cluster whose authority it does not trust |

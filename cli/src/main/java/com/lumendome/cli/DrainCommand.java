@@ -70,7 +70,7 @@ final class DrainCommand implements Callable<Integer> {
         }
         if (System.nanoTime() - deadlineNs > 0) {
           throw new IOException(
-              "%s still has %d viewers, and goes on draining; are its neighbors full or down?"
+              "%s still has %d viewers, and goes on draining. Its neighbors are full or down, or those players ignore the request to leave"
                   .formatted(id, left));
         }
         Thread.sleep(POLL_PERIOD);

@@ -97,7 +97,7 @@ final class Finish {
     if (crowds.isEmpty()) {
       throw new BadInputException("no crowd has finished in " + folders);
     }
-    crowds.forEach(this::noteTrouble);
+    noteTrouble(crowds);
     new RunRecord.Run(
             facts.mode(),
             facts.scenario(),
@@ -113,20 +113,18 @@ final class Finish {
     return new Outcome(report, verdict, notes.toString());
   }
 
-  private void noteTrouble(CrowdFacts crowd) {
-    if (crowd.longestCycleMs() > LONG_CYCLE_MS) {
+  private void noteTrouble(List<CrowdFacts> crowds) {
+    double lateMs = crowds.stream().mapToDouble(CrowdFacts::longestCycleMs).max().orElse(0);
+    if (lateMs > LONG_CYCLE_MS) {
       note(
           String.format(
               Locale.ROOT,
               "A crowd was short of CPU and ran up to %.0f ms late, which its viewers' timings include.%n",
-              crowd.longestCycleMs()));
+              lateMs));
     }
-    if (!crowd.failures().isEmpty()) {
-      note(
-          crowd.failures().size()
-              + " players gave up, such as "
-              + crowd.failures().getFirst()
-              + "\n");
+    List<String> failures = crowds.stream().flatMap(crowd -> crowd.failures().stream()).toList();
+    if (!failures.isEmpty()) {
+      note(failures.size() + " players gave up, such as " + failures.getFirst() + "\n");
     }
   }
 }

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 
 /** Makes the shows, sites and viewers of a recipe, the same for the same seed. */
 final class Generator {
-  private static final double MBPS_PER_VIEWER = 5;
   private static final double SITE_LINK_MBPS = 10_000;
 
   /** The nth site by size has n^-0.7 of the first's demand, which fills 3 of 120 at the peak. */
@@ -139,7 +138,7 @@ final class Generator {
   /** Returns a home for each viewer. Sites lie on a ring, large and small mixed. */
   private List<Site> makeSites(YamlValue block, SplittableRandom random) {
     int count = recipe.sites();
-    double usualMbps = count == 1 ? recipe.viewers() * MBPS_PER_VIEWER : SITE_LINK_MBPS;
+    double usualMbps = count == 1 ? recipe.viewers() * Site.MBPS_PER_VIEWER : SITE_LINK_MBPS;
     Range links = recipe.siteLinkMbps().orElse(new Range(usualMbps, usualMbps));
     int real = recipe.realSizeSites();
     for (int i = 0; i < count; i++) {
@@ -152,7 +151,8 @@ final class Generator {
     }
     List<Site> bySize = new ArrayList<>(sites);
     Collections.shuffle(bySize.subList(1, count), random);
-    int[] limits = bySize.stream().mapToInt(s -> (int) (s.linkMbps() / MBPS_PER_VIEWER)).toArray();
+    int[] limits =
+        bySize.stream().mapToInt(s -> (int) (s.linkMbps() / Site.MBPS_PER_VIEWER)).toArray();
     long room = IntStream.of(limits).asLongStream().sum();
     if (room < recipe.viewers()) {
       throw block.error(
