@@ -19,7 +19,7 @@ viewers at a tenth of the real bytes on about half of 8 cores, and ran late by 2
 | What is an undecided pair of grants? | A count; or a failure | A failure. Each beat's own bounds would leave a burst that a partition held up for seconds undecided, so the judge keeps each connection's tightest bounds and lets them widen by the drift |
 | How does a missing second copy show? | Read two stores back after a crash; or cut all three and wipe one | The second. Repair hides a late copy from a read-back. With all three cut at once and one wiped, a chunk that only the wiped store had synced is gone |
 
-## What it found on separate machines
+## The first time on separate machines
 
 No broken promise, on twelve virtual machines at 2d22615, with 540 viewers. Each node had a machine of 1 to 6 cores, and the
 client one of 8. Traffic went through tunnels, on processors whose speed may differ by a factor of 2. The faults were those
@@ -49,8 +49,8 @@ that the plans `sites` and `backend` now have, and the clock steps of `clocks`. 
 
 ## The repeat on loopback
 
-The auction, the site and the edge changed after the runs on separate machines (2d22615), and no machines
-could be had again. So the check was repeated once on loopback, at dc41ceb, with the same 540 viewers and
+The auction, the site and the edge changed after the runs on separate machines (2d22615), and for a while no machines
+could be had. So the check was repeated once on loopback, at dc41ceb, with the same 540 viewers and
 the same judges, and with every fault of those runs that a signal or a swapped folder can stand in for, except
 an empty origin and the wiping of the second store. All ten judges held, with nothing undecided.
 
@@ -146,10 +146,35 @@ Three small runs of `control` on shared cores failed for the suite's own reasons
 had nothing to check. In the second the client stood still for 7 s, perhaps on a busy disk, so the record is now kept in memory.
 The third met a load of 125: renewals of 6 s tickets came too late, and no overlap could be proved.
 
+## The second time on separate machines
+
+Twelve machines could be had again at c5bd329, after the changes to the auction, the site, the cache and the stores. No promise
+broke, no judge was changed, and no run was repeated. [The manual](../docs/conformance.md#results) has the figures.
+Sites, backend and the control ran in that order on one cluster, and origins on a new one.
+
+- **The control ran there for the first time.** Until then, the power cuts on separate machines were taken on trust. Of 2,947 chunks saved
+  between the first lost one and the last, 7.7 s apart, 2,894 were on no store. Every other saved chunk was on all three.
+- The judge looks only for a run's own chunks, so the read-backs were also compared. All 81,796 chunks held after sites were on all three stores
+  after backend, which emptied each store in turn. All 163,573 held then were on all three after the control.
+- **One fault proved nothing.** Backend also cut an origin's power at its end, and no site logged it, probably because the run before had warmed
+  the caches. The run of origins was added for this, with cold caches, and there all three sites passed over each origin.
+- The p99 of a save in backend was 6.3 s, against 4.8 s at 2d22615. It measures the outage: saving stopped for 5 to 6 s each time that all stores
+  lost power, of which about 3 s passed before they were started, and 2 to 3 s in starting. The machines and their regions differed, so the two do not compare.
+- The least proven gap between two sites' grants was 30 ms.
+
+| Fault | Seen in |
+|---|---|
+| A site's power cuts, cuts, and pauses of 1 s or more | The timeline: its grants stop, and its viewers move |
+| The pause of 0.3 s | The record: that site's beats have gaps of 0.30 to 0.45 s. Nobody moved |
+| Wall clocks stepped | A site that started meanwhile stamped its log 120 s ahead. On the other machines, only the command's success |
+| One store lost, paused or unable to send | The timeline: for a second, a fifth to a third fewer viewers have a chunk saved |
+| All stores lost | The timeline: nothing is saved, and grants go on |
+| Two registrars killed for 6 s | The timeline: no grants for 8 s, the rest of which is their start. No deadline was missed |
+| An origin lost or unable to receive | The sites' logs. The timeline shows nothing, since viewers lose nothing |
+
 ## Not done
 
-The product's own crowd on full-size sites, on separate machines. The control has run on one machine only, so the power cuts
-on separate ones count only as far as those machines really drop unsynced writes, as their manual says.
+The suite's viewers among the product's own crowd, on full-size sites. Drifting clocks, and so the control for `one_site`, have run on one machine only.
 
 ## Mistakes
 
