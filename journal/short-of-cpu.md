@@ -61,6 +61,14 @@ site would spare the crowd some work, but cost 0.1 dB in the simulated `site-cra
 A registrar's silence could overlap its JVM's start, if a lock taken first showed that no earlier process lives. An
 earlier release takes no such lock, so the silence still starts when the port is bound.
 
+On 32 idle cores, `306ade3` had a `resume_ms` p99 of 814.
+
+## Six clusters on one machine
+
+To save time, six runs of 500 viewers were started 4 s apart on `306ade3`. The guess was 24 cores in all; the load passed 55 on 32. The two that
+started first **missed 63 and 36 deadlines**; those that the checker listed were in the first two segments, with their crowds up to 678 ms late. `worst5_db` was 30.10 and 32.93 for
+`lumen`, where a run by itself scores over 36, and 29.88 to 33.22 for `dragonfly`. They say nothing about the policies, but they show what a shortage of CPU costs.
+
 ## Longer bursts: no gain
 
 At an average site an edge writes 19 bursts a second to each viewer, and its serving threads take 60% of its CPU.
