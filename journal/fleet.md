@@ -22,11 +22,19 @@ The first whole fleet, 28 s slowed eight times, held every promise. It also show
 cache's path took over a third of the edges' CPU, and the origins the equal of 13 cores. Sites fetched tile by tile until 32 viewers shared
 a segment. At small byte scales the rule now goes by the viewers' share of the link.
 
+On one machine, one `faketime` wraps the runner, and its descendants share a start. Separate machines cannot share one, and the wrapper would hide a node's
+process id. So there each process is given its own offset, worked out from the time at which the run was prepared. That made two launchers; one for both was not tried.
+
 ## A site at real size
 
 The byte scale was one number for a cluster. A second cluster file, sharing the registrars and stores, would have needed two runs and two
 records. `real_size` exempts a site and a show instead. Such a site's neighbors must be at real size too, or a viewer that moved would
 bring tiles 50 times too large for its new link. The record's format did not change: the site is written down with a faster link.
+
+## Many crowds, one rehearsal
+
+Each crowd rehearsed with 900 viewers on one site, which has room for one machine's crowds. With 45 crowds that is 40,500 joins in 5 s, so it was never run.
+They now share 4,500. Each crowd is less warm for it, and the worst ran 345 to 437 ms late in the runs that passed; how much of that is cold code was not measured.
 
 ## Separate machines: five runs
 
