@@ -5,12 +5,14 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.player.predict.Predictor;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ public final class Player {
 
   /** The longest that a caller should leave between two ticks. */
   private static final long TICK_US = 40_000;
+
+  /** What every connection asks its site for. */
+  private static final Set<Ability> ABILITIES = Set.of();
 
   private final PlayerConfig config;
   private final Dialer dialer;
@@ -217,7 +222,7 @@ public final class Player {
     Hello hello =
         new Hello(
             counter, random.nextLong(), need, TileBuffer.SEGMENTS_AHEAD, playhead, meter.report(0));
-    return dialer.dial(address, receiver.ticket(), hello);
+    return dialer.dial(address, receiver.ticket(), hello.with(ABILITIES));
   }
 
   private long bufferedUs() {

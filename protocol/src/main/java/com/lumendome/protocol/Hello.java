@@ -1,15 +1,23 @@
 package com.lumendome.protocol;
 
 import com.lumendome.media.BadInputException;
+import java.util.Set;
 
 /**
  * Opens a connection. It travels in the WebSocket's URL beside the ticket, and counts as bid 0.
  *
  * @param counter with the nonce, ranks this viewer's connections: the highest wins the seat
  * @param bufferSegments how many segments of base layer the player keeps ahead of its playhead
+ * @param abilities from the URL's {@code can}
  */
 public record Hello(
-    long counter, long nonce, Need need, int bufferSegments, Playhead playhead, LinkReport link) {
+    long counter,
+    long nonce,
+    Need need,
+    int bufferSegments,
+    Playhead playhead,
+    LinkReport link,
+    Set<Ability> abilities) {
   /** What a player accepts beyond its buffer, such as a site sends before it hears of a pause. */
   public static final int SPARE_SEGMENTS = 4;
 
@@ -35,5 +43,20 @@ public record Hello(
     if (bufferSegments < MIN_BUFFER_SEGMENTS || bufferSegments > MAX_BUFFER_SEGMENTS) {
       throw new BadInputException("a base buffer holds 5 to 16 segments, not " + bufferSegments);
     }
+    abilities = Set.copyOf(abilities);
+  }
+
+  /** The hello of a client that asks for nothing beyond the first version. */
+  public Hello(
+      long counter, long nonce, Need need, int bufferSegments, Playhead playhead, LinkReport link) {
+    this(counter, nonce, need, bufferSegments, playhead, link, Set.of());
+  }
+
+  public Hello with(Set<Ability> asked) {
+    return new Hello(counter, nonce, need, bufferSegments, playhead, link, asked);
+  }
+
+  public boolean can(Ability ability) {
+    return abilities.contains(ability);
   }
 }

@@ -44,7 +44,8 @@ public final class ViewerCodec {
 
   /** The path and query that open a connection. A ticket needs no escaping. */
   public static String target(String ticket, Hello hello) {
-    return PATH + "?ticket=" + ticket + "&hello=" + encodeHello(hello);
+    String can = hello.abilities().isEmpty() ? "" : "&can=" + Ability.words(hello.abilities());
+    return PATH + "?ticket=" + ticket + "&hello=" + encodeHello(hello) + can;
   }
 
   public static String encodeHello(Hello hello) {

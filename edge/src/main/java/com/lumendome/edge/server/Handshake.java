@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.edge.server.TicketOffice.Pass;
 import com.lumendome.edge.server.ViewerMeters.Cut;
 import com.lumendome.media.BadInputException;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
@@ -30,6 +31,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Takes a connection from its upgrade request to the site. TLS and the ticket's signature are paid
@@ -106,7 +108,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       return;
     }
     try {
-      hello = ViewerCodec.decodeHello(parameter(target, "hello"));
+      hello = ViewerCodec.decodeHello(parameter(target, "hello")).with(abilities(target));
     } catch (BadInputException e) {
       link.cut(Cut.BAD_MESSAGE, Goodbye.of(Reason.BAD_MESSAGE, String.valueOf(e.getMessage())));
       return;
@@ -136,6 +138,10 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           .addLast(new ViewerHandler(channel, link, visit, pass, port.office));
       channel.config().setAutoRead(true);
     }
+  }
+
+  private static Set<Ability> abilities(QueryStringDecoder target) {
+    return Ability.parse(String.join(",", target.parameters().getOrDefault("can", List.of())));
   }
 
   private static String parameter(QueryStringDecoder target, String name) {

@@ -1,0 +1,35 @@
+package com.lumendome.protocol;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * Something that a client can do beyond the protocol's first version. It names each in its URL, in
+ * lower case, and a site sends it nothing that it has not asked for in this way.
+ */
+public enum Ability {
+  /** It can keep a connection ready without playing on it. */
+  STANDBY,
+  ;
+
+  public String word() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Reads {@code word,word}. Unknown words are those of a newer client, and are ignored. */
+  public static Set<Ability> parse(String words) {
+    List<String> named = List.of(words.split(",", -1));
+    return Arrays.stream(values())
+        .filter(it -> named.contains(it.word()))
+        .collect(toUnmodifiableSet());
+  }
+
+  public static String words(Set<Ability> abilities) {
+    return abilities.stream().sorted().map(Ability::word).collect(joining(","));
+  }
+}
