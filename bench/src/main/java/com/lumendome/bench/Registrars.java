@@ -1,6 +1,7 @@
 package com.lumendome.bench;
 
 import com.lumendome.lab.run.os.Children;
+import com.lumendome.lab.run.os.Cores;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.run.os.Usage;
 import com.lumendome.node.MachineLoop;
@@ -61,12 +62,9 @@ final class Registrars implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<String> cores =
-        List.of(Tool.run(List.of(), "taskset -cp $$ | sed 's/.*: //'").strip().split(",")).stream()
-            .flatMap(range -> coresIn(range).mapToObj(Integer::toString))
-            .toList();
-    if (cores.size() <= groups * coresEach) {
-      System.err.printf("%d cores leave none for the sites; lower --cores.%n", cores.size());
+    Cores cores = Cores.allowed();
+    if (cores.count() <= groups * coresEach) {
+      System.err.printf("%d cores leave none for the sites; lower --cores.%n", cores.count());
       return 2;
     }
     Path folder = Files.createTempDirectory("lumen-registrars");
@@ -78,16 +76,14 @@ final class Registrars implements Callable<Integer> {
       cluster.write(file);
       KeyMaker.issueMissing(cluster);
       for (int group = 0; group < groups; group++) {
-        String own = String.join(",", cores.subList(group * coresEach, (group + 1) * coresEach));
+        Cores own = cores.slice(group * coresEach, (group + 1) * coresEach);
         for (String id : cluster.registrarIds().get(group)) {
-          List<String> command =
-              Tool.concat(List.of("taskset", "-c", own), Bench.nodeCommand(cluster, file, id));
+          List<String> command = Tool.concat(own.launcher(), Bench.nodeCommand(cluster, file, id));
           registrars.add(
               children.start(new ProcessBuilder(command).redirectError(Redirect.INHERIT)));
         }
       }
-      String rest = String.join(",", cores.subList(groups * coresEach, cores.size()));
-      Tool.run(List.of(), "taskset -acp " + rest + " " + ProcessHandle.current().pid());
+      cores.slice(groups * coresEach, cores.count()).confine(ProcessHandle.current());
       for (SiteSpec site : cluster.sites()) {
         loads.add(new SeatLoad(file, site.id()));
       }
@@ -97,13 +93,6 @@ final class Registrars implements Callable<Integer> {
       Folders.delete(folder);
     }
     return 0;
-  }
-
-  private static IntStream coresIn(String range) {
-    int dash = range.indexOf('-');
-    return IntStream.rangeClosed(
-        Integer.parseInt(dash < 0 ? range : range.substring(0, dash)),
-        Integer.parseInt(range.substring(dash + 1)));
   }
 
   /** Processes that share a core take many seconds to start and to compile their code. */

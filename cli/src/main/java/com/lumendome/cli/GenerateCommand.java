@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
       "  viewers=2000 sites=1 shows=1 show_seconds=(the duration)",
       "  timing=aligned (or spread, scattered) join_over_s=2",
       "  site_viewers=400,1800 (each site's own, in place of viewers and sites)",
+      "  site_cores=0,2 (each edge's own cores, 0 for none; or one count for all)",
       "  site_link_mbps=(one site is full; several have 10000)",
       "  real_size_sites=0 (exempt from the byte scale) real_size_link_mbps=(as the others)",
       "  link_mbps=25,200 rtt_ms=20 (a range, or one value)",
@@ -37,7 +38,13 @@ import picocli.CommandLine.Spec;
     })
 final class GenerateCommand implements Callable<Integer> {
   private static final List<String> LISTS =
-      List.of("site_viewers", "site_link_mbps", "real_size_link_mbps", "link_mbps", "rtt_ms");
+      List.of(
+          "site_viewers",
+          "site_cores",
+          "site_link_mbps",
+          "real_size_link_mbps",
+          "link_mbps",
+          "rtt_ms");
 
   @Spec CommandSpec spec;
 

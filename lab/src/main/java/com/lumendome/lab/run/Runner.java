@@ -6,6 +6,7 @@ import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.files.Folders;
@@ -35,6 +36,7 @@ public final class Runner {
   private final Scenario staged;
 
   private final NetworkMode mode;
+  private final CoreShares cores;
   private final RunFolder folder;
   private final RunListener listener;
   private final Children children = new Children();
@@ -52,6 +54,7 @@ public final class Runner {
     this.mode = mode;
     this.folder = new RunFolder(out);
     this.listener = listener;
+    this.cores = CoreShares.onThisMachine(scenario);
     mode.check(staged);
   }
 
@@ -73,6 +76,7 @@ public final class Runner {
 
   private Outcome withCluster(boolean recorded, Use use) throws IOException, InterruptedException {
     try (Closeable _ = folder.claim();
+        Closeable _ = cores.reserve();
         ShowCache shows = ShowCache.ofUser();
         ExitHook _ = new ExitHook(this::cleanUp)) {
       List<Path> shelves = new ArrayList<>(List.of(folder.shows()));
@@ -85,7 +89,8 @@ public final class Runner {
         ClusterFile cluster = layout.write(network::place);
         Map<String, NodeProcess> nodes = new LinkedHashMap<>();
         for (String id : staged.nodes()) {
-          List<String> command = layout.command(cluster, id, recorded);
+          List<String> command =
+              Tool.concat(cores.launcher(id), layout.command(cluster, id, recorded));
           nodes.put(id, new NodeProcess(id, command, folder, network, children, alarm::raise));
         }
         nodes.values().forEach(NodeProcess::start);

@@ -56,6 +56,7 @@ public final class Staging {
   public static ClusterFile prepare(RunPlan plan, Path out, Placement placement)
       throws IOException {
     Scenario staged = Rehearsal.withSite(plan.checkedScenario());
+    staged.refuseCores("a run on separate machines");
     var places = placement.places(staged.nodes());
     RunFolder folder = new RunFolder(out);
     try (Closeable _ = folder.claim()) {

@@ -144,7 +144,7 @@ final class Generator {
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
       Range link = i < real ? recipe.realSizeLinkMbps().orElse(links) : links;
-      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real));
+      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real, recipe.coresOf(i)));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());

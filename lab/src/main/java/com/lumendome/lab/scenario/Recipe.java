@@ -6,6 +6,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.node.config.YamlValue;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,6 +14,7 @@ import java.util.random.RandomGenerator;
  *
  * @param siteLinkMbps if absent, one site is exactly full, and several have 10 Gbps each
  * @param siteViewers each site's audience; if empty, sizes follow Zipf's law
+ * @param siteCores each site's own cores, 0 for none, or one count for all; may be empty
  * @param realSizeSites how many sites, from the first, are exempt from the byte scale
  * @param realSizeLinkMbps of those sites; if absent, like the others'
  * @param videos recorded traces, one show for each; if empty, heads are synthetic
@@ -22,6 +24,7 @@ record Recipe(
     int viewers,
     int sites,
     List<Integer> siteViewers,
+    List<Integer> siteCores,
     int realSizeSites,
     Optional<Range> realSizeLinkMbps,
     int shows,
@@ -77,6 +80,7 @@ record Recipe(
         "viewers",
         "sites",
         "site_viewers",
+        "site_cores",
         "real_size_sites",
         "real_size_link_mbps",
         "shows",
@@ -116,6 +120,7 @@ record Recipe(
         integer(block, "viewers", 1, MAX_VIEWERS, listed > 0 ? listed : 2_000),
         sites,
         siteViewers,
+        siteCores(block, sites),
         integer(block, "real_size_sites", 0, sites, 0),
         block.find("real_size_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
         videos.isEmpty() ? integer(block, "shows", 1, MAX_SHOWS, 1) : videos.size(),
@@ -136,6 +141,21 @@ record Recipe(
         fireworks ? Fireworks.SHOWN : Fireworks.NONE,
         integer(block, "history", 0, MAX_HISTORY, 30),
         !fireworks ? Fireworks.NONE : mirrored ? Fireworks.MIRRORED : Fireworks.SHOWN);
+  }
+
+  OptionalInt coresOf(int site) {
+    int cores = siteCores.isEmpty() ? 0 : siteCores.get(site % siteCores.size());
+    return cores == 0 ? OptionalInt.empty() : OptionalInt.of(cores);
+  }
+
+  private static List<Integer> siteCores(YamlValue block, int sites) {
+    List<YamlValue> counts = block.items("site_cores");
+    if (counts.size() > 1 && counts.size() != sites) {
+      throw block
+          .get("site_cores")
+          .error("give one count, or one for each of the " + sites + " sites");
+    }
+    return counts.stream().map(n -> n.integer(0, ScenarioReader.MAX_CORES)).toList();
   }
 
   private static List<Integer> siteViewers(YamlValue block) {

@@ -1,9 +1,11 @@
 package com.lumendome.lab.scenario;
 
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SiteSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,13 +50,15 @@ public record Scenario(
    * An edge site and its viewer link, whose rate is the rate on the wire.
    *
    * @param realSize whether it is exempt from the byte scale, as its neighbors and shows then are
+   * @param cores how many its edge has to itself; if empty, it shares the rest of the run's
    */
-  public record Site(String id, double linkMbps, List<String> neighbors, boolean realSize) {
+  public record Site(
+      String id, double linkMbps, List<String> neighbors, boolean realSize, OptionalInt cores) {
     /** A site normally admits one viewer for this much of its link. */
     public static final double MBPS_PER_VIEWER = SiteSpec.MBPS_A_VIEWER;
 
     public Site(String id, double linkMbps, List<String> neighbors) {
-      this(id, linkMbps, neighbors, false);
+      this(id, linkMbps, neighbors, false, OptionalInt.empty());
     }
 
     public int capacity() {
@@ -157,6 +161,17 @@ public record Scenario(
   /** A viewer's own link as it is shaped, after the byte scale. */
   public double scaledMbps(Viewer viewer) {
     return viewer.linkMbps() * byteScaleOf(show(viewer.show()));
+  }
+
+  /** For a {@code mode} that cannot give an edge cores of its own. */
+  public void refuseCores(String mode) {
+    for (Site site : sites) {
+      if (site.cores().isPresent()) {
+        throw new BadInputException(
+            "%s has 'cores', which %s cannot give it; only 'lumen run' can"
+                .formatted(site.id(), mode));
+      }
+    }
   }
 
   public boolean isSite(String node) {

@@ -45,12 +45,13 @@ public final class ScenarioFiles {
     yaml.append("sites:\n");
     for (Site site : scenario.sites()) {
       yaml.append(
-          "  - {id: %s, link_mbps: %s, neighbors: %s%s}\n"
+          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s}\n"
               .formatted(
                   site.id(),
                   plain(BigDecimal.valueOf(site.linkMbps())),
                   site.neighbors(),
-                  realSize(site.realSize())));
+                  realSize(site.realSize()),
+                  site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : ""));
     }
     writeViewers(scenario, folder.resolve("viewers.csv"))
         .forEach((trace, name) -> files.put(name, trace));

@@ -25,6 +25,7 @@ import java.util.Set;
 /** Reads a scenario file and its viewers file. Trace files are found but not opened. */
 public final class ScenarioReader {
   static final long MAX_LINK_MBPS = 1_000_000;
+  static final int MAX_CORES = 1_024;
 
   private static final int MAX_GROUPS = 100;
 
@@ -139,7 +140,7 @@ public final class ScenarioReader {
   private static List<Site> sites(YamlValue list, Backend backend) {
     Map<String, YamlValue> byId = new HashMap<>();
     for (YamlValue site : list.items()) {
-      site.only("id", "link_mbps", "neighbors", "real_size");
+      site.only("id", "link_mbps", "neighbors", "real_size", "cores");
       YamlValue id = site.get("id");
       if (backend.nodes().contains(id.text()) || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
@@ -166,7 +167,11 @@ public final class ScenarioReader {
       neighbors.add(name);
     }
     return new Site(
-        id, positive(site.get("link_mbps"), MAX_LINK_MBPS), List.copyOf(neighbors), realSize(site));
+        id,
+        positive(site.get("link_mbps"), MAX_LINK_MBPS),
+        List.copyOf(neighbors),
+        realSize(site),
+        site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny());
   }
 
   private static boolean realSize(YamlValue showOrSite) {

@@ -54,6 +54,7 @@ public final class Simulation {
   private record Played(RunFacts facts, Scores scores, List<GrantTimes> grantTimes) {}
 
   public Simulation(Scenario scenario, Settings settings, Assets assets) {
+    scenario.refuseCores("a simulation");
     Footprint.require(scenario, Runtime.getRuntime().maxMemory());
     this.scenario = scenario;
     this.settings = settings;
