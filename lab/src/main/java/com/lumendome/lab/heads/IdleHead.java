@@ -2,6 +2,7 @@ package com.lumendome.lab.heads;
 
 import com.lumendome.media.Pose;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A head left to itself: it rests, wandering a little, then turns, and favors the front. */
 final class IdleHead {
@@ -25,10 +26,7 @@ final class IdleHead {
   private double wanderDegPerS;
 
   private double restLeftS;
-  private double turnDone = 1;
-  private double turnS = 1;
-  private double turnYawDeg;
-  private double turnPitchDeg;
+  private @Nullable BellTurn turn;
 
   IdleHead(Temperament temperament, RandomGenerator random) {
     this.temperament = temperament;
@@ -53,11 +51,10 @@ final class IdleHead {
     yawDeg += wanderYaw * wanderDegPerS * seconds;
     pitchDeg += wanderPitch * wanderDegPerS * PITCH_PART * seconds;
 
-    if (turnDone < 1) {
-      double before = eased(turnDone);
-      turnDone = Math.min(1, turnDone + seconds / turnS);
-      yawDeg += (eased(turnDone) - before) * turnYawDeg;
-      pitchDeg += (eased(turnDone) - before) * turnPitchDeg;
+    if (turn != null && !turn.ended()) {
+      double part = turn.advance(seconds);
+      yawDeg += part * turn.yawDeg();
+      pitchDeg += part * turn.pitchDeg();
     } else {
       restLeftS -= seconds;
       if (restLeftS <= 0) {
@@ -91,21 +88,15 @@ final class IdleHead {
       }
     }
     double toPitchDeg = temperament.pitchSpreadDeg * random.nextGaussian() - pitchDeg;
-    turnPitchDeg = Math.clamp(toPitchDeg, -PITCH_PART * sizeDeg, PITCH_PART * sizeDeg);
-    turnYawDeg = direction * Math.sqrt(sizeDeg * sizeDeg - turnPitchDeg * turnPitchDeg);
+    double turnPitchDeg = Math.clamp(toPitchDeg, -PITCH_PART * sizeDeg, PITCH_PART * sizeDeg);
+    double turnYawDeg = direction * Math.sqrt(sizeDeg * sizeDeg - turnPitchDeg * turnPitchDeg);
     double peakDegPerS = 10 * Math.pow(sizeDeg, 0.55) * Math.exp(0.2 * random.nextGaussian());
-    turnS = 2 * sizeDeg / Math.min(peakDegPerS, MAX_SPEED_DEG_PER_S);
-    turnDone = 0;
+    turn = new BellTurn(turnYawDeg, turnPitchDeg, Math.min(peakDegPerS, MAX_SPEED_DEG_PER_S));
   }
 
   private double turnSizeDeg() {
     double sizeDeg =
         temperament.medianTurnDeg * Math.exp(temperament.turnSpread * random.nextGaussian());
     return Math.min(sizeDeg, MAX_TURN_DEG);
-  }
-
-  /** The part of a turn's angle that is behind it. Its speed is a bell of twice the mean height. */
-  private static double eased(double done) {
-    return done - Math.sin(2 * Math.PI * done) / (2 * Math.PI);
   }
 }

@@ -1,9 +1,10 @@
 package com.lumendome.lab.heads;
 
-import com.lumendome.lab.heads.Fireworks.Burst;
+import com.lumendome.lab.heads.Fireworks.Turn;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.SplittableRandom;
 
 /**
@@ -32,24 +33,32 @@ public record SyntheticHead(
     for (int i = 0; i < SETTLING_STEPS; i++) {
       head.advance(0.1);
     }
-    List<Burst> turns = fireworks.turns(showSeed, untilUs, random);
+    Queue<Turn> turns = new ArrayDeque<>(fireworks.turns(showSeed, fromUs, untilUs, random));
     Trace.Builder trace = new Trace.Builder();
-    int next = 0;
-    double turnedDeg = 0;
+    BellTurn turning = null;
+    // What fireworks have added to the head's own pose.
+    double yawDeg = 0;
+    double pitchDeg = 0;
     for (long mediaUs = fromUs; mediaUs < untilUs + STEP_US; mediaUs += STEP_US) {
-      while (next < turns.size() && turns.get(next).mediaUs() + Fireworks.TURN_US <= mediaUs) {
-        turnedDeg += turns.get(next++).direction() * Fireworks.TURN_DEG;
+      if (turning == null && !turns.isEmpty() && turns.element().mediaUs() < mediaUs) {
+        Turn turn = turns.remove();
+        Pose to = turn.to() != null ? turn.to() : new Pose(head.yawDeg(), head.pitchDeg());
+        turning =
+            new BellTurn(
+                Pose.wrapDeg(to.yawDeg() - head.yawDeg() - yawDeg),
+                to.pitchDeg() - head.pitchDeg() - pitchDeg,
+                turn.peakDegPerS());
       }
-      double turningDeg = 0;
-      if (next < turns.size() && turns.get(next).mediaUs() < mediaUs) {
-        // The head's own motion waits, so that the turn has exactly its size and speed.
-        Burst turn = turns.get(next);
-        turningDeg =
-            turn.direction() * Fireworks.TURN_DEG * (mediaUs - turn.mediaUs()) / Fireworks.TURN_US;
-      } else {
+      if (turning == null) {
         head.advance(STEP_US / 1e6);
+      } else {
+        // The head's own motion waits, so that the turn has exactly its end and speed.
+        double part = turning.advance(STEP_US / 1e6);
+        yawDeg += part * turning.yawDeg();
+        pitchDeg += part * turning.pitchDeg();
+        turning = turning.ended() ? null : turning;
       }
-      trace.add(mediaUs, new Pose(head.yawDeg() + turnedDeg + turningDeg, head.pitchDeg()));
+      trace.add(mediaUs, new Pose(head.yawDeg() + yawDeg, head.pitchDeg() + pitchDeg));
     }
     return trace.build();
   }

@@ -13,9 +13,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SyntheticHeadTest {
   private static final long SHOW_US = 120_000_000;
+  private static final Pose RIGHT = new Pose(120, 30);
+  private static final Pose LEFT = new Pose(-120, 30);
+  private static final double NEAR_DEG = 40;
 
   private static List<Trace> audience(Temperament temperament, Fireworks fireworks) {
     return IntStream.range(0, 150)
@@ -54,42 +58,64 @@ class SyntheticHeadTest {
   }
 
   @Test
-  void aFireworkTurnsFourInFiveWithinHalfASecondAndBackAFewSecondsLater() {
-    List<Burst> bursts = Fireworks.SHOWN.bursts(3, SHOW_US - 6_000_000);
-    assertThat(bursts).hasSize(10).extracting(Burst::direction).contains(1, -1);
-    int turned = 0;
+  void aNaturalFireworkTurnsFourInFiveToOnePlaceAndBackAFewSecondsLater() {
+    List<Burst> bursts = Fireworks.SHOWN.bursts(3, SHOW_US - 8_000_000);
+    assertThat(bursts).hasSize(10).flatMap(Burst::places).containsOnly(RIGHT, LEFT);
     List<Trace> audience = audience(Temperament.CONCERT, Fireworks.SHOWN);
-    for (Trace trace : audience) {
-      for (Burst burst : bursts) {
-        List<Long> out = fullTurns(trace, burst.mediaUs(), 500_000, burst.direction());
-        if (!out.isEmpty()) {
-          turned++;
-          assertThat(fullTurns(trace, out.getFirst() + 2_960_000, 2_080_000, -burst.direction()))
-              .isNotEmpty();
+    List<Double> peaks = new ArrayList<>();
+    for (Burst burst : bursts) {
+      Pose place = burst.places().getFirst();
+      assertThat(shareNear(audience, place, burst.mediaUs())).isLessThan(0.1);
+      assertThat(shareNear(audience, place, burst.mediaUs() + 7_200_000)).isLessThan(0.1);
+      for (Trace trace : audience) {
+        if (trace.poseAt(burst.mediaUs() + 1_500_000).distanceDeg(place) < NEAR_DEG) {
+          peaks.add(peakDegPerS(trace, burst.mediaUs()));
         }
       }
     }
-    assertThat((double) turned / audience.size() / bursts.size()).isCloseTo(0.8, within(0.03));
+    assertThat((double) peaks.size() / audience.size() / bursts.size())
+        .isCloseTo(0.8, within(0.04));
+    peaks.sort(null);
+    assertThat(peaks.get(peaks.size() / 4)).isCloseTo(260, within(10.0));
+    assertThat(peaks.getLast()).isBetween(370.0, 380.0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(FireworkKind.class)
+  void theAudienceLooksWhereEachKindGoesOff(FireworkKind kind) {
+    Fireworks fireworks = new Fireworks(List.of(kind), false);
+    List<Trace> audience = audience(Temperament.CONCERT, fireworks);
+    List<Burst> bursts = fireworks.bursts(3, 25_000_000);
+    assertThat(bursts).hasSize(kind == FireworkKind.BACK_TO_BACK ? 4 : 2);
+    for (Burst burst : bursts) {
+      for (Pose place : burst.places()) {
+        assertThat(shareNear(audience, place, burst.mediaUs() + 1_500_000))
+            .isCloseTo(0.8 / burst.places().size(), within(0.13));
+      }
+    }
   }
 
   @Test
   void mirroredFireworksGoOffAtTheSameMomentsOnTheOtherSide() {
     assertThat(Fireworks.MIRRORED.bursts(3, SHOW_US))
-        .map(burst -> new Burst(burst.mediaUs(), -burst.direction()))
+        .map(burst -> new Burst(burst.mediaUs(), burst.places().contains(LEFT) ? RIGHT : LEFT))
         .isNotEmpty()
         .isEqualTo(Fireworks.SHOWN.bursts(3, SHOW_US));
   }
 
-  /** The moments, to one sample, from which the head turns at 300 degrees a second for 360 ms. */
-  private static List<Long> fullTurns(Trace trace, long fromUs, long spanUs, int direction) {
-    List<Long> starts = new ArrayList<>();
-    for (long atUs = fromUs; atUs <= fromUs + spanUs + 20_000; atUs += 10_000) {
-      double deg =
-          Pose.wrapDeg(trace.poseAt(atUs + 360_000).yawDeg() - trace.poseAt(atUs).yawDeg());
-      if (Math.abs(deg - direction * 108) < 0.01) {
-        starts.add(atUs);
-      }
+  private static double shareNear(List<Trace> audience, Pose place, long mediaUs) {
+    return audience.stream().filter(t -> t.poseAt(mediaUs).distanceDeg(place) < NEAR_DEG).count()
+        / (double) audience.size();
+  }
+
+  private static double peakDegPerS(Trace trace, long fromUs) {
+    double peak = 0;
+    for (long atUs = fromUs; atUs < fromUs + 1_500_000; atUs += 10_000) {
+      Pose from = trace.poseAt(atUs);
+      Pose to = trace.poseAt(atUs + 10_000);
+      double yawDeg = Pose.wrapDeg(to.yawDeg() - from.yawDeg());
+      peak = Math.max(peak, 100 * Math.hypot(yawDeg, to.pitchDeg() - from.pitchDeg()));
     }
-    return starts;
+    return peak;
   }
 }
