@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
       "  real_size_sites=0 (exempt from the byte scale) real_size_link_mbps=(as the others)",
       "  link_mbps=25,200 rtt_ms=20 (a range, or one value)",
       "  heads=concert (or lively) fireworks=true history=30 mirror_history=false",
+      "  firework_kinds=natural (or a list of natural, place, zenith, seam, back_to_back, split)",
       "  traces=FOLDER videos=measuring (or fitting, all), for recorded heads",
       "%nExample: lumen generate --out small viewers=200 timing=spread history=0"
     })
@@ -44,7 +45,8 @@ final class GenerateCommand implements Callable<Integer> {
           "site_link_mbps",
           "real_size_link_mbps",
           "link_mbps",
-          "rtt_ms");
+          "rtt_ms",
+          "firework_kinds");
 
   @Spec CommandSpec spec;
 

@@ -1,5 +1,6 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.lab.heads.FireworkKind;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.Temperament;
 import com.lumendome.media.Manifest;
@@ -94,12 +95,14 @@ record Recipe(
         "traces",
         "videos",
         "fireworks",
+        "firework_kinds",
         "history",
         "mirror_history");
     Optional<YamlValue> traces = block.find("traces");
     for (String key :
         traces.isPresent()
-            ? List.of("shows", "show_seconds", "heads", "fireworks", "mirror_history")
+            ? List.of(
+                "shows", "show_seconds", "heads", "fireworks", "firework_kinds", "mirror_history")
             : List.of("videos")) {
       if (block.find(key).isPresent()) {
         String rule = traces.isPresent() ? "' does not go with" : "' needs";
@@ -111,7 +114,7 @@ record Recipe(
     List<Video> videos = traces.map(folder -> Video.list(folder, part)).orElse(List.of());
     double durationS = durationUs / 1e6;
     int runSeconds = (int) Math.min(Math.ceil(durationS), Manifest.MAX_SEGMENTS);
-    boolean fireworks = block.find("fireworks").map(YamlValue::flag).orElse(true);
+    List<FireworkKind> kinds = fireworkKinds(block);
     boolean mirrored = block.find("mirror_history").map(YamlValue::flag).orElse(false);
     List<Integer> siteViewers = siteViewers(block);
     int listed = siteViewers.stream().mapToInt(Integer::intValue).sum();
@@ -138,9 +141,21 @@ record Recipe(
             .map(heads -> heads.choice(Temperament.class))
             .orElse(Temperament.CONCERT),
         videos,
-        fireworks ? Fireworks.SHOWN : Fireworks.NONE,
+        new Fireworks(kinds, false),
         integer(block, "history", 0, MAX_HISTORY, 30),
-        !fireworks ? Fireworks.NONE : mirrored ? Fireworks.MIRRORED : Fireworks.SHOWN);
+        new Fireworks(kinds, mirrored));
+  }
+
+  private static List<FireworkKind> fireworkKinds(YamlValue block) {
+    boolean shown = block.find("fireworks").map(YamlValue::flag).orElse(true);
+    if (block.find("firework_kinds").isEmpty()) {
+      return (shown ? Fireworks.SHOWN : Fireworks.NONE).kinds();
+    }
+    YamlValue kinds = block.get("firework_kinds");
+    if (!shown || kinds.items().isEmpty()) {
+      throw kinds.error("'firework_kinds' needs at least one kind, and 'fireworks: true'");
+    }
+    return kinds.items().stream().map(kind -> kind.choice(FireworkKind.class)).toList();
   }
 
   OptionalInt coresOf(int site) {

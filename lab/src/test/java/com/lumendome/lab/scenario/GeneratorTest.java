@@ -150,6 +150,8 @@ class GeneratorTest {
           sites: 2, viewers: 4001 | the sites admit 4000 viewers, not 4001
           link_mbps: [200, 25] | must be from 200 to
           timing: together | timing must be one of aligned, spread, scattered
+          firework_kinds: [comet] | must be one of natural, place, zenith
+          fireworks: false, firework_kinds: [seam] | needs at least one kind
           videos: all | needs 'traces'
           traces: nowhere | is not a folder
           traces: ., fireworks: true | does not go with 'traces'
