@@ -7,13 +7,21 @@
  * adds refusals, which look like lost messages here, so it is left out. A site follows only its
  * latest request, and keeps the yeses of earlier ones.
  *
+ * Site 0 may also hand its seat over, HANDOVERS times, and claim it again afterwards. Its request
+ * numbers are reduced to how many handovers came before the request, which is all that a registrar
+ * compares. Its last grant is followed, because that may outlast the yeses that it gives up.
+ *
  * Each of these names breaks one rule, and the search must then find two holders:
- * NO_SILENCE, NO_NUMBERS, TIMED_FROM_REPLY, NO_MARGIN, RELEASE, MINORITY.
+ * NO_SILENCE, NO_NUMBERS, TIMED_FROM_REPLY, NO_MARGIN, RELEASE, MINORITY; and, of the handover,
+ * BEFORE_GRANT_ENDS, KEEPS_YESES, HEARS_OLD_REPLIES, UNNUMBERED, LAST_HEARD_NUMBER, ANY_HOLDER.
  */
 #define SITES 2
 #define REGISTRARS 3
 #ifndef LEASE
 #define LEASE 2
+#endif
+#ifndef HANDOVERS
+#define HANDOVERS 1
 #endif
 #define NOBODY SITES
 
@@ -31,21 +39,27 @@
 
 /* Registrars. A silent one is held by NOBODY. */
 byte holder[REGISTRARS];
-byte held[REGISTRARS]; /* ticks left */
+byte held[REGISTRARS];   /* ticks left */
+byte number[REGISTRARS]; /* of the holder's highest request that got a yes */
 
 /* Sites. */
 byte trust[SITES];              /* ticks left for a yes to the latest request */
 byte yes[SITES * REGISTRARS];   /* ticks left of this registrar's yes */
 byte steady[SITES];             /* ticks until the clock may miss one again */
+byte handovers;                 /* that site 0 has made */
+bool granting;                  /* site 0 has a grant that ends at its next tick */
 
 /* The network. A message stays in it once sent, so it can arrive late and often. */
 byte answered[SITES]; /* a bit for each registrar that said yes to the latest request */
 bool released[SITES];
+byte handoversSent;
 
 byte i; /* for loops; 0 between steps, so that it adds no states */
 
 #define YES(s, r) yes[(s) * REGISTRARS + (r)]
 #define HOLDS(s) ((YES(s, 0) > 0) + (YES(s, 1) > 0) + (YES(s, 2) > 0) >= QUORUM)
+#define SAFE assert(!((HOLDS(0) || granting) && HOLDS(1)))
+#define NUMBER(s) ((s) == 0 -> handovers : 0)
 #define FREE_FOR(r, s) (held[r] == 0 || holder[r] == (s))
 
 inline countDown(timer) {
@@ -59,6 +73,7 @@ inline siteTick(s) {
        countDown(steady[s]);
        for (i : 0 .. REGISTRARS - 1) { countDown(YES(s, i)) }
        countDown(trust[s]);
+       granting = (s == 0 -> false : granting);
        i = 0
      }
   fi
@@ -70,7 +85,8 @@ active proctype clock() {
        d_step {
          for (i : 0 .. REGISTRARS - 1) {
            countDown(held[i]);
-           holder[i] = (held[i] > 0 -> holder[i] : 0)
+           holder[i] = (held[i] > 0 -> holder[i] : 0);
+           number[i] = (held[i] > 0 -> number[i] : 0)
          }
          i = 0
        }
@@ -87,12 +103,20 @@ active proctype clock() {
 #define SEND(s) d_step { trust[s] = TRUST; answered[s] = 0 }
 #endif
 
+#ifdef LAST_HEARD_NUMBER
+#define HOLD(s, r, n) number[r] = n; holder[r] = s; held[r] = LEASE
+#else
+#define HOLD(s, r, n) number[r] = (number[r] > n -> number[r] : n); holder[r] = s; held[r] = LEASE
+#endif
+
 /* A copy of any request that the site ever sent arrives, and is given a yes. */
-#define OLD_REQUEST(s, r) d_step { FREE_FOR(r, s) -> holder[r] = s; held[r] = LEASE }
+#define OLD_REQUEST(s, r) d_step { FREE_FOR(r, s) -> HOLD(s, r, 0) } \
+  :: d_step { FREE_FOR(r, s) && NUMBER(s) >= 1 -> HOLD(s, r, 1) } \
+  :: d_step { FREE_FOR(r, s) && NUMBER(s) >= 2 -> HOLD(s, r, 2) }
 
 /* The same for the latest request. */
 #define REQUEST(s, r) d_step { \
-  FREE_FOR(r, s) -> holder[r] = s; held[r] = LEASE; answered[s] = answered[s] | 1 << r }
+  FREE_FOR(r, s) -> HOLD(s, r, NUMBER(s)); answered[s] = answered[s] | 1 << r }
 
 /* A copy of a yes arrives. */
 #ifdef TIMED_FROM_REPLY
@@ -102,7 +126,7 @@ active proctype clock() {
 #endif
 #define REPLY(s, r) d_step { \
   (answered[s] & 1 << r) && WORTH(s) > YES(s, r) -> \
-  YES(s, r) = WORTH(s); assert(!(HOLDS(0) && HOLDS(1))) }
+  YES(s, r) = WORTH(s); SAFE }
 
 #define SITE (_pid - 1)
 
@@ -112,6 +136,23 @@ active [SITES] proctype site() {
   :: REQUEST(SITE, 0) :: REQUEST(SITE, 1) :: REQUEST(SITE, 2)
   :: REPLY(SITE, 0) :: REPLY(SITE, 1) :: REPLY(SITE, 2)
   :: OLD_REQUEST(SITE, 0) :: OLD_REQUEST(SITE, 1) :: OLD_REQUEST(SITE, 2)
+  :: d_step { SITE == 0 && handovers < HANDOVERS && HOLDS(0) -> granting = true; SAFE }
+  :: d_step {
+       SITE == 0 && handovers < HANDOVERS -> handovers++;
+#ifndef KEEPS_YESES
+       for (i : 0 .. REGISTRARS - 1) { YES(0, i) = 0 }
+#endif
+#ifndef HEARS_OLD_REPLIES
+       trust[0] = 0;
+       answered[0] = 0;
+#endif
+       i = 0
+     }
+#ifdef BEFORE_GRANT_ENDS
+  :: d_step { SITE == 0 -> handoversSent = handovers }
+#else
+  :: d_step { SITE == 0 && !granting -> handoversSent = handovers }
+#endif
 #ifdef RELEASE
   :: d_step {
        released[SITE] = true;
@@ -125,16 +166,27 @@ active [SITES] proctype site() {
 
 #define SELF (_pid - 1 - SITES)
 
+/* Whether a copy of the latest handover frees the seat. An earlier one frees it in fewer cases. */
+#if defined(UNNUMBERED)
+#define FREES(r) (holder[r] == 0 && handoversSent > 0)
+#elif defined(ANY_HOLDER)
+#define FREES(r) (holder[r] != NOBODY && number[r] < handoversSent)
+#else
+#define FREES(r) (holder[r] == 0 && number[r] < handoversSent)
+#endif
+
 active [REGISTRARS] proctype registrar() {
   do
 #ifdef NO_SILENCE
-  :: d_step { holder[SELF] = 0; held[SELF] = 0 }
+  :: d_step { holder[SELF] = 0; held[SELF] = 0; number[SELF] = 0 }
 #else
-  :: d_step { holder[SELF] = NOBODY; held[SELF] = LEASE }
+  :: d_step { holder[SELF] = NOBODY; held[SELF] = LEASE; number[SELF] = 0 }
 #endif
+  :: d_step { FREES(SELF) -> holder[SELF] = 0; held[SELF] = 0; number[SELF] = 0 }
 #ifdef RELEASE
   :: d_step {
-       holder[SELF] != NOBODY && released[holder[SELF]] -> holder[SELF] = 0; held[SELF] = 0
+       holder[SELF] != NOBODY && released[holder[SELF]] ->
+       holder[SELF] = 0; held[SELF] = 0; number[SELF] = 0
      }
 #endif
   od

@@ -17,7 +17,15 @@ final class GroupClient {
   /** A retry aims just past the end of the other site's lease: too early costs a round trip. */
   private static final long RETRY_SLACK_US = 2_000;
 
+  /**
+   * A new claim to a held seat is repeated at every tick for this long, since the seat may be about
+   * to be handed over. The old site hears of the move within one renewal, if not from the viewer.
+   */
+  private static final long EAGER_US = 500_000;
+
   private record Sent(long atUs, List<Seat> seats) {}
+
+  private record Leaving(SeatHandover.GivenUp seat, long notBeforeUs) {}
 
   private final List<String> members;
   private final SeatMap map;
@@ -34,6 +42,9 @@ final class GroupClient {
 
   /** Seats to ask for ahead of the next renewal. */
   private final List<Seat> waiting = new ArrayList<>();
+
+  /** Seats that were given up, until their last grants have ended. */
+  private final List<Leaving> leaving = new ArrayList<>();
 
   /** Any answer under the same map counts as a yes here. */
   private final Majority answers;
@@ -60,7 +71,18 @@ final class GroupClient {
 
   void add(Seat seat, long nowUs) {
     seats.put(seat.key, seat);
+    seat.claimedAtUs = nowUs;
     askAt(seat, nowUs);
+  }
+
+  /**
+   * Forgets the seat, so that a later claim of this viewer starts with no yeses, and gets them only
+   * from requests that are numbered from here on.
+   */
+  void handOver(Seat seat, long notBeforeUs) {
+    if (seats.remove(seat.key, seat)) {
+      leaving.add(new Leaving(new SeatHandover.GivenUp(seat.key, nextNumber), notBeforeUs));
+    }
   }
 
   int size() {
@@ -76,6 +98,7 @@ final class GroupClient {
   }
 
   void tick(long nowUs) {
+    sendHandovers(nowUs);
     boolean renewal = nowUs >= renewAtUs;
     List<Seat> due = takeWaiting(nowUs);
     if (renewal) {
@@ -91,6 +114,19 @@ final class GroupClient {
         send(due.subList(from, to), nowUs);
         from = to;
       } while (from < due.size());
+    }
+  }
+
+  /** In the order in which they were given up, since a later one stands for the earlier too. */
+  private void sendHandovers(long nowUs) {
+    int due = 0;
+    while (due < leaving.size() && leaving.get(due).notBeforeUs() <= nowUs) {
+      due++;
+    }
+    if (due > 0) {
+      List<Leaving> ended = leaving.subList(0, due);
+      sendToAll(new SeatHandover(incarnation, ended.stream().map(Leaving::seat).toList()).encode());
+      ended.clear();
     }
   }
 
@@ -129,7 +165,10 @@ final class GroupClient {
   private void send(List<Seat> batch, long nowUs) {
     long number = nextNumber++;
     sent.put(number, new Sent(nowUs, batch));
-    byte[] message = SeatRequest.encode(fingerprint, incarnation, number, batch);
+    sendToAll(SeatRequest.encode(fingerprint, incarnation, number, batch));
+  }
+
+  private void sendToAll(byte[] message) {
     for (String member : members) {
       peers.send(member, message);
     }
@@ -165,6 +204,7 @@ final class GroupClient {
       return;
     }
     switch (refusal) {
+      case SeatReply.Wait _ when nowUs - seat.claimedAtUs < EAGER_US -> askAt(seat, nowUs);
       // Timed from the send, because the retry takes as long to get there as the request did.
       case SeatReply.Wait wait ->
           askAt(seat, sentUs + Math.min(wait.leftUs(), map.leaseUs()) + RETRY_SLACK_US);

@@ -21,6 +21,7 @@ public final class Registrar implements PeerMachine {
       long refusedHeld,
       long refusedSuperseded,
       long refusedFull,
+      long handovers,
       long mapMismatches,
       long malformed) {}
 
@@ -35,6 +36,7 @@ public final class Registrar implements PeerMachine {
   private long refusedHeld;
   private long refusedSuperseded;
   private long refusedFull;
+  private long handovers;
   private long mapMismatches;
   private long malformed;
 
@@ -58,13 +60,33 @@ public final class Registrar implements PeerMachine {
       return;
     }
     SeatRequest request = SeatRequest.decode(message);
-    if (request == null) {
+    if (request != null) {
+      answer(from, request, nowUs);
+      return;
+    }
+    SeatHandover handover = SeatHandover.decode(message);
+    if (handover == null) {
       malformed++;
       return;
     }
+    long claimant = claimant(from, handover.incarnation());
+    for (SeatHandover.GivenUp seat : handover.seats()) {
+      int row = table.find(seat.key());
+      if (row != SeatTable.ABSENT && table.free(row, claimant, seat.number())) {
+        handovers++;
+      }
+    }
+  }
+
+  /** A site's incarnation, as a number that is random like the incarnation. */
+  private static long claimant(String site, long incarnation) {
+    return SeatMap.keyOf(site) ^ incarnation;
+  }
+
+  private void answer(String from, SeatRequest request, long nowUs) {
     List<SeatReply.Refusal> refusals = new ArrayList<>();
     if (request.map() == fingerprint) {
-      long claimant = SeatMap.keyOf(from) ^ request.incarnation();
+      long claimant = claimant(from, request.incarnation());
       for (int claim = 0; claim < request.claims(); claim++) {
         SeatReply.Refusal refusal = decide(claimant, request, claim, nowUs);
         if (refusal != null) {
@@ -79,7 +101,6 @@ public final class Registrar implements PeerMachine {
         new SeatReply(fingerprint, request.incarnation(), request.number(), refusals).encode());
   }
 
-  /** The claimant is a site's incarnation, as a number that is random like the incarnation. */
   private SeatReply.@Nullable Refusal decide(
       long claimant, SeatRequest request, int claim, long nowUs) {
     int row = table.find(request.key(claim));
@@ -101,7 +122,7 @@ public final class Registrar implements PeerMachine {
       refusedHeld++;
       return new SeatReply.Wait(claim, table.heldUntilUs(row) - nowUs);
     }
-    table.hold(row, claimant, nowUs + leaseUs);
+    table.hold(row, claimant, request.number(), nowUs + leaseUs);
     yeses++;
     return null;
   }
@@ -122,6 +143,7 @@ public final class Registrar implements PeerMachine {
         refusedHeld,
         refusedSuperseded,
         refusedFull,
+        handovers,
         mapMismatches,
         malformed);
   }

@@ -16,7 +16,7 @@ public final class RegistrarServer {
   private final Node node;
 
   /** Written by the loop's thread, for the threads that answer the operator. */
-  private volatile Status status = new Status(false, 0, 0, 0, 0, 0, 0, 0);
+  private volatile Status status = new Status(false, 0, 0, 0, 0, 0, 0, 0, 0);
 
   private RegistrarServer(Node node) {
     this.node = node;
@@ -36,6 +36,7 @@ public final class RegistrarServer {
     count("lumen.registrar.claims", "held", Status::refusedHeld);
     count("lumen.registrar.claims", "superseded", Status::refusedSuperseded);
     count("lumen.registrar.claims", "full", Status::refusedFull);
+    count("lumen.registrar.claims", "handed_over", Status::handovers);
     count("lumen.registrar.bad.requests", "other_map", Status::mapMismatches);
     count("lumen.registrar.bad.requests", "malformed", Status::malformed);
 

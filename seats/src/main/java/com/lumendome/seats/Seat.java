@@ -17,7 +17,10 @@ public final class Seat {
   /** When to ask ahead of the next renewal. */
   long askAtUs = NEVER;
 
-  private final GroupClient group;
+  /** When it was claimed. */
+  long claimedAtUs;
+
+  final GroupClient group;
   private final GroupClient firstGroup;
   private final long grantsFromUs;
   private boolean renewing = true;

@@ -72,9 +72,19 @@ public final class SeatKeeper implements PeerMachine {
     loser.supersede(winner.counter, Seat.NEVER);
   }
 
-  /** Stops renewing. The seat is never released, it only lapses: a late release is not safe. */
+  /** Stops renewing, so that the seat lapses. */
   public void drop(Seat seat) {
     seat.stopRenewing();
+  }
+
+  /**
+   * Gives the seat up for good, and lets another site have it without waiting for it to lapse.
+   *
+   * @param notBeforeUs no grant to this viewer lasts beyond this time
+   */
+  public void handOver(Seat seat, long notBeforeUs) {
+    seat.stopRenewing();
+    seat.group.handOver(seat, notBeforeUs);
   }
 
   /** Ignores anything but a registrar's answer to this incarnation. */

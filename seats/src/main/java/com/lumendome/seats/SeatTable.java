@@ -12,17 +12,18 @@ final class SeatTable {
 
   private static final int KEY = 0;
 
-  // Who last got a yes. Safety rests on these two alone.
+  // Who last got a yes. Safety rests on these three alone.
   private static final int HOLDER = 1;
   private static final int HELD_UNTIL_US = 2;
+  private static final int HIGHEST_REQUEST = 3;
 
   // The newest connection heard of. It is never forgotten before the holder's lease ends.
-  private static final int NEWEST = 3;
-  private static final int COUNTER = 4;
-  private static final int NONCE = 5;
-  private static final int NEWEST_UNTIL_US = 6;
+  private static final int NEWEST = 4;
+  private static final int COUNTER = 5;
+  private static final int NONCE = 6;
+  private static final int NEWEST_UNTIL_US = 7;
 
-  private static final int WIDTH = 7;
+  private static final int WIDTH = 8;
 
   private final Long2LongHashMap rowOf = new Long2LongHashMap(ABSENT);
   private long[] cells = new long[1_024 * WIDTH];
@@ -49,6 +50,7 @@ final class SeatTable {
     int row = end;
     end += WIDTH;
     cells[row + KEY] = key;
+    cells[row + HIGHEST_REQUEST] = Long.MIN_VALUE;
     cells[row + HELD_UNTIL_US] = Long.MIN_VALUE;
     cells[row + NEWEST_UNTIL_US] = Long.MIN_VALUE;
     rowOf.put(key, row);
@@ -77,9 +79,22 @@ final class SeatTable {
     return cells[row + HELD_UNTIL_US];
   }
 
-  void hold(int row, long claimant, long untilUs) {
+  void hold(int row, long claimant, long request, long untilUs) {
+    boolean late = cells[row + HOLDER] == claimant && cells[row + HIGHEST_REQUEST] > request;
+    if (!late) {
+      cells[row + HIGHEST_REQUEST] = request;
+    }
     cells[row + HOLDER] = claimant;
     cells[row + HELD_UNTIL_US] = untilUs;
+  }
+
+  /** Frees the seat if this claimant holds it, and only by requests below that number. */
+  boolean free(int row, long claimant, long number) {
+    if (cells[row + HOLDER] != claimant || cells[row + HIGHEST_REQUEST] >= number) {
+      return false;
+    }
+    cells[row + HELD_UNTIL_US] = Long.MIN_VALUE;
+    return true;
   }
 
   /** By a total order, so that all registrars favor the same site and a split vote resolves. */

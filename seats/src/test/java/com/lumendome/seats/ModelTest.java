@@ -32,7 +32,13 @@ class ModelTest {
         "TIMED_FROM_REPLY",
         "NO_MARGIN",
         "RELEASE",
-        "MINORITY"
+        "MINORITY",
+        "BEFORE_GRANT_ENDS",
+        "KEEPS_YESES",
+        "HEARS_OLD_REPLIES",
+        "UNNUMBERED",
+        "LAST_HEARD_NUMBER",
+        "ANY_HOLDER"
       })
   void everyRuleIsNeeded(String broken) throws Exception {
     assertThat(search(broken, "-O0")).contains("assertion violated", "errors: 1");
@@ -48,7 +54,7 @@ class ModelTest {
       Files.copy(model, folder.resolve("seats.pml"));
     }
     return shell(
-        "spin -D%s -a seats.pml && gcc %s -w -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -m1000000"
+        "spin -D%s -a seats.pml && gcc %s -w -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -m4000000"
             .formatted(variant, optimization));
   }
 

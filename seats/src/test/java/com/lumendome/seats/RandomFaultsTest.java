@@ -33,6 +33,25 @@ class RandomFaultsTest {
     assertThat(world.overlaps).isEmpty();
   }
 
+  /** Handovers are lost, late and repeated too, and a site often claims the seat again. */
+  @Property(tries = 300)
+  void handoversNeverSeatAViewerTwice(@ForAll long seed) {
+    SeatWorld world = new SeatWorld(seed);
+    world.longestGrantUs = 50 * MS;
+    for (long atUs = 0; atUs < 48_000 * MS; atUs += world.random.nextLong(400 * MS)) {
+      world.at(atUs, () -> handOverAndClaim(world));
+    }
+    storm(world, 0.01);
+
+    assertThat(world.overlaps).isEmpty();
+  }
+
+  private static void handOverAndClaim(SeatWorld world) {
+    String viewer = pick(VIEWERS, world.random);
+    world.node(pick(SITES, world.random)).handOver(viewer);
+    world.node(pick(SITES, world.random)).claim(viewer, world.nowUs, 0);
+  }
+
   @Test
   void theStormMovesSeatsOften() {
     assertThat(LongStream.range(0, 10).map(seed -> storm(seed, 0.01).handovers).sum())
@@ -46,7 +65,10 @@ class RandomFaultsTest {
 
   /** Sites' clocks run slow and registrars' fast, which is the worst case. */
   private static SeatWorld storm(long seed, double drift) {
-    SeatWorld world = new SeatWorld(seed);
+    return storm(new SeatWorld(seed), drift);
+  }
+
+  private static SeatWorld storm(SeatWorld world, double drift) {
     Random random = world.random;
     SITES.forEach(name -> world.site(name, THREE, 1 - drift));
     REGISTRARS.forEach(name -> world.registrar(name, THREE, 1 + drift));

@@ -81,6 +81,38 @@ class SeatStoriesTest {
     assertThat(world.runGranting(b, moved, 5_000 * MS)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 40, 200, 450})
+  void aSeatThatIsHandedOverPassesWithinThreeTicksAndARoundTrip(int afterClaimMs) {
+    world.longestGrantUs = TICK_US;
+    seatedAtA();
+    Seat moved = b.claim("ann", 2, 0);
+    world.run(afterClaimMs * MS);
+    a.handOver("ann");
+    assertThat(world.runUntilGrant(b, moved)).isLessThanOrEqualTo(3 * TICK_US + 20 * MS);
+    assertThat(world.node("r1").status().handovers()).isEqualTo(1);
+  }
+
+  @Test
+  void aSeatWhoseHandoverIsLostLapses() {
+    seatedAtA();
+    THREE.groups().getFirst().forEach(registrar -> world.cut("a", registrar));
+    a.handOver("ann");
+    assertThat(world.runUntilGrant(b, b.claim("ann", 2, 0))).isBetween(1_000 * MS, 1_300 * MS);
+  }
+
+  @Test
+  void aViewerThatComesBackBeforeTheHandoverLeavesKeepsItsNewSeat() {
+    seatedAtA();
+    a.handOver("ann");
+    Seat back = a.claim("ann", 2, 0);
+    assertThat(a.mayGrant(back)).isFalse();
+    world.runUntilGrant(a, back);
+    world.run(900 * MS);
+    assertThat(world.runUntilGrant(b, b.claim("ann", 3, 0))).isGreaterThan(800 * MS);
+    assertThat(world.node("r1").status().handovers()).isZero();
+  }
+
   @Test
   void aClaimThatIsNotRenewedIsForgotten() {
     Seat old = seatedAtA();

@@ -21,7 +21,7 @@ class SeatTableTest {
           .isEqualTo(untilOf.get(key));
       row = row == SeatTable.ABSENT ? table.add(key) : row;
       long untilUs = nowUs + random.nextInt(6_000);
-      table.hold(row, 1, untilUs);
+      table.hold(row, 1, 0, untilUs);
       table.setNewest(row, 1, 0, 0, untilUs);
       untilOf.put(key, untilUs);
       if (nowUs % 1_000 == 0) {

@@ -35,6 +35,7 @@ final class SeatWorld {
     final double rate;
     private final long offsetUs = random.nextLong() >> 8;
     private final List<Claim> claims = new ArrayList<>();
+    private final Map<String, Long> grantedUntilUs = new HashMap<>();
     private PeerMachine machine;
     private long pausedUntilUs;
 
@@ -59,6 +60,15 @@ final class SeatWorld {
       Seat seat = keeper().claim(viewer, counter, nonce, clockUs());
       claims.add(new Claim(viewer, seat));
       return seat;
+    }
+
+    /** Hands over the viewer's seat, if the site claims it, once its longest grant has ended. */
+    void handOver(String viewer) {
+      for (Claim claim : claims) {
+        if (claim.viewer().equals(viewer)) {
+          keeper().handOver(claim.seat(), grantedUntilUs.getOrDefault(viewer, clockUs()));
+        }
+      }
     }
 
     boolean mayGrant(Seat seat) {
@@ -98,10 +108,12 @@ final class SeatWorld {
       }
       long lengthUs = 0;
       for (long stepUs = 1 << 22; stepUs > 0; stepUs /= 2) {
-        if (claim.seat().covers(fromUs, fromUs + lengthUs + stepUs)) {
+        if (lengthUs + stepUs <= longestGrantUs
+            && claim.seat().covers(fromUs, fromUs + lengthUs + stepUs)) {
           lengthUs += stepUs;
         }
       }
+      grantedUntilUs.merge(claim.viewer(), fromUs + lengthUs, Math::max);
       Holding last = holdings.get(claim.viewer());
       if (last != null && last.site() != this) {
         handovers++;
@@ -120,6 +132,7 @@ final class SeatWorld {
   int handovers;
   int messages;
   LongSupplier delayUs = () -> 10 * MS;
+  long longestGrantUs = Long.MAX_VALUE;
   double loss;
   double repeats;
 
@@ -217,7 +230,7 @@ final class SeatWorld {
     }
   }
 
-  private void at(long atUs, Runnable action) {
+  void at(long atUs, Runnable action) {
     events.add(new Event(atUs, order++, action));
   }
 }
