@@ -19,6 +19,40 @@ their seats from the first group, and a site with the new map gets them from the
 The same thought capped the lease at 1.2 s and fixed the silence there: a registrar restarted with a shorter lease must outwait
 the longer one that it has forgotten.
 
+### When the first group itself changes
+
+A group added at the top of the list gave viewers grants from two sites for as long as the restarts took: the old map was decided by the old
+first group and the new map by the new one.
+
+| Option | Why or why not |
+|---|---|
+| A site needs a majority of every group | Covers adding and reordering, but not removing or renaming the first group, and losing any group would stop all grants |
+| The first group is the one with the least ids | A new group can have lesser ones |
+| Keep asking the former first group beside the new one | Safe, but a replaced member leaves that group with no spare until somebody declares the change over, which is the same manual step |
+| Each site remembers its last first group | A new site, or one with an empty disk, remembers nothing. Kept as the stand-in for keys folders of 0.2.0 |
+| **The keys folder names the first group** | Chosen. Every new node needs keys, so the memory reaches it. The edit is refused with the cause, and one command lifts that |
+
+### A suspended machine
+
+`CLOCK_MONOTONIC` stops in a suspend. Reading `CLOCK_BOOTTIME` directly would escape `faketime`, and so break runs on slowed clocks. Watching the wall
+clock for jumps would make a registrar free seats early when the clock is stepped. So the node adds the growth of the difference between Linux's two clocks.
+No machine here can be suspended: the test feeds the class its readings.
+
+## Handing a seat over
+
+A move cost up to 1.2 s without sharp tiles, which a planned one cannot afford. The first model had already shown that a bare release is unsafe, since a
+late one frees a seat that the site has claimed again.
+
+| Option | Why or why not |
+|---|---|
+| The old site passes its remaining lease straight to the new one | The registrars would still name the old site, and the new one could not renew in time without telling them the same thing |
+| The viewer carries a signed release | Adds the viewer's round trip to the gap, and a signature to each move |
+| Hand over whenever a connection ends | A viewer could then hop between sites at no cost to shed its debt |
+| **A release with a request number, only for moves that the site asked for** | Chosen. One more column at the registrar, and an old registrar ignores it |
+
+The model was extended before the code. Each of six new variants fails: handing over before the last grant ends, keeping the yeses, counting late
+replies, no number, remembering the last number heard instead of the highest, and freeing whoever holds the seat.
+
 ## Smaller choices
 
 - **Retry timed from the send.** The retry takes as long to arrive as the request did, so "time left" counted from the reply would waste a
@@ -33,8 +67,10 @@ the longer one that it has forgotten.
 
 | Lease, in ticks | States | Time | Result |
 |---|---|---|---|
-| 2 (in the tests) | 703,333 | 2 s | no violation |
-| 3 (`spin -DLEASE=3`) | 17,863,876 | 57 s | no violation |
+| 2, with one handover (in the tests) | 2,121,336 | 8 s | no violation |
+| 2, with two (`spin -DHANDOVERS=2`) | 5,850,468 | 28 s | no violation |
+| 2, before handovers | 703,333 | 2 s | no violation |
+| 3 (`spin -DLEASE=3`), before handovers | 17,863,876 | 57 s | no violation |
 | 2, with a site following two requests at once | over 17 million | stopped unfinished | dropped; the random tests cover it on the real classes |
 
 Breadth-first search took up to 8 s to break a faulty variant, and depth-first about 1 s, so the test uses that.

@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,6 +92,27 @@ final class KeysCommand {
     spec.commandLine()
         .getOut()
         .println("The new credential is in " + maker(clusterFile.read()).replaceOperatorToken());
+  }
+
+  @Command(
+      name = "first-registrars",
+      description = "Lets the cluster file's first registrar group replace the former one.")
+  void firstRegistrars(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--former-group-is-stopped",
+              description = "Says that none of the former group's processes runs, or will again.")
+          boolean stopped)
+      throws IOException {
+    if (!stopped) {
+      throw new BadInputException(
+          "stop every registrar of the former first group, then add --former-group-is-stopped");
+    }
+    ClusterFile cluster = clusterFile.read();
+    FirstRegistrars.adopt(cluster);
+    spec.commandLine()
+        .getOut()
+        .println("The first registrars are " + ids(cluster.registrarGroups().getFirst()) + ".");
   }
 
   @Command(description = "Copies the keys that some nodes need, and no others, for their machine.")

@@ -55,9 +55,9 @@ public final class MachineLoop implements AutoCloseable {
     metrics.gauge("lumen.loop.queued.bytes", queuedBytes);
   }
 
-  /** The node's monotonic clock. */
+  /** The node's monotonic clock. It runs on while the machine is suspended. */
   public static long nowUs() {
-    return System.nanoTime() / 1_000;
+    return SuspendAwareClock.SYSTEM.nowUs();
   }
 
   public void start(PeerMachine driven, long tickUs) {

@@ -13,6 +13,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.keys.FirstRegistrars;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class EdgeServer {
   public EdgeServer(Node node, Allocator allocator, @Nullable Path recordFolder)
       throws IOException {
     this.node = node;
+    FirstRegistrars.checkAtSite(node.cluster(), node.id());
     SitePlan plan = new SitePlan(node.cluster(), node.id());
     SiteConfig config = plan.config();
     Outbox outbox = new Outbox();

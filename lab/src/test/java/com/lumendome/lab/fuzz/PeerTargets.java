@@ -45,7 +45,9 @@ final class PeerTargets {
   static List<Target> all() {
     List<byte[]> requests = new ArrayList<>();
     List<byte[]> replies = new ArrayList<>();
-    keeper((_, request) -> requests.add(request));
+    SeatKeeper keeper = keeper((_, request) -> requests.add(request));
+    keeper.handOver(keeper.claim("ann", 2, 2, READY_US), READY_US);
+    keeper.tick(READY_US);
     Registrar registrar = new Registrar(SEATS, (_, reply) -> replies.add(reply), 0);
     registrar.receive("s2", requests.getFirst(), READY_US);
     registrar.receive("s1", requests.getFirst(), READY_US);

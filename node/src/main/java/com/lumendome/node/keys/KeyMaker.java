@@ -48,6 +48,7 @@ public final class KeyMaker {
     if (!Files.exists(maker.keys.authoritiesFile())) {
       maker.create();
     }
+    FirstRegistrars.checkBeforeIssuing(cluster);
     List<Member> missing =
         cluster.members().stream()
             .filter(member -> !Files.exists(maker.keys.identityFile(member.id())))
@@ -130,6 +131,7 @@ public final class KeyMaker {
       writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
       writeTicketKeys(List.of(newTicketKey(clock.instant())));
       replaceOperatorToken();
+      FirstRegistrars.adopt(cluster);
       // Last, because it marks the folder as complete.
       writePublic(
           Keys.AUTHORITIES,

@@ -21,6 +21,7 @@ import java.util.List;
  *
  * <pre>
  * public/ca.pem, ticket-keys.json, operator.sha256   every machine
+ * public/first-registrars                            every site
  * nodes/ID.pem                                       that node
  * viewers/ID.pem                                     a site, if viewers get another certificate
  * origin/ticket-signing.json                         origins
@@ -31,6 +32,7 @@ public record Keys(Path folder) {
   static final String AUTHORITIES = "public/ca.pem";
   static final String TICKET_KEYS = "public/ticket-keys.json";
   static final String OPERATOR_DIGESTS = "public/operator.sha256";
+  static final String FIRST_REGISTRARS = "public/first-registrars";
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
   static final String OPERATOR_TOKEN = "operator/token";
   static final String AUTHORITY_KEY = "operator/ca-key.pem";
@@ -53,6 +55,7 @@ public record Keys(Path folder) {
     files.add(authoritiesFile());
     files.add(folder.resolve(TICKET_KEYS));
     files.add(folder.resolve(OPERATOR_DIGESTS));
+    files.add(folder.resolve(FIRST_REGISTRARS));
     files.add(identityFile(member.id()));
     files.add(viewerIdentityFile(member.id()));
     if (member.role() == Role.ORIGIN) {
