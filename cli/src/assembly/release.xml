@@ -13,6 +13,24 @@
       <fileMode>0644</fileMode>
     </file>
   </files>
+  <dependencySets>
+    <dependencySet>
+      <!-- Beside the jar, so that they need not be run from /tmp. -->
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.netty:*:jar:linux-x86_64:*</include>
+        <include>org.rocksdb:*</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*x86_64.so</include>
+          <include>librocksdbjni-linux64.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
+  </dependencySets>
   <fileSets>
     <fileSet>
       <directory>${project.basedir}/..</directory>

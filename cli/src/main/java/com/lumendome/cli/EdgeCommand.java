@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.policy.Policy;
+import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import java.io.IOException;
@@ -51,6 +52,9 @@ final class EdgeCommand implements Callable<Integer> {
     }
     Policy chosen = new Policies(jars).forRun(policy);
     try (Node node = arguments.open(Role.EDGE)) {
+      EdgeMemory.ofThisProcess(node.cluster(), node.id())
+          .shortfall(node.cluster(), node.id())
+          .ifPresent(node::warn);
       EdgeServer edge = new EdgeServer(node, chosen.allocator(), recordFolder);
       edge.stopWithProcess();
       edge.rehearse(chosen::allocator);

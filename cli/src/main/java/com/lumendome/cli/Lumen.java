@@ -57,13 +57,20 @@ public final class Lumen {
   private Lumen() {}
 
   public static void main(String[] args) {
-    System.exit(run(commandLine(), args));
+    HostDefaults.override();
+    int status = run(commandLine(), args);
+    if (status == OK && System.out.checkError()) {
+      System.err.println("lumen: the output could not be written");
+      status = FAILED;
+    }
+    System.exit(status);
   }
 
   static int run(CommandLine command, String... args) {
     try {
+      HostDefaults.checkReadable(args);
       return command.execute(args);
-    } catch (Error e) {
+    } catch (BadInputException | Error e) {
       // Left to the JVM, it would exit with 1, which says that a promise was broken.
       return failed(e, command);
     }

@@ -95,6 +95,9 @@ final class StatusCommand implements Callable<Integer> {
     if (daysLeft != null && daysLeft < CERTIFICATE_WARNING_DAYS) {
       notes.add("CERTIFICATE ENDS in " + daysLeft + " days");
     }
+    if (status.warnings() != null) {
+      notes.addAll(status.warnings());
+    }
     JsonNode detail = Json.MAPPER.valueToTree(status.detail());
     detail.properties().stream()
         .filter(figure -> figure.getValue().isIntegralNumber())

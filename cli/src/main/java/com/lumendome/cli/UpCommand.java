@@ -10,7 +10,9 @@ import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,12 +35,12 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterFile cluster = clusterFile.read();
     try (Supervisor supervisor =
         new Supervisor(clusterFile.path(), only, spec.commandLine().getErr()::println)) {
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
       // A machine with part of a cluster has no operator credential to ask with.
-      if (only.isEmpty() && awaitReady(cluster, supervisor)) {
+      if (only.isEmpty() && awaitReady(supervisor)) {
+        ClusterFile cluster = supervisor.cluster();
         try (Dashboard dashboard = Dashboard.start(clusterFile.path())) {
           spec.commandLine()
               .getOut()
@@ -63,19 +65,24 @@ final class UpCommand implements Callable<Integer> {
   }
 
   /** False if the supervisor is closed first. */
-  private static boolean awaitReady(ClusterFile cluster, Supervisor supervisor)
+  private static boolean awaitReady(Supervisor supervisor)
       throws IOException, InterruptedException {
-    try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
-      List<Member> waiting = cluster.members();
-      while (!waiting.isEmpty() && supervisor.tend()) {
-        Thread.sleep(PERIOD);
-        waiting =
-            Fleet.ask(waiting, node -> client.get(node, NodeStatus.PATH, NodeStatus.class)).stream()
-                .filter(answer -> answer.value() == null || !supervisor.isReady(answer.value()))
-                .map(Fleet.Answer::node)
-                .toList();
+    Set<String> ready = new HashSet<>();
+    while (supervisor.tend()) {
+      Thread.sleep(PERIOD);
+      // The file may be edited meanwhile, and a node that has left it must not be asked.
+      ClusterFile cluster = supervisor.cluster();
+      List<Member> waiting =
+          cluster.members().stream().filter(node -> !ready.contains(node.id())).toList();
+      try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
+        Fleet.ask(waiting, node -> client.get(node, NodeStatus.PATH, NodeStatus.class)).stream()
+            .filter(answer -> answer.value() != null && supervisor.isReady(answer.value()))
+            .forEach(answer -> ready.add(answer.node().id()));
       }
-      return waiting.isEmpty();
+      if (waiting.stream().allMatch(node -> ready.contains(node.id()))) {
+        return true;
+      }
     }
+    return false;
   }
 }

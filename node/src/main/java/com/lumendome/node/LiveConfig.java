@@ -1,49 +1,76 @@
 package com.lumendome.node;
 
-import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
+import com.lumendome.node.config.RunningCluster;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.NodeTls;
 import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.keys.ViewerTls;
 import com.lumendome.node.net.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's reading of the cluster file and keys. It follows good edits, and outlives bad ones. */
+/**
+ * A node's reading of the cluster file and keys. Each part is followed by itself, so one that is
+ * wrong, or that waits for a restart, never keeps a replaced credential or a removed node alive.
+ */
 final class LiveConfig {
   private static final Logger LOG = LoggerFactory.getLogger(LiveConfig.class);
 
   private final Path file;
   private final String id;
-  private final List<Consumer<ClusterFile>> listeners = new CopyOnWriteArrayList<>();
+  private final List<Path> keyFiles;
+  private final Followed<RunningCluster> cluster;
+  private final Followed<List<Digest>> operatorDigests;
+  private final Followed<Optional<NodeTls>> nodeTls;
+  private final Followed<Optional<ViewerTls>> viewerTls;
+  private final Followed<Tickets> tickets;
+  private final List<Followed<ClusterFile>> listeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
-  private volatile Tickets tickets;
-  private volatile @Nullable String ignoredEdit;
-  private List<Object> stamps;
+  private volatile Optional<String> ignoredEdit = Optional.empty();
+  private Object fileStamp;
+  private List<Object> keyStamps;
 
   LiveConfig(Path file, String id, Role role) {
     this.file = file;
     this.id = id;
-    Object fileStamp = stamp(file);
-    ClusterFile cluster = ClusterFile.read(file);
-    cluster.member(id, role);
-    stamps = stamps(fileStamp, cluster, id);
-    membership = new Membership(cluster, id);
-    tickets = tickets(cluster);
+    fileStamp = stamp(file);
+    ClusterFile first = ClusterFile.read(file);
+    Member self = first.member(id, role);
+    Keys keys = new Keys(first.settings().keys());
+    Optional<Member> certified = Optional.of(self).filter(_ -> first.settings().tls());
+    Optional<Member> site = certified.filter(_ -> role == Role.EDGE);
+    certified.ifPresent(_ -> NodeTls.awaitClock(keys, self));
+    keyFiles = keys.filesOf(self);
+    keyStamps = stamps(keyFiles);
+    cluster =
+        new Followed<>(
+            RunningCluster.asStarted(first), running -> running.edited(ClusterFile.read(file), id));
+    operatorDigests = new Followed<>(keys.operatorDigests(), _ -> keys.operatorDigests());
+    nodeTls =
+        new Followed<>(
+            certified.map(_ -> NodeTls.read(keys, self)),
+            old -> old.map(_ -> NodeTls.read(keys, self)));
+    viewerTls =
+        new Followed<>(
+            site.map(_ -> ViewerTls.read(keys, self)),
+            old -> old.map(_ -> ViewerTls.readReplacement(keys, self)));
+    tickets = new Followed<>(tickets(keys), _ -> tickets(keys));
+    membership = assemble();
   }
 
   Membership membership() {
@@ -51,87 +78,83 @@ final class LiveConfig {
   }
 
   Tickets tickets() {
-    return tickets;
+    return tickets.get();
   }
 
   Optional<String> ignoredEdit() {
-    return Optional.ofNullable(ignoredEdit);
+    return ignoredEdit;
   }
 
   void onChange(Consumer<ClusterFile> listener) {
-    listeners.add(listener);
+    listeners.add(
+        new Followed<>(
+            membership.cluster(),
+            _ -> {
+              listener.accept(membership.cluster());
+              return membership.cluster();
+            }));
   }
 
-  /** Reads everything again if any file has changed. Called from one thread. */
+  /** Reads again whatever has changed. Called from one thread. */
   void refresh() {
-    List<Object> present = stamps(stamp(file), membership.cluster(), id);
-    if (present.equals(stamps)) {
-      return;
+    Object fileNow = stamp(file);
+    List<Object> keysNow = stamps(keyFiles);
+    boolean changed = cluster.refresh(!fileNow.equals(fileStamp));
+    for (Followed<?> part : keyParts()) {
+      changed |= part.refresh(!keysNow.equals(keyStamps));
     }
-    stamps = present;
-    try {
-      ClusterFile edited = ClusterFile.read(file);
-      Map<String, Object> before = fixedAtStart(membership.cluster());
-      fixedAtStart(edited)
-          .forEach(
-              (name, value) -> {
-                if (!value.equals(before.get(name))) {
-                  throw new BadInputException("a change of " + name + " needs a restart of " + id);
-                }
-              });
-      Membership fresh = new Membership(edited, id);
-      tickets = tickets(edited);
-      membership = fresh;
-      listeners.forEach(listener -> listener.accept(edited));
-      ignoredEdit = null;
+    fileStamp = fileNow;
+    keyStamps = keysNow;
+    if (changed) {
+      membership = assemble();
+    }
+    for (Followed<ClusterFile> listener : listeners) {
+      listener.refresh(changed);
+    }
+    Optional<String> problems = problems();
+    if (problems.isPresent() && !problems.equals(ignoredEdit)) {
+      LOG.warn("ignoring an edit: {}", problems.get());
+    } else if (changed) {
       LOG.info("now using the edited cluster file and keys");
-    } catch (RuntimeException e) {
-      ignoredEdit = e instanceof BadInputException ? e.getMessage() : e.toString();
-      LOG.warn("ignoring an edit: {}", ignoredEdit);
     }
+    ignoredEdit = problems;
   }
 
-  /** What a running node cannot take up: its sockets, its disk, and what its promises rest on. */
-  private Map<String, Object> fixedAtStart(ClusterFile cluster) {
-    Member self = cluster.member(id);
-    Settings settings = cluster.settings();
-    Map<String, Object> fixed = new LinkedHashMap<>();
-    fixed.put("role", self.role());
-    fixed.put("listen", self.listen());
-    fixed.put("data", cluster.dataFolder(id));
-    fixed.put("keys", settings.keys());
-    fixed.put("security", settings.security());
-    fixed.put("byte_scale", settings.byteScale());
-    fixed.put("lease_ms", settings.leaseMs());
-    fixed.put("crowd_map_viewers", settings.crowdMapViewers());
-    fixed.put("registrar_groups", cluster.registrarIds());
-    fixed.put("trace_groups", cluster.traceIds());
-    if (self.role() == Role.EDGE) {
-      fixed.put("viewer_listen", cluster.site(id).viewerListen());
-      fixed.put("link_mbps", cluster.site(id).linkMbps());
-      fixed.put("real_size", cluster.site(id).realSize());
-      fixed.put("capacity", cluster.site(id).capacity());
-      fixed.put("cache_memory_mb", cluster.site(id).cacheMemoryMb());
-      fixed.put("cache_disk_mb", cluster.site(id).cacheDiskMb());
-    }
-    return fixed;
+  private List<Followed<?>> keyParts() {
+    return List.of(operatorDigests, nodeTls, viewerTls, tickets);
   }
 
-  private static Tickets tickets(ClusterFile cluster) {
-    return new Tickets(new Keys(cluster.settings().keys()), InstantSource.system());
+  private Membership assemble() {
+    return new Membership(cluster.get(), id, operatorDigests.get(), nodeTls.get(), viewerTls.get());
   }
 
-  private static List<Object> stamps(Object fileStamp, ClusterFile cluster, String id) {
-    List<Object> stamps = new ArrayList<>(List.of(fileStamp));
-    new Keys(cluster.settings().keys())
-        .filesOf(cluster.member(id))
-        .forEach(key -> stamps.add(stamp(key)));
-    return stamps;
+  private Optional<String> problems() {
+    List<Followed<?>> parts = new ArrayList<>(List.of(cluster));
+    parts.addAll(keyParts());
+    parts.addAll(listeners);
+    List<String> waiting = cluster.get().waiting();
+    String restart = "a change of " + String.join(", ", waiting) + " needs a restart of " + id;
+    String all =
+        Stream.concat(
+                parts.stream().flatMap(part -> part.problem().stream()),
+                waiting.isEmpty() ? Stream.empty() : Stream.of(restart))
+            .distinct()
+            .collect(Collectors.joining("; "));
+    return all.isEmpty() ? Optional.empty() : Optional.of(all);
   }
 
+  private static Tickets tickets(Keys keys) {
+    return new Tickets(keys, InstantSource.system());
+  }
+
+  private static List<Object> stamps(List<Path> files) {
+    return files.stream().map(LiveConfig::stamp).toList();
+  }
+
+  /** Follows links, so a file or a folder that is swapped by one counts as changed. */
   private static Object stamp(Path path) {
     try {
-      return Files.readAttributes(path, "unix:ctime,size,ino");
+      return Files.readAttributes(path, "unix:ctime,size,ino,dev");
     } catch (IOException absent) {
       return "absent";
     }

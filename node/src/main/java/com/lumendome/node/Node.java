@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpConnection;
 import com.lumendome.node.http.NodeClient;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
+import com.lumendome.node.keys.CertificateEnd;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.net.ClusterPort;
@@ -25,13 +27,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +54,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node implements AutoCloseable {
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
+  private static final int CERTIFICATE_WARNING_DAYS = 30;
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final long openedUs = MachineLoop.nowUs();
@@ -61,10 +68,13 @@ public final class Node implements AutoCloseable {
   private final Network network;
   private final SocketPeers peers;
   private final NodeClient client;
+  private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private @Nullable DataFolder dataFolder;
   private volatile Callable<Optional<String>> problem = Optional::empty;
   private volatile Callable<Object> detail = Map::of;
 
   public Node(Path clusterFile, String id, Role role) {
+    NodeLauncher.exitWithLauncher();
     config = new LiveConfig(clusterFile, id, role);
     loop = new MachineLoop(metrics);
     // An origin's work is all network. The rest need one thread free while the other moves a pack.
@@ -77,7 +87,7 @@ public final class Node implements AutoCloseable {
     metrics.gauge(
         "lumen.certificate.days.left",
         config,
-        live -> live.membership().certificateDaysLeft().map(Long::doubleValue).orElse(Double.NaN));
+        _ -> certificateDaysLeft().map(Long::doubleValue).orElse(Double.NaN));
     routes
         .get("/health", Access.PUBLIC, _ -> Response.text("alive"))
         .get("/ready", Access.PUBLIC, _ -> readiness())
@@ -108,8 +118,24 @@ public final class Node implements AutoCloseable {
     return new Keys(cluster().settings().keys());
   }
 
+  /** An origin's shows, which others may share. Any other node's folder is claimed for it alone. */
   public Path dataFolder() {
-    return cluster().dataFolder(id());
+    if (membership().self().role() == Role.ORIGIN) {
+      return cluster().dataFolder(id());
+    }
+    synchronized (parts) {
+      if (dataFolder == null) {
+        dataFolder = DataFolder.claim(cluster(), id());
+        parts.addLast(dataFolder);
+      }
+      return dataFolder.path();
+    }
+  }
+
+  /** Logs something that the operator should mend, and shows it in the status from now on. */
+  public void warn(String warning) {
+    LOG.warn("{}", warning);
+    warnings.add(warning);
   }
 
   public MeterRegistry metrics() {
@@ -166,7 +192,6 @@ public final class Node implements AutoCloseable {
   /** For a process's main thread. Blocks until the node is closed, is told to stop, or fails. */
   public void awaitStop() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
-    NodeLauncher.exitWithLauncher();
     try {
       loop.ended().join();
     } catch (CompletionException e) {
@@ -199,7 +224,27 @@ public final class Node implements AutoCloseable {
   }
 
   private Response readiness() throws Exception {
-    return problem.call().map(why -> Response.text(503, why)).orElse(Response.text("ready"));
+    return problem().map(why -> Response.text(503, why)).orElse(Response.text("ready"));
+  }
+
+  private Optional<String> problem() throws Exception {
+    Optional<CertificateEnd> ended =
+        membership().certificateEnd().filter(CertificateEnd::hasPassed);
+    return ended.isEmpty()
+        ? problem.call()
+        : ended.map(end -> "its certificate " + end.file().getFileName() + " ended at " + end.at());
+  }
+
+  private Optional<Long> certificateDaysLeft() {
+    return membership().certificateEnd().map(CertificateEnd::daysLeft);
+  }
+
+  private List<String> warnings() {
+    Stream<String> ending =
+        membership().certificateEnd().stream()
+            .filter(end -> end.daysLeft() < CERTIFICATE_WARNING_DAYS)
+            .map(end -> "the certificate in " + end.file() + " ends at " + end.at());
+    return Stream.concat(ending, warnings.stream()).toList();
   }
 
   private NodeStatus status() throws Exception {
@@ -208,9 +253,10 @@ public final class Node implements AutoCloseable {
         membership().self().role().command(),
         ProcessHandle.current().pid(),
         (MachineLoop.nowUs() - openedUs) / 1_000_000,
-        problem.call().orElse(null),
+        problem().orElse(null),
         config.ignoredEdit().orElse(null),
-        membership().certificateDaysLeft().orElse(null),
+        certificateDaysLeft().orElse(null),
+        warnings(),
         detail.call());
   }
 

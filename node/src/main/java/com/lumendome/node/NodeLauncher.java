@@ -2,6 +2,7 @@ package com.lumendome.node;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -31,37 +32,44 @@ public final class NodeLauncher {
           "-XX:-UsePerfData",
           "-Dio.netty.leakDetection.level=disabled");
 
-  private static final List<String> SMALL =
-      List.of(
-          "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=2");
+  /** What a child must share with this process: its Java and its native libraries. */
+  private static final List<String> INHERITED = List.of("lumen.java", "java.library.path");
 
-  /**
-   * Short pauses, on huge pages: a tick is mostly cache and TLB misses. See journal/edge-jvm.md.
-   */
-  private static final List<String> LARGE =
+  private static final List<String> SERIAL = List.of("-XX:+UseSerialGC");
+
+  /** Has the shortest pauses. See journal/edge-jvm.md. */
+  private static final List<String> SHENANDOAH =
       List.of(
           "-XX:+UseShenandoahGC",
           "-XX:ShenandoahGCMode=generational",
           // Two of its threads would otherwise wake every millisecond.
           "-XX:+UnlockExperimentalVMOptions",
-          "-XX:ShenandoahControlIntervalMin=5",
-          "-XX:+UseTransparentHugePages",
-          "-XX:+AlwaysPreTouch",
-          "-XX:TrimNativeHeapInterval=5000");
+          "-XX:ShenandoahControlIntervalMin=5");
 
-  /** An edge's heap beyond {@link #indexCacheMb}. */
-  private static final int EDGE_HEAP_MB = 512;
+  /** For a JDK that was built without Shenandoah, as Oracle's is. */
+  private static final List<String> G1 = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
 
-  /** The most that an edge's sockets take outside the heap, where the rest of its cache is. */
-  private static final int EDGE_BUFFERS_MB = 2_048;
+  private static final List<String> SMALL =
+      List.of("-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=2");
+
+  /** On huge pages: a tick is mostly cache and TLB misses. */
+  private static final List<String> LARGE =
+      List.of(
+          "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch", "-XX:TrimNativeHeapInterval=5000");
 
   private NodeLauncher() {}
 
   /** {@code java ... ROLE CLUSTER.yaml ID}, in a list that the caller may add options to. */
   public static List<String> command(ClusterFile cluster, Path clusterFile, String id) {
+    return commandAmong(List.of(cluster.member(id)), cluster, clusterFile, id);
+  }
+
+  /** The same, for one of several nodes that share this machine's memory. */
+  public static List<String> commandAmong(
+      List<Member> nodes, ClusterFile cluster, Path clusterFile, String id) {
     Member member = cluster.member(id);
-    List<String> options = new ArrayList<>(jvmOptions(cluster, member));
-    options.add("-D" + TIED_PROPERTY + "=true");
+    List<String> options = new ArrayList<>(jvmOptions(cluster, member, nodes));
+    options.addAll(List.of("-D" + TIED_PROPERTY + "=true", "-Dstderr.encoding=UTF-8"));
     return java(
         options, List.of(member.role().command(), clusterFile.toAbsolutePath().toString(), id));
   }
@@ -76,15 +84,19 @@ public final class NodeLauncher {
 
   /** The JVM options of {@link #command}, for a node that no launcher starts. */
   public static List<String> options(ClusterFile cluster, String id) {
-    return Stream.concat(COMMON.stream(), jvmOptions(cluster, cluster.member(id)).stream())
+    Member self = cluster.member(id);
+    return Stream.concat(COMMON.stream(), jvmOptions(cluster, self, List.of(self)).stream())
         .toList();
   }
 
   /** Any subcommand. {@code LUMEN_JAVA_OPTS} comes after the given options, and so wins. */
   public static List<String> java(List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Jdk.ofThisProcess().java().toString());
     command.addAll(COMMON);
+    INHERITED.stream()
+        .filter(name -> System.getProperty(name) != null)
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.addAll(jvmOptions);
     String extra = System.getenv().getOrDefault("LUMEN_JAVA_OPTS", "").strip();
     if (!extra.isEmpty()) {
@@ -97,7 +109,7 @@ public final class NodeLauncher {
 
   /** If this process was launched as a node, ends it when its launcher goes. */
   public static void exitWithLauncher() {
-    if (Boolean.getBoolean(TIED_PROPERTY)) {
+    if (System.clearProperty(TIED_PROPERTY) != null) {
       Thread.ofPlatform().name("launcher").daemon().start(NodeLauncher::exitAtEndOfInput);
     }
   }
@@ -112,14 +124,24 @@ public final class NodeLauncher {
     System.exit(status);
   }
 
-  private static List<String> jvmOptions(ClusterFile cluster, Member member) {
-    return switch (member.role()) {
-      case ORIGIN ->
-          List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmx512m", "-XX:MaxDirectMemorySize=2g");
-      case REGISTRAR, TRACES ->
-          List.of("-XX:+UseSerialGC", "-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
-      case EDGE -> edgeOptions(cluster, member.id());
-    };
+  private static List<String> jvmOptions(ClusterFile cluster, Member member, List<Member> nodes) {
+    boolean large = member.role() == Role.EDGE && !isSmallEdge(cluster, member.id());
+    List<String> options = new ArrayList<>();
+    if (!Jdk.collectorIsChosen()) {
+      options.addAll(large ? shortPauses(Jdk.ofThisProcess()) : SERIAL);
+    }
+    options.addAll(
+        switch (member.role()) {
+          case ORIGIN -> List.of("-Xms32m", "-Xmx512m", "-XX:MaxDirectMemorySize=2g");
+          case REGISTRAR, TRACES ->
+              List.of("-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
+          case EDGE -> edgeOptions(cluster, member.id(), nodes);
+        });
+    return options;
+  }
+
+  static List<String> shortPauses(Jdk jdk) {
+    return jdk.accepts(SHENANDOAH) ? SHENANDOAH : G1;
   }
 
   public static boolean isSmallEdge(ClusterFile cluster, String id) {
@@ -127,25 +149,17 @@ public final class NodeLauncher {
         && cluster.site(id).cacheMemoryMb() <= SMALL_CACHE_MB;
   }
 
-  /**
-   * Of an edge's cache, the part that is on its heap. A lone viewer keeps 3 parts of indexes in use
-   * to 13 of tiles, and only the tiles shrink with the byte scale.
-   */
-  public static int indexCacheMb(ClusterFile cluster, String id) {
-    double share = Math.min(3 / (3 + 13 * cluster.byteScaleAt(id)), 1.0 / 3);
-    return (int) (cluster.site(id).cacheMemoryMb() * share);
-  }
-
-  private static List<String> edgeOptions(ClusterFile cluster, String id) {
-    int cacheMb = cluster.site(id).cacheMemoryMb();
-    int heapMb = indexCacheMb(cluster, id) + EDGE_HEAP_MB;
+  private static List<String> edgeOptions(ClusterFile cluster, String id, List<Member> nodes) {
+    long shareMb = EdgeMemory.shareMb(EdgeMemory.availableMb(), cluster, nodes, id);
+    EdgeMemory memory = EdgeMemory.within(shareMb, cluster, id);
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
     if (!isSmallEdge(cluster, id)) {
       // A heap that grows touches each new region while it holds the lock that allocation needs.
-      options.add("-Xms" + heapMb + "m");
+      options.add("-Xms" + memory.heapMb() + "m");
     }
-    options.add("-Xmx" + heapMb + "m");
-    options.add("-XX:MaxDirectMemorySize=" + (cacheMb + EDGE_BUFFERS_MB) + "m");
+    options.add("-Xmx" + memory.heapMb() + "m");
+    options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
+    options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);
     return options;
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.node;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param problem why the node is not ready, if it is not
  * @param ignoredEdit why the cluster file or the keys on disk are not the ones in use, if so
- * @param certificateDaysLeft absent without TLS
+ * @param certificateDaysLeft of the first to end of the certificates in use; absent without TLS
+ * @param warnings what the operator should mend, though the node works; absent from release 0.2.0
  * @param detail figures that depend on the role
  */
 public record NodeStatus(
@@ -18,6 +20,7 @@ public record NodeStatus(
     @Nullable String problem,
     @Nullable String ignoredEdit,
     @Nullable Long certificateDaysLeft,
+    @Nullable List<String> warnings,
     Object detail) {
   public static final String PATH = "/v1/status";
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -202,6 +204,31 @@ class HttpTest {
         raw(
             "GET /health HTTP/1.1\r\n\r\nGET /bad HTTP/1.1\r\n\r\nGET /nothing HTTP/1.1\r\n\r\nGET /ready");
     assertThat(answers).containsSubsequence("alive", "that will not do", "no such path", "ready");
+  }
+
+  @Test
+  void headIsAnsweredLikeGetWithoutTheBody() throws IOException {
+    assertThat(raw("HEAD /public-file HTTP/1.1\r\n\r\nGET /ready"))
+        .containsSubsequence("200 OK", "content-length: " + FILE.length, "200 OK", "ready")
+        .hasSizeLessThan(1_000);
+    assertThat(raw("HEAD /health")).startsWith("HTTP/1.1 200").doesNotContain("alive");
+    assertThat(raw("HEAD /metrics")).startsWith("HTTP/1.1 401");
+    assertThat(raw("HEAD /json")).startsWith("HTTP/1.1 405");
+  }
+
+  @Test
+  void theOperatorCredentialIsNotSentToANodeThatHasLeftTheFile() throws IOException {
+    AtomicBoolean heard = new AtomicBoolean();
+    site.routes().get("/heard", Access.PUBLIC, _ -> Response.json(heard.getAndSet(true)));
+    Path renamed = cluster.path.resolveSibling("renamed.yaml");
+    Files.writeString(renamed, Files.readString(cluster.path).replaceAll("\\bs1\\b", "s9"));
+    try (OperatorClient client =
+        new OperatorClient(ClusterFile.read(renamed), Duration.ofMillis(PATIENT_MS))) {
+      assertThatThrownBy(() -> client.get("s9", "/heard", Boolean.class))
+          .hasMessageContaining("another node, CN=s1");
+      assertThat(client.isReady("origin1")).isTrue();
+    }
+    assertThat(heard).isFalse();
   }
 
   @Test

@@ -1,21 +1,35 @@
 package com.lumendome.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.keys.CertificateEnd;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.net.Membership;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LiveConfigTest {
   private final List<ClusterFile> changes = new ArrayList<>();
@@ -52,13 +66,142 @@ class LiveConfigTest {
     assertThat(config.membership().cluster().settings().leaseMs()).isEqualTo(1_200);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "lease_ms: 1200, lease_ms: 1200",
+    "lease_ms: 1200, lease_ms: 600",
+    "link_mbps: 10000, link_mbps: 400",
+    "security: tls, security: plain",
+    "sites:, sights:"
+  })
+  void aNewOperatorCredentialReplacesTheOldWhateverTheFileSays(String before, String after)
+      throws IOException {
+    edit(before, after);
+    assertTheCredentialCanBeReplaced();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nodes/s1.pem", "public/ca.pem", "public/ticket-keys.json"})
+  void aBadKeyFileHoldsUpNoOther(String name) throws IOException {
+    Files.writeString(keys().folder().resolve(name), "");
+    assertTheCredentialCanBeReplaced();
+    assertThat(config.ignoredEdit()).get().asString().contains(name);
+  }
+
   @Test
-  void aNewOperatorCredentialReplacesTheOld() throws IOException {
-    Keys keys = new Keys(cluster.file.settings().keys());
-    String old = keys.operatorToken();
+  void aRemovedNodeIsAStrangerWhileOtherEditsWait() throws IOException {
+    edit("link_mbps: 10000", "link_mbps: 400");
+    edit("s2", "s9");
+    edit("registrar3", "registrar9");
+    Membership known = config.membership();
+    assertThat(known.find("s2")).isEmpty();
+    assertThat(known.find("registrar3")).isEmpty();
+    assertThat(known.cluster().site("s1").neighbors()).containsExactly("s9");
+    assertThat(known.cluster().site("s1").linkMbps()).isEqualTo(10_000);
+    assertThat(known.cluster().registrarIds()).isEqualTo(cluster.file.registrarIds());
+    assertThat(config.ignoredEdit())
+        .contains("a change of registrar_groups, link_mbps needs a restart of s1");
+
+    cluster.save(cluster.file);
+    config.refresh();
+    assertThat(config.ignoredEdit()).isEmpty();
+    assertThat(config.membership().find("registrar3")).isPresent();
+  }
+
+  @Test
+  void aViewerCertificateIsTakenUpOnlyWithItsOwnKeyAndInDate() throws IOException {
+    Path file = keys().viewerIdentityFile("s1");
+    String soon = certificateEndingIn(Duration.ofHours(80));
+    AtomicFiles.write(file, soon.getBytes(UTF_8));
+    config.refresh();
+    assertThat(config.membership().certificateEnd())
+        .get()
+        .returns(file, CertificateEnd::file)
+        .returns(3L, CertificateEnd::daysLeft);
+
+    Optional<SslContext> good = config.membership().viewerTls();
+    String renewed = certificateEndingIn(Duration.ofDays(90));
+    String key = "-----BEGIN PRIVATE";
+    Map.of(
+            renewed.substring(0, renewed.indexOf(key)) + soon.substring(soon.indexOf(key)),
+            "the key does not belong",
+            certificateEndingIn(Duration.ofDays(-1)),
+            "out of date")
+        .forEach(
+            (text, cause) -> {
+              assertThatCode(() -> Files.writeString(file, text)).doesNotThrowAnyException();
+              config.refresh();
+              assertThat(config.ignoredEdit()).get().asString().contains(cause);
+              assertThat(config.membership().viewerTls()).isEqualTo(good);
+            });
+
+    Files.delete(file);
+    Files.createSymbolicLink(file, file.resolveSibling("gone"));
+    config.refresh();
+    assertThat(config.ignoredEdit()).get().asString().contains("a broken link");
+    assertThat(config.membership().viewerTls()).isEqualTo(good);
+  }
+
+  @Test
+  void keysAreKeptWhileTheirFolderIsEmptyAndFollowedWhenItIsSwappedForALink() throws IOException {
+    Membership before = config.membership();
+    String token = keys().operatorToken();
+    Path moved = Files.move(keys().folder(), keys().folder().resolveSibling("moved"));
+    config.refresh();
+    assertThat(config.ignoredEdit()).get().asString().contains("no such file");
+    assertThat(config.membership().viewerTls()).isEqualTo(before.viewerTls());
+    assertThat(config.membership().isOperator(token)).isTrue();
+
+    Files.createSymbolicLink(keys().folder(), moved);
+    assertTheCredentialCanBeReplaced();
+    assertThat(config.ignoredEdit()).isEmpty();
+  }
+
+  @Test
+  void aKeyFileThatIsALinkIsReplacedAtItsTarget() throws IOException {
+    Path link = keys().folder().resolve("public/operator.sha256");
+    Path target = Files.move(link, cluster.path.resolveSibling("shared.sha256"));
+    Files.createSymbolicLink(link, target);
+    assertTheCredentialCanBeReplaced();
+    assertThat(link).isSymbolicLink().hasSameTextualContentAs(target);
+  }
+
+  @Test
+  void aNodeWhoseClockIsBehindItsCertificateWaitsForIt() throws IOException {
+    Instant start = Instant.now().plusSeconds(2).truncatedTo(ChronoUnit.SECONDS);
+    new KeyMaker(cluster.file, () -> start.plus(Duration.ofDays(1)))
+        .issue(cluster.file.member("s1"));
+    config.refresh();
+    assertThat(config.ignoredEdit()).get().asString().contains("this machine's clock says");
+
+    assertThat(new LiveConfig(cluster.path, "s1", Role.EDGE).ignoredEdit()).isEmpty();
+    assertThat(Instant.now()).isAfter(start);
+    config.refresh();
+    assertThat(config.ignoredEdit()).isEmpty();
+  }
+
+  private String certificateEndingIn(Duration left) throws IOException {
+    Instant issued = Instant.now().plus(left).minus(Duration.ofDays(365));
+    new KeyMaker(cluster.file, () -> issued).issue(cluster.file.member("s2"));
+    return Files.readString(keys().identityFile("s2"));
+  }
+
+  private void assertTheCredentialCanBeReplaced() throws IOException {
+    String old = keys().operatorToken();
     new KeyMaker(cluster.file, InstantSource.system()).replaceOperatorToken();
     config.refresh();
     assertThat(config.membership().isOperator(old)).isFalse();
-    assertThat(config.membership().isOperator(keys.operatorToken())).isTrue();
+    assertThat(config.membership().isOperator(keys().operatorToken())).isTrue();
+  }
+
+  private void edit(String before, String after) throws IOException {
+    String text = Files.readString(cluster.path);
+    assertThat(text).containsPattern("\\b" + before);
+    Files.writeString(cluster.path, text.replaceAll("\\b" + before, after));
+    config.refresh();
+  }
+
+  private Keys keys() {
+    return new Keys(cluster.file.settings().keys());
   }
 }

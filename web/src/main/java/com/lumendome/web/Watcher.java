@@ -8,10 +8,12 @@ import com.lumendome.node.keys.Keys;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,21 +34,24 @@ final class Watcher implements AutoCloseable {
   // Owned by the thread.
   private OperatorClient client;
   private Map<String, Probe> probes = Map.of();
-  private String badEdit = "";
+  private List<String> badEdit = List.of();
 
   private record Setup(ClusterFile cluster, Credential credential, List<X509Certificate> trusted) {
-    static Setup read(Path file) {
-      ClusterFile cluster = ClusterFile.read(file);
+    static Setup of(ClusterFile cluster) {
       Keys keys = new Keys(cluster.settings().keys());
       return new Setup(cluster, new Credential(keys.operatorToken()), keys.authorities());
+    }
+
+    OperatorClient client() {
+      return new OperatorClient(cluster, credential.operatorToken(), trusted, TIMEOUT);
     }
   }
 
   Watcher(Path clusterFile) {
     file = clusterFile;
-    setup = Setup.read(file);
+    setup = Setup.of(ClusterFile.read(file));
     fleet = new Fleet(setup.cluster);
-    client = new OperatorClient(setup.cluster, TIMEOUT);
+    client = setup.client();
     thread.start();
   }
 
@@ -90,21 +95,33 @@ final class Watcher implements AutoCloseable {
     return asked;
   }
 
+  /** A bad cluster file must not keep a replaced credential alive, nor bad keys a removed node. */
   private void followEdits() {
+    List<String> causes = new ArrayList<>();
+    ClusterFile cluster = orElse(() -> ClusterFile.read(file), setup.cluster, causes);
+    Keys keys = new Keys(cluster.settings().keys());
+    Setup edited =
+        new Setup(
+            cluster,
+            orElse(() -> new Credential(keys.operatorToken()), setup.credential, causes),
+            orElse(keys::authorities, setup.trusted, causes));
+    if (!edited.equals(setup)) {
+      client.close();
+      client = edited.client();
+      setup = edited;
+    }
+    if (!causes.isEmpty() && !causes.equals(badEdit) && !thread.isInterrupted()) {
+      LOG.warn("ignoring an edit: {}", String.join("; ", causes));
+    }
+    badEdit = causes;
+  }
+
+  private static <T> T orElse(Supplier<T> reader, T old, List<String> causes) {
     try {
-      Setup edited = Setup.read(file);
-      if (!edited.equals(setup)) {
-        OperatorClient fresh = new OperatorClient(edited.cluster, TIMEOUT);
-        client.close();
-        client = fresh;
-        setup = edited;
-      }
-      badEdit = "";
+      return reader.get();
     } catch (BadInputException e) {
-      if (!badEdit.equals(e.getMessage()) && !thread.isInterrupted()) {
-        badEdit = String.valueOf(e.getMessage());
-        LOG.warn("ignoring an edit: {}", badEdit);
-      }
+      causes.add(String.valueOf(e.getMessage()));
+      return old;
     }
   }
 }

@@ -2,7 +2,7 @@ package com.lumendome.edge.server;
 
 import com.lumendome.edge.cache.CacheLimits;
 import com.lumendome.edge.site.SiteConfig;
-import com.lumendome.node.NodeLauncher;
+import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.seats.SeatMap;
@@ -36,9 +36,10 @@ record SitePlan(ClusterFile cluster, String id) {
   }
 
   CacheLimits cacheLimits() {
+    EdgeMemory memory = EdgeMemory.ofThisProcess(cluster, id);
     return new CacheLimits(
-        (long) spec().cacheMemoryMb() << 20,
-        (long) NodeLauncher.indexCacheMb(cluster, id) << 20,
+        (long) memory.cacheMb() << 20,
+        (long) memory.indexMb() << 20,
         (long) spec().cacheDiskMb() << 20,
         CacheLimits.PATIENCE);
   }

@@ -1,8 +1,12 @@
 package com.lumendome.node.config;
 
 import com.lumendome.media.BadInputException;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -27,21 +31,41 @@ public record Address(String host, int port) {
       throw new BadInputException("an address is host:port, such as 10.0.0.5:7100");
     }
     String host = parts.group(1) != null ? parts.group(1) : parts.group(2);
-    return new Address(host, Integer.parseInt(parts.group(3)));
+    Address address = new Address(host, Integer.parseInt(parts.group(3)));
+    try {
+      new URI("//" + address).parseServerAuthority();
+    } catch (URISyntaxException e) {
+      throw new BadInputException(host + " is neither a host name nor an IP address", e);
+    }
+    return address;
+  }
+
+  /** The host, unless it is a name. */
+  public Optional<InetAddress> literal() {
+    try {
+      return Optional.of(InetAddress.ofLiteral(host));
+    } catch (IllegalArgumentException aName) {
+      return Optional.empty();
+    }
   }
 
   /** Decided from the text alone: what a name resolves to can change. */
   public boolean isLoopback() {
-    try {
-      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
-    } catch (IllegalArgumentException notAnIpAddress) {
-      return false;
-    }
+    return host.equalsIgnoreCase("localhost")
+        || literal().filter(InetAddress::isLoopbackAddress).isPresent();
   }
 
   /** Blocks if the host is a name that must be looked up. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  public InetSocketAddress toListenOn() throws IOException {
+    InetSocketAddress resolved = resolve();
+    if (resolved.isUnresolved()) {
+      throw new IOException("cannot listen on " + this + ": unknown host");
+    }
+    return resolved;
   }
 
   @Override

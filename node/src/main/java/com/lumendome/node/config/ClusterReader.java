@@ -3,6 +3,7 @@ package com.lumendome.node.config;
 import static com.lumendome.node.config.ClusterFile.GROUP_SIZE;
 
 import com.lumendome.node.files.AtomicFiles;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -158,7 +159,7 @@ final class ClusterReader {
 
   private Address advertised(YamlValue value, String id) {
     Address address = address(value);
-    if (address.host().equals("0.0.0.0") || address.host().equals("::")) {
+    if (address.literal().filter(InetAddress::isAnyLocalAddress).isPresent()) {
       throw value.error("nobody can connect to " + address + "; it belongs under listen");
     }
     String owner = addressOwners.putIfAbsent(address, id);

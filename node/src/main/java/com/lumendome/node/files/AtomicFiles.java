@@ -11,6 +11,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Replaces small files so that a reader, or a power cut, finds the old content or the new. */
 public final class AtomicFiles {
+  private static final int ROOT = 0;
+
   private AtomicFiles() {}
 
   public static void write(Path file, byte[] bytes) throws IOException {
@@ -35,7 +37,8 @@ public final class AtomicFiles {
 
   private static void replace(Path file, byte[] bytes, String mode) throws IOException {
     try {
-      replaceByDraft(file, bytes, mode);
+      // Whoever reads the file may know it by the link's target.
+      replaceByDraft(Files.isRegularFile(file) ? file.toRealPath() : file, bytes, mode);
     } catch (AccessDeniedException | FileAlreadyExistsException e) {
       // Their own messages give the path and no cause.
       throw new IOException(
@@ -48,6 +51,13 @@ public final class AtomicFiles {
     }
   }
 
+  /** A key that root replaces must stay readable by the service whose it was. */
+  private static void keepOwner(Path file, Path draft) throws IOException {
+    if (Files.exists(file) && Files.getAttribute(draft, "unix:uid").equals(ROOT)) {
+      Files.setOwner(draft, Files.getOwner(file));
+    }
+  }
+
   private static void replaceByDraft(Path file, byte[] bytes, String mode) throws IOException {
     Path folder = Files.createDirectories(folderOf(file));
     Path draft =
@@ -57,6 +67,7 @@ public final class AtomicFiles {
             ".draft",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
     try {
+      keepOwner(file, draft);
       sync(Files.write(draft, bytes));
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       sync(folder);

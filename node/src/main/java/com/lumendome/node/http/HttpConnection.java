@@ -10,6 +10,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -68,12 +69,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     Channel channel = context.channel();
     Callable<Response> work = admit(channel, request);
+    boolean withBody = !request.method().equals(HttpMethod.HEAD);
     unanswered++;
     // A client that sends ahead of its answers waits in its own socket, not in our memory.
     channel.config().setAutoRead(unanswered < 2);
     lastAnswer =
         lastAnswer
-            .thenRunAsync(() -> answer(channel, work), Thread::startVirtualThread)
+            .thenRunAsync(() -> answer(channel, work, withBody), Thread::startVirtualThread)
             .thenRunAsync(() -> channel.config().setAutoRead(--unanswered < 2), context.executor());
   }
 
@@ -117,7 +119,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
-  private static void answer(Channel channel, Callable<Response> work) {
+  private static void answer(Channel channel, Callable<Response> work, boolean withBody) {
     boolean whole = false;
     try {
       Response response = run(work);
@@ -132,7 +134,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         HttpUtil.setContentLength(head, response.length());
       }
       channel.write(head);
-      response.body().writeTo(new BodyStream(channel));
+      if (withBody) {
+        response.body().writeTo(new BodyStream(channel));
+      }
       BodyStream.await(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
       whole = true;
     } catch (IOException e) {

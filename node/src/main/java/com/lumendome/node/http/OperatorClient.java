@@ -15,7 +15,9 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -34,15 +36,23 @@ public final class OperatorClient implements AutoCloseable {
 
   /** {@code timeout} bounds the wait for the start of an answer. */
   public OperatorClient(ClusterFile cluster, Duration timeout) {
+    this(
+        cluster,
+        new Keys(cluster.settings().keys()).operatorToken(),
+        new Keys(cluster.settings().keys()).authorities(),
+        timeout);
+  }
+
+  public OperatorClient(
+      ClusterFile cluster, String token, List<X509Certificate> authorities, Duration timeout) {
     this.cluster = cluster;
     this.timeout = timeout;
-    Keys keys = new Keys(cluster.settings().keys());
-    token = keys.operatorToken();
+    this.token = token;
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(Tls.jdkClient(keys))
+            .sslContext(Tls.operatorClient(authorities, cluster.members()))
             .build();
   }
 

@@ -52,7 +52,7 @@ public final class Routes {
     return add("DELETE", path, access, handler);
   }
 
-  /** The first route added that fits. */
+  /** The first route added that fits. HEAD finds what GET would. */
   Match find(String method, String rawPath) {
     // Split before decoding, so that an encoded slash stays text. In a path, + is itself.
     List<String> given =
@@ -63,7 +63,7 @@ public final class Routes {
     for (Route route : routes) {
       Optional<Match> match = route.match(given);
       if (match.isPresent()) {
-        if (route.method().equals(method)) {
+        if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
           return match.get();
         }
         refusal = new HttpError(405, "this path takes " + route.method());

@@ -7,36 +7,42 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** TLS 1.3 contexts for each end of each kind of connection. Netty's run on BoringSSL. */
 public final class Tls {
   private Tls() {}
 
   /** For a cluster port. A caller with no certificate is let in, but is no node. */
-  public static SslContext nodeServer(Keys keys, String id) {
-    return build(
-        server(keys.identity(id)).trustManager(keys.authorities()).clientAuth(ClientAuth.OPTIONAL));
+  static SslContext nodeServer(Identity own, List<X509Certificate> authorities) {
+    return build(server(own).trustManager(authorities).clientAuth(ClientAuth.OPTIONAL));
   }
 
   /**
    * For dialing a node. The caller must check {@link #peerSubject}, which replaces the host check.
    */
-  public static SslContext nodeClient(Keys keys, String id) {
-    Identity own = keys.identity(id);
+  static SslContext nodeClient(Identity own, List<X509Certificate> authorities) {
     return build(
         SslContextBuilder.forClient()
             .keyManager(own.key(), own.chain())
-            .trustManager(keys.authorities())
+            .trustManager(authorities)
             .endpointIdentificationAlgorithm(null));
   }
 
-  public static SslContext viewerServer(Keys keys, String id) {
-    return build(server(keys.viewerIdentity(id)));
+  static SslContext viewerServer(Identity shown) {
+    return build(server(shown));
   }
 
   /** For a viewer on Netty. Trusts the cluster's authority alone, and checks the host. */
@@ -50,6 +56,27 @@ public final class Tls {
       SslContextBuilder builder = SslContextBuilder.forClient().trustManager(keys.authorities());
       return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
     } catch (SSLException e) {
+      throw unusable(e);
+    }
+  }
+
+  /**
+   * For the JDK's HTTP client. It sends nothing until the node that it dialed has proved itself.
+   */
+  public static SSLContext operatorClient(List<X509Certificate> authorities, List<Member> nodes) {
+    try {
+      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
+      anchors.load(null, null);
+      for (X509Certificate authority : authorities) {
+        anchors.setCertificateEntry("authority" + anchors.size(), authority);
+      }
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(anchors);
+      X509ExtendedTrustManager authority = (X509ExtendedTrustManager) trust.getTrustManagers()[0];
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {new NodesAtTheirAddresses(authority, nodes)}, null);
+      return context;
+    } catch (GeneralSecurityException | IOException e) {
       throw unusable(e);
     }
   }

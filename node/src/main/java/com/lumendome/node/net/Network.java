@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads and sockets of one node's cluster traffic. */
 public final class Network implements AutoCloseable {
@@ -34,6 +37,9 @@ public final class Network implements AutoCloseable {
   /** Room for a peer whose JVM has just started on a busy machine. */
   private static final int HANDSHAKE_TIMEOUT_MS = 10_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Network.class);
+
+  private final Names names = new Names(InetAddress::getAllByName);
   private final EventLoopGroup group;
   private final Supplier<Membership> membership;
 
@@ -57,26 +63,27 @@ public final class Network implements AutoCloseable {
 
   /** Opens a TCP connection, which must pass {@link #secure} before it is used. */
   public CompletableFuture<Channel> connect(Member target) {
+    return names.resolve(target.address()).thenCompose(at -> connect(target.address(), at));
+  }
+
+  private CompletableFuture<Channel> connect(Address address, InetSocketAddress resolved) {
     CompletableFuture<Channel> connected = new CompletableFuture<>();
-    // A slow name look-up must not hold up a network thread.
-    Thread.startVirtualThread(
-        () -> {
-          ChannelFuture attempt =
-              new Bootstrap()
-                  .group(group)
-                  .channel(EpollSocketChannel.class)
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                  .handler(new ChannelInboundHandlerAdapter())
-                  .disableResolver()
-                  .connect(target.address().resolve());
-          attempt.addListener(
-              _ -> {
-                if (attempt.isSuccess()) {
-                  connected.complete(attempt.channel());
-                } else {
-                  connected.completeExceptionally(attempt.cause());
-                }
-              });
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(group)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(new ChannelInboundHandlerAdapter())
+            .disableResolver()
+            .connect(resolved);
+    attempt.addListener(
+        _ -> {
+          if (attempt.isSuccess()) {
+            connected.complete(attempt.channel());
+          } else {
+            names.unreachable(address, resolved);
+            connected.completeExceptionally(attempt.cause());
+          }
         });
     return connected;
   }
@@ -113,9 +120,11 @@ public final class Network implements AutoCloseable {
   /** Listens on the node's cluster port. {@code accepted} adds its handlers behind TLS. */
   public void listen(Consumer<Channel> accepted) throws IOException {
     Address address = membership().self().listen();
-    InetSocketAddress resolved = address.resolve();
-    if (resolved.isUnresolved()) {
-      throw new IOException("cannot listen on " + address + ": unknown host");
+    InetSocketAddress resolved = address.toListenOn();
+    if (resolved.getAddress().isLoopbackAddress() && !address.isLoopback()) {
+      LOG.warn(
+          "{} is a loopback address here, so no other machine can reach this node; set its 'listen'",
+          address.host());
     }
     ChannelFuture bound =
         new ServerBootstrap()

@@ -26,6 +26,15 @@ public final class Supervisor implements AutoCloseable {
   private static final int BAD_INPUT = 2;
   private static final int FAILED = 3;
 
+  // How Java ends when it refuses its options, and when it crashes.
+  private static final int JVM_REFUSED = 1;
+  private static final int JVM_ABORTED = 134;
+
+  /**
+   * A file that is being saved or copied can be valid for a moment, with its last nodes missing.
+   */
+  private static final long REMOVAL_WAIT_MS = 1_500;
+
   private static final long FIRST_PAUSE_MS = 500;
   private static final long LONGEST_PAUSE_MS = 30_000;
 
@@ -33,6 +42,7 @@ public final class Supervisor implements AutoCloseable {
     Child child;
     long pauseMs;
     long restartAtMs;
+    long listedAtMs = nowMs();
     boolean down;
 
     /** Its first run, begun with the supervisor. If that is refused, restarts would not help. */
@@ -65,6 +75,11 @@ public final class Supervisor implements AutoCloseable {
     slots.values().forEach(slot -> slot.fromTheStart = true);
   }
 
+  /** The cluster file as last accepted. */
+  public synchronized ClusterFile cluster() {
+    return cluster;
+  }
+
   private List<Member> wanted() {
     return cluster.members().stream()
         .filter(member -> only.isEmpty() || only.contains(member.id()))
@@ -83,17 +98,18 @@ public final class Supervisor implements AutoCloseable {
       return false;
     }
     followEdits();
-    long nowMs = System.nanoTime() / 1_000_000;
+    long nowMs = nowMs();
     for (Map.Entry<String, Slot> entry : Map.copyOf(slots).entrySet()) {
       String id = entry.getKey();
       Child child = entry.getValue().child;
       if (cluster.find(id).isPresent()) {
+        entry.getValue().listedAtMs = nowMs;
         restartIfDue(id, entry.getValue(), nowMs);
-      } else if (child.isAlive()) {
-        child.askToStop();
-      } else {
+      } else if (!child.isAlive()) {
         slots.remove(id);
         log.accept(id + " has left the cluster file, and is stopped");
+      } else if (nowMs - entry.getValue().listedAtMs >= REMOVAL_WAIT_MS) {
+        child.askToStop();
       }
     }
     startNew();
@@ -134,10 +150,12 @@ public final class Supervisor implements AutoCloseable {
     if (!slot.down) {
       boolean wasHealthy = slot.child.age().compareTo(HEALTHY_AGE) >= 0;
       int status = slot.child.exitStatus();
-      if (slot.fromTheStart && !wasHealthy && status == BAD_INPUT) {
+      if (slot.fromTheStart && status == BAD_INPUT) {
         throw new BadInputException(id + " did not start");
       }
-      if (slot.fromTheStart && !wasHealthy && status == FAILED) {
+      if (slot.fromTheStart
+          && !wasHealthy
+          && List.of(FAILED, JVM_REFUSED, JVM_ABORTED).contains(status)) {
         throw new IOException(id + " did not start");
       }
       slot.fromTheStart = false;
@@ -163,7 +181,11 @@ public final class Supervisor implements AutoCloseable {
   }
 
   private Child launch(String id) throws IOException {
-    return new Child(id, NodeLauncher.command(cluster, file, id), log);
+    return new Child(id, NodeLauncher.commandAmong(wanted(), cluster, file, id), log);
+  }
+
+  private static long nowMs() {
+    return System.nanoTime() / 1_000_000;
   }
 
   private Keys keys() {

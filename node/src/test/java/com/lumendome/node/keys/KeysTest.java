@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
-import com.lumendome.node.net.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,8 +139,11 @@ class KeysTest {
     assertThat(files(machine.resolve("keys")))
         .containsExactlyInAnyOrder(
             "nodes/s1.pem", Keys.AUTHORITIES, Keys.TICKET_KEYS, Keys.OPERATOR_DIGESTS);
-    Membership there = new Membership(LocalCluster.of(Settings.defaults(machine), 1, 7100), "s1");
-    assertThat(there.isOperator(keys.operatorToken())).isTrue();
+    Path file = machine.resolve("cluster.yaml");
+    LocalCluster.of(Settings.defaults(machine), 1, 7100).write(file);
+    try (Node there = new Node(file, "s1", Role.EDGE)) {
+      assertThat(there.membership().isOperator(keys.operatorToken())).isTrue();
+    }
   }
 
   @Test
@@ -157,20 +161,20 @@ class KeysTest {
   void aNodeRefusesToStartOnAWrongOrOldCertificate(@TempDir Path other) throws IOException {
     Files.copy(
         keys.identityFile("s1"), keys.identityFile("origin1"), StandardCopyOption.REPLACE_EXISTING);
-    assertThatThrownBy(() -> new Membership(cluster, "origin1"))
+    assertThatThrownBy(() -> NodeTls.read(keys, cluster.member("origin1")))
         .hasMessageContaining("is for CN=s1");
     Files.writeString(keys.identityFile("origin1"), "-----BEGIN CERT");
-    assertThatThrownBy(() -> new Membership(cluster, "origin1"))
+    assertThatThrownBy(() -> NodeTls.read(keys, cluster.member("origin1")))
         .hasMessageContaining("not a usable key file");
     Files.copy(
         new Keys(clusterIn(other).settings().keys()).identityFile("origin1"),
         keys.identityFile("origin1"),
         StandardCopyOption.REPLACE_EXISTING);
-    assertThatThrownBy(() -> new Membership(cluster, "origin1"))
+    assertThatThrownBy(() -> NodeTls.read(keys, cluster.member("origin1")))
         .hasMessageContaining("another cluster's");
     now = now.minus(Duration.ofDays(366));
     maker.issue(cluster.member("origin1"));
-    assertThatThrownBy(() -> new Membership(cluster, "origin1"))
+    assertThatThrownBy(() -> NodeTls.read(keys, cluster.member("origin1")))
         .hasMessageContaining("out of date");
   }
 

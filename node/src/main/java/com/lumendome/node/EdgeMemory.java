@@ -1,0 +1,97 @@
+package com.lumendome.node;
+
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.sun.management.OperatingSystemMXBean;
+import io.netty.util.internal.PlatformDependent;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How an edge divides the memory that it really has. A cache fills only as a show goes on, so one
+ * that did not fit would have the kernel kill the edge in the middle of it.
+ *
+ * @param cacheMb {@code cache_memory_mb}, or as much of it as fits
+ * @param indexMb the part of the cache that is on the heap
+ */
+public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
+  /** Overrides {@link #availableMb}, for a node that shares its machine. */
+  public static final String SHARE_PROPERTY = "lumen.memoryMb";
+
+  /** The heap beyond the indexes. */
+  private static final int SESSIONS_MB = 512;
+
+  /** What the JVM itself and the sockets of a full site take. */
+  private static final int OUTSIDE_MB = 512;
+
+  /** The most that an edge's sockets may take outside the heap, where its tiles are too. */
+  private static final int MAX_BUFFERS_MB = 2_048;
+
+  /** What a node that is not an edge takes when it is not busy. */
+  private static final int OTHER_NODE_MB = 160;
+
+  /** The machine's memory, or the limit of this process's control group if that is less. */
+  public static long availableMb() {
+    Long share = Long.getLong(SHARE_PROPERTY);
+    return share != null
+        ? share
+        : ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                .getTotalMemorySize()
+            >> 20;
+  }
+
+  public static EdgeMemory within(long availableMb, ClusterFile cluster, String id) {
+    long roomMb = Math.max(availableMb - SESSIONS_MB - OUTSIDE_MB, availableMb / 4);
+    int cacheMb = Math.clamp(roomMb, 1, cluster.site(id).cacheMemoryMb());
+    int indexMb = (int) (cacheMb * indexShare(cluster, id));
+    return new EdgeMemory(cacheMb, indexMb, indexMb + (int) Math.min(SESSIONS_MB, availableMb / 3));
+  }
+
+  /** Also keeps within the limits of this JVM, which may have been started with other options. */
+  public static EdgeMemory ofThisProcess(ClusterFile cluster, String id) {
+    EdgeMemory planned = within(availableMb(), cluster, id);
+    long heapMb = Runtime.getRuntime().maxMemory() >> 20;
+    long directMb = PlatformDependent.maxDirectMemory() >> 20;
+    // The second bounds are for small limits. The eighth is for a collector's own reserve.
+    long indexRoomMb = Math.max(heapMb + heapMb / 8 - SESSIONS_MB, heapMb / 2);
+    long tileRoomMb = Math.max(directMb - OUTSIDE_MB, directMb / 2);
+    int indexMb = (int) Math.min(planned.indexMb, indexRoomMb);
+    int tileMb = (int) Math.min(planned.cacheMb - planned.indexMb, tileRoomMb);
+    return new EdgeMemory(indexMb + tileMb, indexMb, (int) Math.min(heapMb, Integer.MAX_VALUE));
+  }
+
+  /** What one edge gets when these nodes share the memory, in proportion to what it would take. */
+  public static long shareMb(long availableMb, ClusterFile cluster, List<Member> nodes, String id) {
+    List<Member> edges = nodes.stream().filter(node -> node.role() == Role.EDGE).toList();
+    long othersMb = (long) OTHER_NODE_MB * (nodes.size() - edges.size());
+    long allMb = edges.stream().mapToLong(edge -> wantedMb(cluster, edge.id())).sum();
+    return Math.max(availableMb - othersMb, availableMb / 2) * wantedMb(cluster, id) / allMb;
+  }
+
+  public int directMb() {
+    return cacheMb + MAX_BUFFERS_MB;
+  }
+
+  /** What to tell the operator, if the cache is smaller than the file says. */
+  public Optional<String> shortfall(ClusterFile cluster, String id) {
+    int askedMb = cluster.site(id).cacheMemoryMb();
+    return Optional.of(
+            "cache_memory_mb is %d, but only %d MB fit in this edge's memory, so it uses those"
+                .formatted(askedMb, cacheMb))
+        .filter(_ -> cacheMb < askedMb);
+  }
+
+  private static long wantedMb(ClusterFile cluster, String id) {
+    return (long) cluster.site(id).cacheMemoryMb() + SESSIONS_MB + OUTSIDE_MB;
+  }
+
+  /**
+   * A lone viewer keeps 3 parts of indexes in use to 13 of tiles, and only the tiles shrink with
+   * the byte scale.
+   */
+  private static double indexShare(ClusterFile cluster, String id) {
+    return Math.min(3 / (3 + 13 * cluster.byteScaleAt(id)), 1.0 / 3);
+  }
+}

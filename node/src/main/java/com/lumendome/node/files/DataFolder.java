@@ -1,0 +1,118 @@
+package com.lumendome.node.files;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folder that one node owns. A locked file in it names the node, because two that shared it
+ * would delete each other's files, or count one copy of a trace as two.
+ */
+public final class DataFolder implements AutoCloseable {
+  static final String OWNER_FILE = ".owner";
+
+  private static final int MAX_ID_BYTES = 64;
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
+  private final Path path;
+  private final @Nullable FileChannel lock;
+
+  private DataFolder(Path path, @Nullable FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /**
+   * Makes the folder if need be, and takes it. One that cannot be written to is returned unclaimed:
+   * an edge does without its disk, and a store refuses to start.
+   */
+  public static DataFolder claim(ClusterFile cluster, String id) {
+    Path folder = cluster.dataFolder(id);
+    FileChannel file;
+    try {
+      folder = make(folder);
+      file = FileChannel.open(folder.resolve(OWNER_FILE), CREATE, READ, WRITE);
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", folder, e.toString());
+      return new DataFolder(folder, null);
+    }
+    DataFolder claimed = new DataFolder(folder, file);
+    try {
+      claimed.take(file, cluster, id);
+    } catch (IOException e) {
+      LOG.warn("cannot write to {}: {}", folder, e.toString());
+    } catch (RuntimeException e) {
+      claimed.close();
+      throw e;
+    }
+    return claimed;
+  }
+
+  /** Has no links in it, so a link that is swapped later cannot split the node's files in two. */
+  public Path path() {
+    return path;
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (lock != null) {
+        lock.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Path make(Path folder) throws IOException {
+    if (!Files.exists(folder)) {
+      Files.createDirectories(AtomicFiles.folderOf(folder));
+    }
+    return Files.createDirectories(
+            folder,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
+        .toRealPath();
+  }
+
+  private void take(FileChannel file, ClusterFile cluster, String id) throws IOException {
+    boolean free = tryLock(file);
+    ByteBuffer text = ByteBuffer.allocate(MAX_ID_BYTES);
+    file.read(text, 0);
+    String owner = US_ASCII.decode(text.flip()).toString().strip();
+    if (!free && owner.equals(id)) {
+      throw new IllegalStateException(id + " is already running, and holds " + path);
+    }
+    // A node that was given a new id keeps its folder.
+    if (!free || (!owner.equals(id) && cluster.find(owner).isPresent())) {
+      throw new BadInputException(
+          "%s is the folder of %s; give %s its own 'data', or delete %s if the folder was handed over"
+              .formatted(path, owner.isEmpty() ? "another node" : owner, id, OWNER_FILE));
+    }
+    if (!owner.equals(id)) {
+      file.truncate(0).write(US_ASCII.encode(id + "\n"), 0);
+    }
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException heldInThisProcess) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package com.lumendome.node.net;
+
+import com.lumendome.node.config.Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up the hosts of the cluster file. A look-up can hang, so each runs on a thread of its own,
+ * one at a time for a name, and callers use the last good answer meanwhile.
+ */
+final class Names {
+  /** Dials come several times a second, and must not pile up behind a look-up that hangs. */
+  private static final int PATIENCE_S = 2;
+
+  interface LookUp {
+    InetAddress[] addressesOf(String host) throws UnknownHostException;
+  }
+
+  private final LookUp lookUp;
+  private final Map<String, Name> names = new ConcurrentHashMap<>();
+
+  Names(LookUp lookUp) {
+    this.lookUp = lookUp;
+  }
+
+  /** Never blocks. */
+  CompletableFuture<InetSocketAddress> resolve(Address address) {
+    return address
+        .literal()
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> names.computeIfAbsent(address.host(), Name::new).resolve())
+        .thenApply(host -> new InetSocketAddress(host, address.port()));
+  }
+
+  /** A name may have an address that nothing listens on, IPv6 for example. Moves on to its next. */
+  void unreachable(Address address, InetSocketAddress tried) {
+    Name name = names.get(address.host());
+    if (name != null) {
+      name.passOver(tried.getAddress());
+    }
+  }
+
+  private final class Name {
+    private final String host;
+
+    // Guarded by this.
+    private List<InetAddress> known = List.of();
+    private int chosen;
+    private @Nullable CompletableFuture<InetAddress> underWay;
+
+    Name(String host) {
+      this.host = host;
+    }
+
+    synchronized CompletableFuture<InetAddress> resolve() {
+      if (underWay == null) {
+        CompletableFuture<InetAddress> answer = new CompletableFuture<>();
+        underWay = answer.orTimeout(PATIENCE_S, TimeUnit.SECONDS);
+        Thread.ofPlatform().name("look-up").daemon().start(() -> lookUp(answer));
+      }
+      return known.isEmpty() ? underWay : CompletableFuture.completedFuture(known.get(chosen));
+    }
+
+    synchronized void passOver(InetAddress tried) {
+      if (known.indexOf(tried) == chosen) {
+        chosen = (chosen + 1) % known.size();
+      }
+    }
+
+    private void lookUp(CompletableFuture<InetAddress> answer) {
+      try {
+        answer.complete(learn(List.of(lookUp.addressesOf(host))));
+      } catch (UnknownHostException e) {
+        answer.completeExceptionally(e);
+      } finally {
+        synchronized (this) {
+          underWay = null;
+        }
+      }
+    }
+
+    private synchronized InetAddress learn(List<InetAddress> addresses) {
+      chosen = known.isEmpty() ? 0 : Math.max(0, addresses.indexOf(known.get(chosen)));
+      known = addresses;
+      return known.get(chosen);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package com.lumendome.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Settings;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EdgeMemoryTest {
+  private final ClusterFile cluster = LocalCluster.of(Settings.defaults(Path.of("club")), 2, 7100);
+
+  @Test
+  void theCacheIsWholeIfItFitsAndTheOperatorIsToldIfNot() {
+    EdgeMemory enough = EdgeMemory.within(3_072, cluster, "s1");
+    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 896));
+    assertThat(enough.shortfall(cluster, "s1")).isEmpty();
+    assertThat(EdgeMemory.within(3_071, cluster, "s1").shortfall(cluster, "s1"))
+        .get()
+        .asString()
+        .contains("cache_memory_mb is 2048", "2047 MB");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {512, 1_024, 1_400, 2_048})
+  void heapAndTilesLeaveAQuarterOfASmallMachineFree(int machineMb) {
+    EdgeMemory memory = EdgeMemory.within(machineMb, cluster, "s1");
+    assertThat(memory.heapMb() + memory.cacheMb() - memory.indexMb())
+        .isBetween(machineMb / 2, machineMb * 3 / 4);
+  }
+
+  @Test
+  void edgesOnOneMachineShareWhatTheOtherNodesLeave() {
+    assertThat(EdgeMemory.shareMb(4_096, cluster, cluster.members(), "s1"))
+        .isEqualTo((4_096 - 8 * 160) / 2);
+  }
+}
