@@ -138,7 +138,11 @@ class KeysTest {
     maker.export(List.of(cluster.member("s1")), machine.resolve("keys"));
     assertThat(files(machine.resolve("keys")))
         .containsExactlyInAnyOrder(
-            "nodes/s1.pem", Keys.AUTHORITIES, Keys.TICKET_KEYS, Keys.OPERATOR_DIGESTS);
+            "nodes/s1.pem",
+            Keys.AUTHORITIES,
+            Keys.TICKET_KEYS,
+            Keys.OPERATOR_DIGESTS,
+            Keys.FIRST_REGISTRARS);
     Path file = machine.resolve("cluster.yaml");
     LocalCluster.of(Settings.defaults(machine), 1, 7100).write(file);
     try (Node there = new Node(file, "s1", Role.EDGE)) {
