@@ -6,6 +6,7 @@ import com.lumendome.lab.compare.Sweep;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.lab.scenario.TraceReview;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +64,9 @@ final class CompareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Policy> policies = policies();
-    Sweep sweep = new Sweep(ScenarioReader.read(scenarioFile), policies, linkScales, threads);
+    Sweep sweep =
+        new Sweep(
+            TraceReview.checked(ScenarioReader.read(scenarioFile)), policies, linkScales, threads);
     try {
       Files.createDirectories(out);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.lab.scenario.TraceReview;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Settings;
 import com.lumendome.lab.sim.Simulation;
@@ -89,7 +90,7 @@ final class SimulateCommand implements Callable<Integer> {
     if (schedules == null && scenarioFile != null) {
       refuse("with a scenario, which has its own seed", "--seed");
       Settings settings = new Settings(policy, linkScale, threads);
-      Scenario scenario = ScenarioReader.read(scenarioFile);
+      Scenario scenario = TraceReview.checked(ScenarioReader.read(scenarioFile));
       return noCheck ? measure(scenario, settings) : check(scenario, settings);
     }
     throw new BadInputException("give either a scenario file or --random N");

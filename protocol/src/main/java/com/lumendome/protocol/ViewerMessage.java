@@ -28,15 +28,20 @@ public sealed interface ViewerMessage {
       if (maxLevel < 0 || maxLevel > Grid.TOP_LEVEL) {
         throw new BadInputException("a bid cannot ask for level " + maxLevel);
       }
+      windows = checked(windows);
+    }
+
+    /** A copy of the windows, if one bid can hold them. */
+    public static List<Window> checked(List<Window> windows) {
       if (windows.size() > MAX_WINDOWS) {
         throw new BadInputException("a bid has at most " + MAX_WINDOWS + " windows");
       }
-      windows = List.copyOf(windows);
       for (int i = 1; i < windows.size(); i++) {
         if (windows.get(i).startMs() < windows.get(i - 1).endMs()) {
           throw new BadInputException("a bid's windows must be in order and not overlap");
         }
       }
+      return List.copyOf(windows);
     }
   }
 

@@ -35,14 +35,23 @@ public record Window(int startMs, int lengthMs, byte[] weights) {
       throw new BadInputException("a bid window cannot start at " + startMs + " ms");
     }
     if (lengthMs < 1 || lengthMs > MAX_LENGTH_MS || weights.length != Grid.TILES) {
-      throw new BadInputException("a bid window lasts 1 to 1000 ms and weighs 72 tiles");
+      throw new BadInputException(
+          "a bid window lasts 1 to 1000 ms and weighs 72 tiles, not %d ms and %d"
+              .formatted(lengthMs, weights.length));
     }
   }
 
   /** A window of 72 shares, each from 0 to 1. */
   public static Window of(int startMs, int lengthMs, float[] shares) {
+    if (shares.length < Grid.TILES) {
+      throw new BadInputException("a bid window has 72 shares, not " + shares.length);
+    }
     byte[] weights = new byte[Grid.TILES];
     for (int tile = 0; tile < weights.length; tile++) {
+      // Rounding may leave a share a little under 0.
+      if (!(shares[tile] > -SHARES[1] && shares[tile] <= Float.MAX_VALUE)) {
+        throw new BadInputException("tile " + tile + " cannot have a share of " + shares[tile]);
+      }
       if (shares[tile] >= SHARES[1]) {
         int bits = Float.floatToRawIntBits(shares[tile]) >> (Float.PRECISION - 1 - FRACTION_BITS);
         int octaves = (bits >> FRACTION_BITS) - Float.MAX_EXPONENT;

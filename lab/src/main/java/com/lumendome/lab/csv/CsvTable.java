@@ -29,6 +29,9 @@ public final class CsvTable {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
+  /** Splitting a line into names takes time with the square of its length. */
+  private static final int MAX_HEADER_CHARS = 20_000;
+
   private CsvTable() {}
 
   /**
@@ -57,6 +60,9 @@ public final class CsvTable {
     Header closest = new Header(file, 1, ',', List.of());
     String text;
     for (int line = 1; line <= MAX_TITLE_LINES && (text = in.readLine()) != null; line++) {
+      if (text.length() > MAX_HEADER_CHARS) {
+        throw new BadInputException(file + ":" + line + ": too long for a title or a header");
+      }
       for (char delimiter : DELIMITERS) {
         Header header = new Header(file, line, delimiter, names(text, delimiter));
         if (missing(header, columns).size() < missing(closest, columns).size()) {

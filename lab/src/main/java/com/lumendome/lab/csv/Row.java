@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** The current row of a {@link CsvTable}. Its errors name the file and the line. */
 public final class Row {
   private static final Pattern NUMBER =
-      Pattern.compile("[-+]?(\\d+[.,]?\\d*|[.,]\\d+)([eE][-+]?\\d+)?");
+      Pattern.compile("[-+]?(\\d++[.,]?\\d*+|[.,]\\d++)([eE][-+]?\\d++)?");
   private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2},\\d{3}");
   private static final Set<String> NO_VALUE =
       Set.of("", "nan", "-nan", "na", "n/a", "#n/a", "null");

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Traces as CSV files with the header {@code t_ms,yaw_deg,pitch_deg}. */
@@ -24,21 +25,31 @@ public final class TraceFiles {
 
   /** Rows may be in any order. One with no pose, where a headset lost tracking, is left out. */
   public static Trace read(Path file) {
-    Trace.Builder trace = new Trace.Builder();
+    return read(file, _ -> {});
+  }
+
+  /** Tells {@code doubts} of anything that the file's author may not have meant. */
+  public static Trace read(Path file, Consumer<String> doubts) {
+    TraceRows rows = new TraceRows();
     CsvTable.read(
         file,
         COLUMNS,
         row -> {
           long mediaUs = Math.round(row.number(TIME, 0, Integer.MAX_VALUE) * 1000);
           if (!row.lacks(YAW) && !row.lacks(PITCH)) {
-            trace.add(mediaUs, new Pose(row.number(YAW, -360, 360), row.number(PITCH, -90, 90)));
+            rows.add(mediaUs, new Pose(row.number(YAW, -360, 360), row.number(PITCH, -90, 90)));
           }
         });
-    if (trace.isEmpty()) {
+    if (rows.isEmpty()) {
       throw new BadInputException(
           file + ": the trace has no poses: no row has both a yaw and a pitch");
     }
-    return trace.build();
+    Trace trace = rows.build();
+    TraceUnits.check(file, trace, doubts);
+    if (rows.rewatched()) {
+      doubts.accept(file + ": time goes back; where a stretch is there twice, the later is used");
+    }
+    return trace;
   }
 
   /** The CSV files of a folder, by name. Hidden files are left out. */

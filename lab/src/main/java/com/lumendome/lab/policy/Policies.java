@@ -21,7 +21,9 @@ public final class Policies {
     URL[] urls = jars.stream().map(Policies::url).toArray(URL[]::new);
     ClassLoader loader = new URLClassLoader(urls, Policy.class.getClassLoader());
     try {
-      for (Policy policy : ServiceLoader.load(Policy.class, loader)) {
+      for (Policy found : ServiceLoader.load(Policy.class, loader)) {
+        Policy policy =
+            loader.equals(found.getClass().getClassLoader()) ? GuardedPolicy.of(found) : found;
         if (byName.put(policy.name(), policy) != null) {
           throw new BadInputException("two policies are called '" + policy.name() + "'");
         }

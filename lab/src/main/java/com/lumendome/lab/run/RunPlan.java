@@ -1,13 +1,12 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.lab.scenario.TraceReview;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A scenario, and the choices with which it is played.
@@ -27,14 +26,7 @@ public record RunPlan(
   /** Reads the scenario, and refuses anything wrong with it, its trace files or the policy. */
   Scenario checkedScenario() {
     new Policies(policyJars).forRun(policy);
-    Scenario scenario = ScenarioReader.read(scenarioFile);
-    Stream.concat(
-            scenario.viewers().stream().map(Scenario.Viewer::trace),
-            scenario.shows().stream().flatMap(show -> show.history().stream()))
-        .filter(TraceSource.File.class::isInstance)
-        .distinct()
-        .forEach(TraceSource::load);
-    return scenario;
+    return TraceReview.checked(ScenarioReader.read(scenarioFile));
   }
 
   /** How an edge or a crowd is told the policy. */

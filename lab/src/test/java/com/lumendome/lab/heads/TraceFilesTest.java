@@ -5,11 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Trace;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -35,6 +43,46 @@ class TraceFilesTest {
     StringWriter written = new StringWriter();
     TraceFiles.write(TraceFiles.read(Files.writeString(folder.resolve("a.csv"), text)), written);
     assertThat(written).hasToString(CLEAN);
+  }
+
+  @Test
+  void aRewatchReplacesTheStretchThatItRepeats() throws IOException {
+    String text = HEADER + rows(0, 200, 60) + rows(3_017, 40, -60);
+    List<String> doubts = new ArrayList<>();
+    Trace trace = TraceFiles.read(Files.writeString(folder.resolve("a.csv"), text), doubts::add);
+    assertThat(LongStream.of(2_975, 3_050, 4_925, 5_025).map(ms -> yawAt(trace, ms)))
+        .containsExactly(60L, -60L, -60L, 60L);
+    assertThat(doubts).singleElement().asString().contains("a.csv: time goes back");
+  }
+
+  @Test
+  void shuffledRowsAreAllKept() throws IOException {
+    List<String> rows = new ArrayList<>(rows(0, 2_000, 60).lines().toList());
+    Collections.shuffle(rows, new Random(1));
+    Path file = Files.writeString(folder.resolve("a.csv"), HEADER + String.join("\n", rows));
+    assertThat(TraceFiles.read(file).size()).isEqualTo(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "x", "\u001B[2J"})
+  void theRefusalOfAHugeCellFitsOnAScreen(String end) throws IOException {
+    String text = HEADER + "0," + "1".repeat(2_000_000) + end + ",0\n";
+    Path file = Files.writeString(folder.resolve("a.csv"), text);
+    assertThatThrownBy(() -> TraceFiles.read(file))
+        .message()
+        .contains("a.csv:2: yaw_deg")
+        .doesNotContain("\u001B")
+        .hasSizeLessThan(1_200);
+  }
+
+  private static long yawAt(Trace trace, long ms) {
+    return Math.round(trace.poseAt(ms * 1_000).yawDeg());
+  }
+
+  private static String rows(int fromMs, int count, int yawDeg) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> (fromMs + 50 * i) + "," + yawDeg + ",0\n")
+        .collect(Collectors.joining());
   }
 
   static List<Arguments> badFiles() {

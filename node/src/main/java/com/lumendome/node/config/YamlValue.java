@@ -43,6 +43,9 @@ public final class YamlValue {
   /** Ten times a file of 1,200 sites. */
   private static final int MAX_BYTES = 3_000_000;
 
+  /** Parsing takes time with the square of a number's length. */
+  private static final int MAX_NUMBER_CHARS = 400;
+
   /** Web pages put these in indents and after keys, where YAML would take them for text. */
   private static final Pattern PASTED_SPACE = Pattern.compile("(?m)^[ -]*(\\w+:)?\\u00A0");
 
@@ -171,6 +174,9 @@ public final class YamlValue {
   }
 
   public double number(double min, double max) {
+    if (text().length() > MAX_NUMBER_CHARS) {
+      throw error(name + " is too long for a number");
+    }
     try {
       double number = new BigDecimal(text().strip()).doubleValue();
       if (number < min || number > max) {
