@@ -83,7 +83,7 @@ record Failovers(String player, Faults faults, Whereabouts whereabouts, Playback
 
   /** A further fault, on a site that the player has turned to, starts the three seconds again. */
   private Spans excuses(Crash crash) {
-    Spans excuses = whereabouts.excuses();
+    Spans excuses = whereabouts.excuses().or(whereabouts.linkOutages());
     for (Connection other : whereabouts.connections.values()) {
       for (long onsetUs : faults.onsetsUs(other.site.name())) {
         if (!other.site.name().equals(crash.site)

@@ -21,6 +21,9 @@ final class Playback {
   /** The playhead is seen only at frames, which are up to 33 ms apart. */
   private static final long FRAME_SLACK_US = 50_000;
 
+  /** TCP, TLS 1.3 and the WebSocket request. */
+  private static final int HANDSHAKE_ROUND_TRIPS = 3;
+
   private final String player;
   private final OriginShow show;
   private final Findings findings;
@@ -39,13 +42,17 @@ final class Playback {
   /** A pause before a scheduled start does not put that start off. */
   private long startsUs;
 
+  private Entry entry = new Entry(0, 0);
   private int onScreen = -1;
   private boolean paused;
   private long lastEventUs;
   private Spans still = Spans.NEVER;
 
   /** A segment was due, and the wait for it ended, because it played or the viewer moved on. */
-  private record Deadline(int segment, long dueUs, long endedUs) {}
+  private record Deadline(int segment, long dueUs, long endedUs, Entry entry) {}
+
+  /** A start or a seek: when the viewer asked to play from this segment. */
+  private record Entry(long atUs, int segment) {}
 
   /** The end of a segment that the playhead crossed before the first frame was drawn. */
   private record Unseen(int segment, long beganUs) {}
@@ -64,6 +71,7 @@ final class Playback {
     this.dueUs = dueUs;
     earliestUs = dueUs;
     startsUs = dueUs;
+    entry = new Entry(nowUs, (int) (positionUs / SEGMENT_US));
     nextPositionUs = positionUs;
     lastEventUs = nowUs;
     still = Spans.of(nowUs, dueUs);
@@ -95,7 +103,7 @@ final class Playback {
       if (leadUs > 0) {
         unseen.add(new Unseen(segment - 1, beganUs));
       }
-      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs));
+      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, entry));
     }
     onScreen = segment;
     nextPositionUs = (segment + 1L) * SEGMENT_US;
@@ -131,6 +139,7 @@ final class Playback {
     dueUs = nowUs + SEEK_US;
     earliestUs = nowUs;
     startsUs = nowUs;
+    entry = new Entry(nowUs, (int) (positionUs / SEGMENT_US));
   }
 
   void leave(long nowUs) {
@@ -143,7 +152,7 @@ final class Playback {
   }
 
   /** Call once every line has been read. */
-  void judgeDeadlines(Whereabouts whereabouts) {
+  void judgeDeadlines(Whereabouts whereabouts, long roundTripUs) {
     for (Unseen part : unseen) {
       if (baseArrivalUs(part.segment) > part.beganUs + FRAME_SLACK_US) {
         findings.broken(
@@ -159,7 +168,9 @@ final class Playback {
         continue;
       }
       long fromUs = whereabouts.runUs(deadline.dueUs);
-      if (whereabouts.excuses().covers(fromUs, fromUs + Math.max(0, stallUs))) {
+      if (whereabouts.excuses().covers(fromUs, fromUs + Math.max(0, stallUs))
+          || !whereabouts.linkRates.allow(
+              deadline.entry.atUs + HANDSHAKE_ROUND_TRIPS * roundTripUs, deadline.segment - deadline.entry.segment + 1, deadline.dueUs)) {
         findings.excused(BASE_DEADLINE);
       } else {
         findings.broken(
@@ -191,7 +202,7 @@ final class Playback {
     advance(nowUs);
     long segment = nextPositionUs / SEGMENT_US;
     if (nowUs > dueUs + FRAME_SLACK_US && segment < show.segments()) {
-      deadlines.add(new Deadline((int) segment, dueUs, nowUs));
+      deadlines.add(new Deadline((int) segment, dueUs, nowUs, entry));
       dueUs = nowUs;
     }
   }

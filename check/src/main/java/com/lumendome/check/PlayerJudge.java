@@ -48,7 +48,7 @@ final class PlayerJudge {
           .file()
           .error(blocks.offsets().getLast(), player.name() + " has no '" + missing + "' line");
     }
-    playback.judgeDeadlines(whereabouts);
+    playback.judgeDeadlines(whereabouts, player.rttMs() * 1_000L);
     new Failovers(player.name(), evidence.run().faults(), whereabouts, playback)
         .judge(leftUs, findings);
     for (Saved chunk : saved) {
@@ -75,6 +75,7 @@ final class PlayerJudge {
     switch (word) {
       case CLOCK -> whereabouts.clock(nowUs, in.number());
       case LINK -> whereabouts.link(nowUs, in.decimal());
+      case RATE -> whereabouts.linkRates.add(nowUs, in);
       case DIAL -> dial(nowUs, in);
       case WELCOME -> connection(in).welcome(nowUs, in, evidence);
       case BID -> connection(in).bid(nowUs, in);

@@ -14,9 +14,11 @@ final class Whereabouts {
   /** Promise 5's bound. It is also the time to recover once service is possible again. */
   static final long RESUME_US = 3_000_000;
 
-  private static final double BASE_LINK_MBPS = 1.6;
+  static final double BASE_LINK_MBPS = 1.6;
 
   final SequencedMap<Integer, Connection> connections = new LinkedHashMap<>();
+
+  final LinkRates linkRates = new LinkRates();
 
   private final Run run;
   private final TreeMap<Long, Long> runClockAheadUs = new TreeMap<>();
@@ -60,8 +62,16 @@ final class Whereabouts {
     return excuses;
   }
 
+  /** When a link with a trace was too poor for too long to resume on, and the recovery after that. */
+  Spans linkOutages() {
+    return linkRates.outages(this::runUs).prolonged(RESUME_US);
+  }
+
   private Spans slowLink() {
     Spans slow = Spans.NEVER;
+    if (linkRates.given()) {
+      return slow;
+    }
     for (Map.Entry<Long, Double> link : linksMbps.entrySet()) {
       if (link.getValue() < BASE_LINK_MBPS) {
         long untilUs = Objects.requireNonNullElse(linksMbps.higherKey(link.getKey()), FOREVER);

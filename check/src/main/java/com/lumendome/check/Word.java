@@ -8,6 +8,7 @@ enum Word {
   PLAYER,
   CLOCK,
   LINK,
+  RATE,
   DIAL,
   WELCOME,
   BID,

@@ -60,6 +60,9 @@ final class CrowdCommand implements Callable<Integer> {
   @Option(names = "--policy", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
   String policy = "lumen";
 
+  @Option(names = "--packet-network", hidden = true)
+  boolean packetNetwork;
+
   @Mixin PolicyOptions policies;
 
   @Spec CommandSpec spec;
@@ -67,6 +70,9 @@ final class CrowdCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = ScenarioReader.read(scenarioFile);
+    if (!packetNetwork) {
+      scenario.refuseLinkConditions("a crowd on its own");
+    }
     Crowd.Part own = Crowd.Part.parse(part);
     int loops = Objects.requireNonNullElse(threads, Crowd.threadsFor(scenario, own, 1));
     if (loops < 1 || loops > 256) {
@@ -75,6 +81,9 @@ final class CrowdCommand implements Callable<Integer> {
     ClusterFile nodes = ClusterFile.read(cluster);
     Policy chosen = policies.policies().forRun(policy);
     Crowd crowd = new Crowd(scenario, nodes, chosen, own);
+    if (packetNetwork) {
+      crowd.usePacketNetwork();
+    }
     Rehearsal.play(scenario, nodes, chosen, own, loops, out);
     PrintWriter lines = spec.commandLine().getOut();
     lines.println(CrowdLines.READY);

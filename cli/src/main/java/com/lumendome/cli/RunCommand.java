@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import java.util.Objects;
 import com.lumendome.lab.run.NetworkMode;
 import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
@@ -25,9 +26,10 @@ final class RunCommand implements Callable<Integer> {
 
   @Option(
       names = "--network",
-      paramLabel = "kernel|loopback",
+      paramLabel = "kernel|packet|loopback",
       description = {
         "kernel: namespaces and tc; the default where that is allowed.",
+        "packet: the same, and TCP feels each viewer's round trip, rate and loss.",
         "loopback: needs no rights, and shapes in user space."
       })
   @Nullable NetworkMode network;
@@ -37,7 +39,7 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (OwnNamespace.entered()) {
-      return run(NetworkMode.KERNEL);
+      return run(Objects.requireNonNullElse(network, NetworkMode.KERNEL));
     }
     if (network == NetworkMode.LOOPBACK) {
       return run(NetworkMode.LOOPBACK);
@@ -49,7 +51,7 @@ final class RunCommand implements Callable<Integer> {
           spec.root().commandLine().getParseResult().originalArgs());
     }
     String cause = "this machine allows no kernel network (" + obstacle.get() + ")";
-    if (network == NetworkMode.KERNEL) {
+    if (network != null) {
       throw new BadInputException(cause + "; see docs/running.md, or use --network loopback");
     }
     spec.commandLine().getErr().println("Using loopback, since " + cause + ".");
@@ -58,9 +60,6 @@ final class RunCommand implements Callable<Integer> {
 
   private int run(NetworkMode mode) throws IOException, InterruptedException {
     RunPlan plan = options.plan();
-    if (plan.slowdown() != 1 && mode != NetworkMode.KERNEL) {
-      throw new BadInputException("--slowdown needs the kernel network; see docs/running.md");
-    }
     try (RunProgress progress = new RunProgress(spec.commandLine().getErr())) {
       return print(new Runner(plan, mode, options.out, progress).run(), spec);
     }

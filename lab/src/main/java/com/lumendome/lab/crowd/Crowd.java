@@ -1,5 +1,8 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.lab.run.net.PacketPaths;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Scores;
@@ -83,6 +86,7 @@ public final class Crowd {
   private final Part part;
   private final SiteDialer dialer;
   private final List<Role> roles = new ArrayList<>();
+  private final Map<String, InetSocketAddress> sources = new HashMap<>();
 
   /** Does all that is slow: reads the traces, and gets tickets and indexes from an origin. */
   public Crowd(Scenario scenario, ClusterFile cluster, Policy policy, Part part)
@@ -102,6 +106,13 @@ public final class Crowd {
       }
     }
     roles.sort(Comparator.comparingLong(role -> role.viewer().joinUs()));
+  }
+
+  /** Has each viewer dial from the address by which the packet network knows it. */
+  public void usePacketNetwork() {
+    for (int i = 0; i < scenario.viewers().size(); i++) {
+      sources.put(scenario.viewers().get(i).id(), new InetSocketAddress(PacketPaths.addressOf(i), 0));
+    }
   }
 
   private void cast(List<Viewer> audience, Storefront store, Policy policy) throws IOException {
@@ -173,7 +184,7 @@ public final class Crowd {
         records.add(record);
         stages.add(stage);
         List<Role> own = new Part(i, threads).dealtFrom(roles);
-        sections.add(new Section(loops.next(), stage, own, dialer, clockUs));
+        sections.add(new Section(loops.next(), stage, own, dialer, sources, clockUs));
       }
       roles.clear(); // so that a viewer's predictor and trace are freed when it leaves
       outcomes = playAll(sections, eachSecond);

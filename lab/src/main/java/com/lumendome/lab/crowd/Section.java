@@ -1,5 +1,7 @@
 package com.lumendome.lab.crowd;
 
+import java.net.InetSocketAddress;
+import java.util.Map;
 import com.lumendome.lab.viewer.Role;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
@@ -29,6 +31,7 @@ final class Section {
   private final EventLoop loop;
   private final Stage stage;
   private final SiteDialer dialer;
+  private final Map<String, InetSocketAddress> sources;
   private final LongSupplier clockUs;
   private final Queue<Role> toJoin;
   private final List<Member> present = new ArrayList<>();
@@ -46,12 +49,17 @@ final class Section {
    */
   record Outcome(long messageBytes, long longestCycleUs, List<String> failures) {}
 
-  /** Takes the roles in order of joining. */
-  Section(EventLoop loop, Stage stage, List<Role> roles, SiteDialer dialer, LongSupplier clockUs) {
+  /**
+   * Takes the roles in order of joining.
+   *
+   * @param sources the address of each viewer whose own link the network applies
+   */
+  Section(EventLoop loop, Stage stage, List<Role> roles, SiteDialer dialer, Map<String, InetSocketAddress> sources, LongSupplier clockUs) {
     this.loop = loop;
     this.stage = stage;
     this.toJoin = new ArrayDeque<>(roles);
     this.dialer = dialer;
+    this.sources = sources;
     this.clockUs = clockUs;
   }
 
@@ -127,6 +135,11 @@ final class Section {
     }
 
     @Override
+    public boolean includeOwnLink() {
+      return sources.containsKey(name);
+    }
+
+    @Override
     public Dialer.Connection dial(String address, String ticket, Hello hello, Receiver receiver) {
       Receiver watched =
           new Receiver() {
@@ -143,7 +156,7 @@ final class Section {
               changed(nowUs);
             }
           };
-      SiteSocket socket = dialer.dial(loop, address, ticket, hello, watched, clockUs);
+      SiteSocket socket = dialer.dial(loop, sources.get(name), address, ticket, hello, watched, clockUs);
       sockets.removeIf(old -> !old.isOpen());
       sockets.add(socket);
       return socket;

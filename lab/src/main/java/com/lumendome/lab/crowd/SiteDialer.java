@@ -79,6 +79,7 @@ final class SiteDialer {
   /** Call this on {@code loop}, which then owns the socket. */
   SiteSocket dial(
       EventLoop loop,
+      @Nullable InetSocketAddress from,
       String address,
       String ticket,
       Hello hello,
@@ -121,7 +122,7 @@ final class SiteDialer {
             new WebSocketClientProtocolHandler(webSocket),
             new WebSocketFrameAggregator(SiteCodec.MAX_MESSAGE_BYTES),
             socket);
-    channel.connect(target.socket()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel.connect(target.socket(), from).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     return socket;
   }
 

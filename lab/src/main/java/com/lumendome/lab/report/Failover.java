@@ -11,14 +11,15 @@ import org.jspecify.annotations.Nullable;
  * How quickly the viewers that a fault drove from their site were served by another.
  *
  * @param neverGrantable moved viewers that left, or moved on, before the new site could grant
+ * @param needless reconnections, and moves away from a site, that no fault of that site explains
  */
 public record Failover(
-    int moved, @Nullable Percentiles resumeMs, @Nullable Percentiles grantMs, int neverGrantable) {
+    int moved, @Nullable Percentiles resumeMs, @Nullable Percentiles grantMs, int neverGrantable, int needless) {
 
   /** A viewer that dials this long after a pause or a partition has ended was not driven by it. */
   private static final long AFTERMATH_US = 3_000_000;
 
-  static Failover of(List<Move> moves, List<Fault> faults) {
+  static Failover of(List<Move> moves, List<Move> flights, List<Fault> faults) {
     Map<String, List<Fault>> bySite = faults.stream().collect(groupingBy(Fault::target));
     Distribution resumeUs = new Distribution();
     Distribution grantUs = new Distribution();
@@ -35,7 +36,23 @@ public record Failover(
               });
     }
     int moved = (int) resumeUs.count();
-    return new Failover(moved, resumeUs.inMs(), grantUs.inMs(), moved - (int) grantUs.count());
+    long needless =
+        flights.stream()
+            .filter(move -> bySite.getOrDefault(move.from(), List.of()).stream().noneMatch(fault -> explains(fault, move)))
+            .count();
+    return new Failover(moved, resumeUs.inMs(), grantUs.inMs(), moved - (int) grantUs.count(), (int) needless);
+  }
+
+  /** Unlike a cause, this may have begun before the viewer came, or during its dial. */
+  private static boolean explains(Fault fault, Move move) {
+    long sinceFaultUs = move.dialedUs() - fault.atUs();
+    return fault.atUs() <= move.resumedUs()
+        && switch (fault) {
+          case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
+          case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;
+          case Fault.Drain _ -> true;
+          default -> fault.atUs() >= move.sinceUs() - AFTERMATH_US;
+        };
   }
 
   private static boolean caused(Fault fault, Move move) {

@@ -50,7 +50,8 @@ public record Report(
       @Nullable Double peakRssMb,
       @Nullable Percentiles clearingMs,
       SiteTally.@Nullable Regrant regrantMs,
-      @Nullable Long overload) {}
+      @Nullable Long overload,
+@Nullable Wire wire) {}
 
   /** This percentage of the viewer-seconds scored {@code db} or less. */
   public record Share(double percent, double db) {}
@@ -85,7 +86,7 @@ public record Report(
             .reduce(Long::sum)
             .orElse(null),
         sites,
-        Failover.of(scores.moves(), facts.faults()),
+        Failover.of(scores.moves(), scores.flights(), facts.faults()),
         verdict == null ? null : verdict.promises(),
         distribution(all.quality().view()),
         scores.timeline().points());
@@ -110,7 +111,7 @@ public record Report(
         own.peakRssMb(),
         own.clearingMs(),
         viewers.regrant(),
-        own.overload());
+        own.overload(), own.wire());
   }
 
   private static List<Share> distribution(ViewTally view) {

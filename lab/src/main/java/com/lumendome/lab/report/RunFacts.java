@@ -36,7 +36,8 @@ public record RunFacts(
       @Nullable Double cpuCores,
       @Nullable Double peakRssMb,
       @Nullable Percentiles clearingMs,
-      @Nullable Long overload) {
-    static final Site UNKNOWN = new Site(null, null, null, null, null, null);
+      @Nullable Long overload,
+@Nullable Wire wire) {
+    static final Site UNKNOWN = new Site(null, null, null, null, null, null, null);
   }
 }

@@ -21,6 +21,7 @@ public final class Scores {
   private SortedMap<String, SiteTally> sites = new TreeMap<>();
   private Timeline timeline = new Timeline();
   private List<Move> moves = new ArrayList<>();
+  private List<Move> flights = new ArrayList<>();
 
   /** Adds up the scores that every process wrote into a run's folder. */
   public static Scores read(Path runFolder) throws IOException {
@@ -56,16 +57,26 @@ public final class Scores {
     moves.add(move);
   }
 
+  /** A viewer took its connection for lost, and got another, at the same site or elsewhere. */
+  public void fled(Move move) {
+    flights.add(move);
+  }
+
   public void add(Scores other) {
     other.sites.forEach((id, tally) -> site(id).add(tally));
     timeline.add(other.timeline);
     moves.addAll(other.moves);
+    flights.addAll(other.flights);
   }
 
   SiteTally allSites() {
     SiteTally sum = new SiteTally();
     sites.values().forEach(sum::add);
     return sum;
+  }
+
+  List<Move> flights() {
+    return flights;
   }
 
   List<Move> moves() {

@@ -118,6 +118,9 @@ record Summary(Report report) {
       text.append(": base layer ").append(ms(failover.resumeMs()));
       text.append(", grants ").append(ms(failover.grantMs())).append('\n');
     }
+    if (failover.needless() > 0) {
+      text.append(cell("  %,d times a viewer left a site that had no fault.\n", failover.needless()));
+    }
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));
     }

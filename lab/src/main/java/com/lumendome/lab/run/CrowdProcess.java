@@ -23,12 +23,11 @@ final class CrowdProcess {
   private volatile Crowd.Progress progress = new Crowd.Progress(0, 0);
 
   /** Starts as many crowds as the scenario needs. They then wait to be told when to start. */
-  static List<CrowdProcess> startAll(
-      RunPlan plan, Scenario scenario, RunFolder folder, Children children, Alarm alarm) {
+  static List<CrowdProcess> startAll(RunPlan plan, Scenario scenario, Rig rig) {
     int parts = Crowd.partsFor(scenario);
     return IntStream.rangeClosed(1, parts)
         .mapToObj(number -> new Crowd.Part(number, parts))
-        .map(part -> new CrowdProcess(plan, scenario, part, folder, children, alarm))
+        .map(part -> new CrowdProcess(plan, scenario, part, rig))
         .toList();
   }
 
@@ -36,14 +35,14 @@ final class CrowdProcess {
       RunPlan plan,
       Scenario scenario,
       Crowd.Part part,
-      RunFolder folder,
-      Children children,
-      Alarm alarm) {
+      Rig rig) {
+    RunFolder folder = rig.folder();
     List<String> command = command(plan, scenario, part, folder);
     command.add("--threads=" + Crowd.threadsFor(scenario, part, part.of()));
     command.add("--start-at=-");
+    command.addAll(rig.network().crowdOptions());
     process =
-        children.start(new ProcessBuilder(command).redirectError(folder.log(part.name()).toFile()));
+        rig.children().start(new ProcessBuilder(command).redirectError(folder.log(part.name()).toFile()));
     Thread.ofPlatform()
         .daemon()
         .start(
@@ -52,7 +51,7 @@ final class CrowdProcess {
               if (process.onExit().join().exitValue() == 0) {
                 finished = true;
               } else {
-                alarm.raise(folder.causeOfExit(part.name(), process));
+                rig.alarm().raise(folder.causeOfExit(part.name(), process));
               }
             });
   }

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.LoopbackNetwork;
 import com.lumendome.lab.run.net.Network;
@@ -17,6 +18,7 @@ import java.util.Map;
 /** The networks that {@code --network} chooses from. */
 public enum NetworkMode {
   KERNEL,
+  PACKET,
   LOOPBACK;
 
   String label() {
@@ -24,12 +26,19 @@ public enum NetworkMode {
   }
 
   /** Refuses a scenario that this network cannot play. */
-  void check(Scenario scenario) {
+  void check(Scenario scenario, RunPlan plan) {
     if (scenario.nodes().size() > KernelNetwork.MAX_NODES) {
       throw new BadInputException(
           "a run on one machine has at most " + KernelNetwork.MAX_NODES + " nodes");
     }
+    if (plan.slowdown() != 1 && this != KERNEL) {
+      throw new BadInputException("--slowdown needs the kernel network; see docs/running.md");
+    }
+    if (this != PACKET) {
+      scenario.refuseLinkConditions("the " + label() + " network");
+    }
     if (this == LOOPBACK) {
+      scenario.refuseQueues("the loopback network");
       checkLoopback(scenario);
     }
   }
@@ -61,7 +70,8 @@ public enum NetworkMode {
       linkBitsPerS.put(site.id(), Math.max(1_000, Math.round(mbps * 1e6)));
     }
     return switch (this) {
-      case KERNEL -> new KernelNetwork(scenario.nodes(), linkBitsPerS, plan.slowdown(), children);
+      case KERNEL -> new KernelNetwork(scenario, linkBitsPerS, plan.slowdown(), null, children);
+      case PACKET -> new KernelNetwork(scenario, linkBitsPerS, 1, new PacketPaths(scenario), children);
       case LOOPBACK -> new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
     };
   }

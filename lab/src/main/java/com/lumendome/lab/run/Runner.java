@@ -55,7 +55,7 @@ public final class Runner {
     this.folder = new RunFolder(out);
     this.listener = listener;
     this.cores = CoreShares.onThisMachine(scenario);
-    mode.check(staged);
+    mode.check(staged, plan);
   }
 
   public Outcome run() throws IOException, InterruptedException {
@@ -109,6 +109,7 @@ public final class Runner {
     LinkAudit audit = LinkAudit.of(seen.traffic(), CrowdFacts.read(folder.root()));
     audit.write(folder.root());
     finish.note(audit.summary());
+    finish.note(rig.network().notes());
     finish.readBack(rig.cluster(), store -> rig.node(store).running());
     // In good order, so that each site writes the end of its record.
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

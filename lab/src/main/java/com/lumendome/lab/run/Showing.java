@@ -47,7 +47,7 @@ final class Showing {
     this.rig = rig;
     this.listener = listener;
     listener.step("Getting " + scenario.viewers().size() + " viewers ready");
-    crowds = CrowdProcess.startAll(plan, scenario, rig.folder(), rig.children(), rig.alarm());
+    crowds = CrowdProcess.startAll(plan, scenario, rig);
   }
 
   Seen play() throws IOException, InterruptedException {
@@ -60,6 +60,7 @@ final class Showing {
     try (SiteMeters meters = new SiteMeters(scenario, rig)) {
       zeroNs = System.nanoTime() + LEAD.toNanos();
       Instant start = Instant.now().plus(LEAD);
+      rig.network().start(zeroNs);
       for (CrowdProcess crowd : crowds) {
         crowd.startAt(start);
       }

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.report.Wire;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.net.Network;
@@ -102,7 +103,8 @@ final class SiteMeters implements AutoCloseable {
       return watch.facts(
           Json.rounded(shaper.wireBytes() * 8 / 1e9 / seconds, 4),
           atEnd.coresSince(atStart, seconds),
-          atEnd.peakRssMb());
+          atEnd.peakRssMb(),
+ new Wire(network.peakShare(site), shaper.drops()));
     }
   }
 }

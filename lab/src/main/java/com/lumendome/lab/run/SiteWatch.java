@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.report.Wire;
 import com.lumendome.lab.report.Percentiles;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.node.NodeStatus;
@@ -36,9 +37,9 @@ final class SiteWatch {
 
   /** The site's own figures, with those that were measured from outside. */
   RunFacts.Site facts(
-      @Nullable Double sentGbps, @Nullable Double cpuCores, @Nullable Double peakRssMb) {
+      @Nullable Double sentGbps, @Nullable Double cpuCores, @Nullable Double peakRssMb, @Nullable Wire wire) {
     return new RunFacts.Site(
-        peakViewers(), sentGbps, cpuCores, peakRssMb, clearingMs(), overload());
+        peakViewers(), sentGbps, cpuCores, peakRssMb, clearingMs(), overload(), wire);
   }
 
   /** What its caches have had from origins and neighbors. */

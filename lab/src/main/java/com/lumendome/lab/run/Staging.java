@@ -57,6 +57,8 @@ public final class Staging {
       throws IOException {
     Scenario staged = Rehearsal.withSite(plan.checkedScenario());
     staged.refuseCores("a run on separate machines");
+    staged.refuseLinkConditions("a run on separate machines");
+    staged.refuseQueues("a run on separate machines");
     var places = placement.places(staged.nodes());
     RunFolder folder = new RunFolder(out);
     try (Closeable _ = folder.claim()) {
@@ -165,7 +167,7 @@ public final class Staging {
       for (Scenario.Site site : scenario.sites()) {
         SiteWatch watch = new SiteWatch(site.id(), operator);
         watch.poll();
-        sites.put(site.id(), watch.facts(null, null, null));
+        sites.put(site.id(), watch.facts(null, null, null, null));
       }
     }
     Json.MAPPER.writeValue(folder.root().resolve("sites.json"), sites);

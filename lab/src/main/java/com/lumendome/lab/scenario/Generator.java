@@ -28,6 +28,8 @@ final class Generator {
   private static final int MAX_HEADS = 2_400;
 
   private final Recipe recipe;
+  private final LinkRecipe links;
+  private final SplittableRandom linkRandom;
   private final long durationUs;
   private final List<Show> shows = new ArrayList<>();
   private final List<Site> sites = new ArrayList<>();
@@ -38,6 +40,8 @@ final class Generator {
 
   Generator(YamlValue block, long seed, long durationUs) {
     this.recipe = Recipe.read(block, durationUs);
+    this.links = LinkRecipe.read(block);
+    this.linkRandom = new SplittableRandom(~seed);
     this.durationUs = durationUs;
     // Apart, so that changing the history, say, changes nothing else.
     SplittableRandom random = new SplittableRandom(seed);
@@ -139,12 +143,12 @@ final class Generator {
   private List<Site> makeSites(YamlValue block, SplittableRandom random) {
     int count = recipe.sites();
     double usualMbps = count == 1 ? recipe.viewers() * Site.MBPS_PER_VIEWER : SITE_LINK_MBPS;
-    Range links = recipe.siteLinkMbps().orElse(new Range(usualMbps, usualMbps));
+    Range rates = recipe.siteLinkMbps().orElse(new Range(usualMbps, usualMbps));
     int real = recipe.realSizeSites();
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
-      Range link = i < real ? recipe.realSizeLinkMbps().orElse(links) : links;
-      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real, recipe.coresOf(i)));
+      Range link = i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates;
+      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real, recipe.coresOf(i), ScenarioReader.queueUs(block)));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());
@@ -217,6 +221,7 @@ final class Generator {
         durationUs - joinUs,
         recipe.linkMbps().draw(random),
         Math.round(recipe.rttMs().draw(random) * 1_000),
-        sitting.trace());
+        sitting.trace(),
+        links.draw(viewers.size(), recipe.linkMbps(), durationUs - joinUs, linkRandom));
   }
 }

@@ -1,5 +1,8 @@
 package com.lumendome.lab.scenario;
 
+import java.util.Objects;
+import com.lumendome.lab.link.LinkTrace;
+import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SiteSpec;
@@ -51,14 +54,17 @@ public record Scenario(
    *
    * @param realSize whether it is exempt from the byte scale, as its neighbors and shows then are
    * @param cores how many its edge has to itself; if empty, it shares the rest of the run's
+   * @param queueUs the longest that a packet waits for the link before it is dropped
    */
   public record Site(
-      String id, double linkMbps, List<String> neighbors, boolean realSize, OptionalInt cores) {
+      String id, double linkMbps, List<String> neighbors, boolean realSize, OptionalInt cores, long queueUs) {
+    public static final long USUAL_QUEUE_US = 100_000;
+
     /** A site normally admits one viewer for this much of its link. */
     public static final double MBPS_PER_VIEWER = SiteSpec.MBPS_A_VIEWER;
 
     public Site(String id, double linkMbps, List<String> neighbors) {
-      this(id, linkMbps, neighbors, false, OptionalInt.empty());
+      this(id, linkMbps, neighbors, false, OptionalInt.empty(), USUAL_QUEUE_US);
     }
 
     public int capacity() {
@@ -71,6 +77,7 @@ public record Scenario(
    *
    * @param site the viewer's home site
    * @param startUs the media position that is due {@link #STARTUP_US} after {@code joinUs}
+   * @param linkMbps of a link with a trace, the mean
    */
   public record Viewer(
       String id,
@@ -81,7 +88,16 @@ public record Scenario(
       long watchUs,
       double linkMbps,
       long rttUs,
-      TraceSource trace) {}
+      TraceSource trace,
+      LinkConditions conditions) {
+    public Viewer {
+      linkMbps = conditions.trace() == null ? linkMbps : conditions.trace().meanMbps();
+    }
+
+    public Viewer(String id, String site, String show, long joinUs, long startUs, long watchUs, double linkMbps, long rttUs, TraceSource trace) {
+      this(id, site, show, joinUs, startUs, watchUs, linkMbps, rttUs, trace, LinkConditions.CLEAN);
+    }
+  }
 
   /**
    * The limits of each site's cache, where the scenario sets them.
@@ -161,6 +177,44 @@ public record Scenario(
   /** A viewer's own link as it is shaped, after the byte scale. */
   public double scaledMbps(Viewer viewer) {
     return viewer.linkMbps() * byteScaleOf(show(viewer.show()));
+  }
+
+  /** The round trip between a viewer and a site that serves it. */
+  public long roundTripUs(Viewer viewer, String site) {
+    return viewer.rttUs();
+  }
+
+  /** A new model of a viewer's own link, for packets to cross. */
+  public AccessLink accessLink(Viewer viewer) {
+    LinkConditions conditions = viewer.conditions();
+    return new AccessLink(
+        Objects.requireNonNullElse(conditions.trace(), LinkTrace.steady(viewer.linkMbps())),
+        viewer.joinUs(),
+        byteScaleOf(show(viewer.show())),
+        conditions.lossPct(),
+        seed << Integer.SIZE ^ viewer.id().hashCode());
+  }
+
+  /** For a {@code mode} that does not apply viewers' links to their packets. */
+  public void refuseLinkConditions(String mode) {
+    for (Viewer viewer : viewers) {
+      if (!viewer.conditions().clean()) {
+        throw new BadInputException(
+            "%s has 'loss_pct' or a link trace, which %s cannot produce; use 'lumen run --network packet'"
+                .formatted(viewer.id(), mode));
+      }
+    }
+  }
+
+  /** For a {@code mode} that has no say in the queue of a site's link. */
+  public void refuseQueues(String mode) {
+    for (Site site : sites) {
+      if (site.queueUs() != Site.USUAL_QUEUE_US) {
+        throw new BadInputException(
+            "%s has 'queue_ms', which %s cannot produce; use 'lumen run --network packet'"
+                .formatted(site.id(), mode));
+      }
+    }
   }
 
   /** For a {@code mode} that cannot give an edge cores of its own. */

@@ -1,5 +1,10 @@
 package com.lumendome.lab.scenario;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.io.Writer;
+import com.lumendome.lab.link.LinkTraceFiles;
+import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.heads.TraceFiles;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.scenario.Scenario.Show;
@@ -45,13 +50,14 @@ public final class ScenarioFiles {
     yaml.append("sites:\n");
     for (Site site : scenario.sites()) {
       yaml.append(
-          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s}\n"
+          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s}\n"
               .formatted(
                   site.id(),
                   plain(BigDecimal.valueOf(site.linkMbps())),
                   site.neighbors(),
                   realSize(site.realSize()),
-                  site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : ""));
+                  site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : "",
+ site.queueUs() == Site.USUAL_QUEUE_US ? "" : ", queue_ms: " + site.queueUs() / 1e3));
     }
     writeViewers(scenario, folder.resolve("viewers.csv"))
         .forEach((trace, name) -> files.put(name, trace));
@@ -68,16 +74,19 @@ public final class ScenarioFiles {
   private static Map<TraceSource, String> writeViewers(Scenario scenario, Path file)
       throws IOException {
     Map<TraceSource, String> names = new HashMap<>();
+    Map<LinkTrace, String> linkNames = new HashMap<>();
     try (CSVPrinter out =
         CSVFormat.DEFAULT
             .builder()
             .setRecordSeparator('\n')
             .get()
             .print(Files.newBufferedWriter(file))) {
-      out.printRecord(
-          "viewer", "site", "show", "join_s", "start_s", "watch_s", "link_mbps", "rtt_ms", "trace");
+      boolean clean = scenario.viewers().stream().allMatch(viewer -> viewer.conditions().clean());
+      List<String> header = new ArrayList<>(ViewersFile.COLUMNS);
+      header.addAll(clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s"));
+      out.printRecord(header);
       for (Viewer viewer : scenario.viewers()) {
-        out.printRecord(
+        List<String> cells = new ArrayList<>(List.of(
             viewer.id(),
             viewer.site(),
             viewer.show(),
@@ -86,10 +95,34 @@ public final class ScenarioFiles {
             plain(BigDecimal.valueOf(viewer.watchUs(), 6)),
             plain(BigDecimal.valueOf(viewer.linkMbps())),
             plain(BigDecimal.valueOf(viewer.rttUs(), 3)),
-            names.computeIfAbsent(viewer.trace(), _ -> "traces/" + viewer.id() + ".csv"));
+            names.computeIfAbsent(viewer.trace(), _ -> "traces/" + viewer.id() + ".csv")));
+        if (!clean) {
+          cells.addAll(linkCells(viewer, linkNames, file));
+        }
+        out.printRecord(cells);
       }
     }
     return names;
+  }
+
+  /** Writes the viewer's link trace beside {@code viewersFile}, unless it has a name already. */
+  private static List<String> linkCells(Viewer viewer, Map<LinkTrace, String> names, Path viewersFile)
+      throws IOException {
+    String lossPct = plain(BigDecimal.valueOf(viewer.conditions().lossPct()));
+    LinkTrace trace = viewer.conditions().trace();
+    if (trace == null) {
+      return List.of(lossPct, "", "");
+    }
+    String name = names.get(trace.startingAt(0));
+    if (name == null) {
+      name = "links/" + viewer.id() + (trace.dropsAtZero() ? ".csv" : ".down");
+      names.put(trace.startingAt(0), name);
+      Files.createDirectories(viewersFile.resolveSibling("links"));
+      try (Writer out = Files.newBufferedWriter(viewersFile.resolveSibling(name))) {
+        LinkTraceFiles.write(trace, out);
+      }
+    }
+    return List.of(lossPct, name, plain(BigDecimal.valueOf(trace.startUs(), 6)));
   }
 
   private static void write(TraceSource trace, Path file) {

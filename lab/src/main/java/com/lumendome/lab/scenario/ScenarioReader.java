@@ -140,7 +140,7 @@ public final class ScenarioReader {
   private static List<Site> sites(YamlValue list, Backend backend) {
     Map<String, YamlValue> byId = new HashMap<>();
     for (YamlValue site : list.items()) {
-      site.only("id", "link_mbps", "neighbors", "real_size", "cores");
+      site.only("id", "link_mbps", "neighbors", "real_size", "cores", "queue_ms");
       YamlValue id = site.get("id");
       if (backend.nodes().contains(id.text()) || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
@@ -171,7 +171,15 @@ public final class ScenarioReader {
         positive(site.get("link_mbps"), MAX_LINK_MBPS),
         List.copyOf(neighbors),
         realSize(site),
-        site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny());
+        site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny(),
+        queueUs(site));
+  }
+
+  static long queueUs(YamlValue siteOrRecipe) {
+    return siteOrRecipe
+        .find("queue_ms")
+        .map(ms -> Math.round(ms.number(1, 2_000) * 1e3))
+        .orElse(Site.USUAL_QUEUE_US);
   }
 
   private static boolean realSize(YamlValue showOrSite) {

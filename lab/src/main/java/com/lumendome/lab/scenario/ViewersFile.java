@@ -1,5 +1,8 @@
 package com.lumendome.lab.scenario;
 
+import org.jspecify.annotations.Nullable;
+import com.lumendome.lab.link.LinkTraceFiles;
+import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.csv.CsvTable;
 import com.lumendome.lab.csv.Row;
 import com.lumendome.lab.heads.TraceSource;
@@ -21,7 +24,7 @@ import java.util.stream.Collectors;
 
 /** Reads a scenario's table of viewers. */
 final class ViewersFile {
-  private static final List<String> COLUMNS =
+  static final List<String> COLUMNS =
       List.of(
           "viewer", "site", "show", "join_s", "start_s", "watch_s", "link_mbps", "rtt_ms", "trace");
   private static final int MAX_VIEWERS = 1_000_000;
@@ -34,6 +37,7 @@ final class ViewersFile {
   private final Map<String, Site> sites;
   private final Map<String, Long> lineOfViewer = new HashMap<>();
   private final Map<String, TraceSource> traces = new HashMap<>();
+  private final Map<String, LinkTrace> linkTraces = new HashMap<>();
 
   /** Trace paths are relative to {@code folder}, which is the scenario's. */
   ViewersFile(Path folder, long durationUs, List<Show> shows, List<Site> sites) {
@@ -75,16 +79,33 @@ final class ViewersFile {
       throw row.error("start_s " + row.text("start_s") + " is not before the end of the show");
     }
     long watchUs = microseconds(row, "watch_s");
-    double linkMbps = row.number("link_mbps", 0, ScenarioReader.MAX_LINK_MBPS);
+    LinkTrace linkTrace = linkTrace(row);
+    double linkMbps =
+        linkTrace == null ? row.number("link_mbps", 0, ScenarioReader.MAX_LINK_MBPS) : linkTrace.meanMbps();
+    double lossPct =
+        row.text("loss_pct").isEmpty() ? 0 : row.number("loss_pct", 0, LinkConditions.MAX_LOSS_PCT);
     if (watchUs == 0 || linkMbps == 0) {
       throw row.error((watchUs == 0 ? "watch_s" : "link_mbps") + " should be above 0");
     }
     long rttUs = Math.round(row.number("rtt_ms", 0, MAX_RTT_MS) * 1e3);
-    TraceSource trace = traces.computeIfAbsent(row.text("trace"), path -> trace(row, path));
+    TraceSource trace = traces.computeIfAbsent(row.text("trace"), path -> new TraceSource.File(file(row, path)));
     if (show.history().contains(trace)) {
       throw row.error("the trace " + row.text("trace") + " is also in the show's history");
     }
-    return new Viewer(name, site, show.id(), joinUs, startUs, watchUs, linkMbps, rttUs, trace);
+    return new Viewer(name, site, show.id(), joinUs, startUs, watchUs, linkMbps, rttUs, trace, new LinkConditions(lossPct, linkTrace));
+  }
+
+  private @Nullable LinkTrace linkTrace(Row row) {
+    boolean hasStart = !row.text("link_start_s").isEmpty();
+    if (row.text("link_trace").isEmpty()) {
+      if (hasStart) {
+        throw row.error("link_start_s needs a link_trace");
+      }
+      return null;
+    }
+    return linkTraces
+        .computeIfAbsent(row.text("link_trace"), path -> LinkTraceFiles.read(file(row, path)))
+        .startingAt(hasStart ? microseconds(row, "link_start_s") : 0);
   }
 
   private String name(Row row) {
@@ -105,11 +126,11 @@ final class ViewersFile {
     return name;
   }
 
-  private TraceSource trace(Row row, String path) {
+  private Path file(Row row, String path) {
     try {
       Path file = ScenarioReader.resolve(folder, path);
       if (Files.isRegularFile(file)) {
-        return new TraceSource.File(file);
+        return file;
       }
       throw row.error("there is no trace file '" + path + "' in " + folder);
     } catch (InvalidPathException e) {

@@ -130,7 +130,7 @@ final class SiteProgram implements Program, SiteLog {
   RunFacts.Site finish() {
     stop();
     double gbps = sentWireBytes * 8 / 1e3 / world.scenario().durationUs();
-    return new RunFacts.Site(peakViewers, Json.rounded(gbps, 6), null, null, null, overload);
+    return new RunFacts.Site(peakViewers, Json.rounded(gbps, 6), null, null, null, overload, null);
   }
 
   private static RecordFile openLog(Path runFolder, SiteConfig config) {

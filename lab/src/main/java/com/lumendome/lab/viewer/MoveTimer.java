@@ -21,7 +21,7 @@ final class MoveTimer implements Witness {
   private long sinceUs;
   private @Nullable Move awaitingSeat;
 
-  private record Attempt(String site, long dialedUs, int baseFrom, boolean bufferFull) {}
+  private record Attempt(String site, long dialedUs, int baseFrom, boolean bufferFull, boolean planned) {}
 
   MoveTimer(Scores scores) {
     this.scores = scores;
@@ -32,7 +32,7 @@ final class MoveTimer implements Witness {
     int buffered = hello.playhead().baseFrom() - hello.playhead().positionMs() / Grid.SEGMENT_MS;
     attempts.put(
         connection,
-        new Attempt(site, nowUs, hello.playhead().baseFrom(), buffered >= hello.bufferSegments()));
+        new Attempt(site, nowUs, hello.playhead().baseFrom(), buffered >= hello.bufferSegments(), hello.need() == Hello.Need.NEWCOMER && !site.equals(this.site)));
   }
 
   @Override
@@ -73,6 +73,9 @@ final class MoveTimer implements Witness {
   }
 
   private void serve(int connection, Attempt attempt, long nowUs) {
+    if (site != null && !attempt.planned()) {
+      scores.fled(new Move(site, sinceUs, attempt.dialedUs(), nowUs, null));
+    }
     if (site != null && !site.equals(attempt.site())) {
       left(nowUs);
       awaitingSeat = new Move(site, sinceUs, attempt.dialedUs(), nowUs, null);

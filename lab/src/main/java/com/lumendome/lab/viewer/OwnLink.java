@@ -47,8 +47,9 @@ final class OwnLink implements Dialer {
     this.stage = stage;
     this.sockets = sockets;
     this.witness = witness;
-    down = new Line(stage.scenario().scaledMbps(viewer));
-    roundTripUs = viewer.rttUs();
+    boolean included = sockets.includeOwnLink();
+    down = new Line(included ? Double.POSITIVE_INFINITY : stage.scenario().scaledMbps(viewer));
+    roundTripUs = included ? 0 : viewer.rttUs();
     delayUs = Math.max(0, roundTripUs / 2 - stage.networkDelayUs());
   }
 

@@ -12,6 +12,11 @@ public interface Sockets {
   /** Starts to connect. The receiver must not be called from within this call. */
   Dialer.Connection dial(String address, String ticket, Hello hello, Receiver receiver);
 
+  /** Whether the network applies the viewer's own link and round trip, which it then leaves out. */
+  default boolean includeOwnLink() {
+    return false;
+  }
+
   /** Takes what comes out of one socket. After a call, look at the viewer's wake time again. */
   interface Receiver {
     /** The viewer keeps the message, payload included, for as long as it likes. */

@@ -1,5 +1,7 @@
 package com.lumendome.lab.viewer;
 
+import com.lumendome.media.Decimals;
+import com.lumendome.lab.link.LinkTrace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.lab.scenario.Scenario;
@@ -26,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 /** Writes one player's lines of docs/record.md. */
 final class ViewerRecord implements Witness {
   private static final int BLOCK_CHARS = 4_000;
+
+  /** A link trace is recorded in steps no shorter than this. */
+  private static final long RATE_US = 50_000;
+
   private static final HexFormat HEX = HexFormat.of();
 
   private final RecordFile file;
@@ -43,7 +49,7 @@ final class ViewerRecord implements Witness {
   private long pieceBytes;
 
   /** Names the player {@code player}, which must be unique in the run. */
-  ViewerRecord(RecordFile file, String player, Scenario.Viewer viewer, Digest show) {
+  ViewerRecord(RecordFile file, String player, Scenario.Viewer viewer, Digest show, long leaveUs) {
     this.file = file;
     this.player = name(player);
     String linkMbps = BigDecimal.valueOf(viewer.linkMbps()).toPlainString();
@@ -53,6 +59,12 @@ final class ViewerRecord implements Witness {
     long joinUs = viewer.joinUs();
     line("clock", joinUs).add(file.runUs(joinUs)).end();
     line("start", joinUs).add(joinUs + Scenario.STARTUP_US).add(viewer.startUs()).end();
+    LinkTrace trace = viewer.conditions().trace();
+    if (trace != null) {
+      for (LinkTrace.Step step : trace.steps(leaveUs - joinUs, RATE_US)) {
+        line("rate", joinUs + step.atUs()).add(Decimals.plain(step.mbps())).end();
+      }
+    }
   }
 
   @Override

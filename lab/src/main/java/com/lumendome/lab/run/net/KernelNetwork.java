@@ -1,5 +1,8 @@
 package com.lumendome.lab.run.net;
 
+import org.jspecify.annotations.Nullable;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Fault;
@@ -27,14 +30,15 @@ import tools.jackson.databind.json.JsonMapper;
  *              vN ================ [tbf] viewers    (sites only)
  * </pre>
  *
- * No namespace has a name: each lasts as long as the processes in it, so none can be left behind.
+ * With {@link PacketPaths}, the line from {@code vN} to {@code viewers} runs through this process.
+ *
+ * <p>No namespace has a name: each lasts as long as the processes in it, so none can be left behind.
  */
 public final class KernelNetwork implements Network {
   /** A Linux bridge has 1,023 ports. */
   public static final int MAX_NODES = 1_000;
 
   private static final String CROWD_ADDRESS = "10.2.255.254";
-  private static final int QUEUE_MS = 100;
 
   /** Reno, since BBR's pacing timers cost a sender of thousands of flows several cores. */
   private static final String TUNE_TCP =
@@ -46,22 +50,35 @@ public final class KernelNetwork implements Network {
       echo 10000 65000 >ipv4/ip_local_port_range
       """;
 
+  /** Linux's default. A new namespace has all the others, but takes this one from the machine. */
+  private static final String STOCK_TCP =
+      "ip route replace %s dev viewers congctl cubic\n".formatted(PacketPaths.VIEWERS_NETWORK);
+
+  /** Room for a whole tick of a fast site, which the pump then reads. */
+  private static final int TUN_PACKETS = 65_536;
+
   /** A node's namespace, which lasts while {@code holder} runs. */
   private record Machine(int number, Process holder, boolean site) {}
 
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<String, Runnable> poweredOff = new ConcurrentHashMap<>();
   private final AtomicInteger cuts = new AtomicInteger();
+  private final Scenario scenario;
   private final double slowdown;
+  private final @Nullable PacketPaths paths;
 
   /**
    * Builds the network. The process must be in a namespace of its own: see {@link OwnNamespace}.
    *
    * @param linkBitsPerS of each site's viewer link
    * @param slowdown how much slower the nodes' clocks run than the kernel's
+   * @param paths null to shape with {@code tbf}, and leave viewers' links to the crowds
    */
   public KernelNetwork(
-      List<String> nodes, Map<String, Long> linkBitsPerS, double slowdown, Children children) {
+      Scenario scenario, Map<String, Long> linkBitsPerS, double slowdown, @Nullable PacketPaths paths, Children children) {
+    this.scenario = scenario;
+    this.paths = paths;
+    List<String> nodes = scenario.nodes();
     this.slowdown = slowdown;
     OwnNamespace.requireEmpty();
     for (String node : nodes) {
@@ -70,7 +87,7 @@ public final class KernelNetwork implements Network {
       machines.put(node, new Machine(machines.size(), holder, linkBitsPerS.containsKey(node)));
     }
     machines.values().forEach(KernelNetwork::awaitNamespace);
-    wireHub(nodes);
+    wireHub(nodes, linkBitsPerS);
     nodes.parallelStream().forEach(node -> wire(node, linkBitsPerS.getOrDefault(node, 0L)));
   }
 
@@ -84,24 +101,31 @@ public final class KernelNetwork implements Network {
     }
   }
 
-  private void wireHub(List<String> nodes) {
+  private void wireHub(List<String> nodes, Map<String, Long> linkBitsPerS) {
     StringBuilder links =
         new StringBuilder(
             """
             link set lo up
             address add %s/32 dev lo
+            route add local %s dev lo
             link add name hub up type bridge
             address add 10.1.255.254/16 dev hub
             """
-                .formatted(CROWD_ADDRESS));
+                .formatted(CROWD_ADDRESS, PacketPaths.VIEWERS_NETWORK));
     for (String node : nodes) {
       Machine machine = machine(node);
       long pid = machine.holder().pid();
       int n = machine.number();
       links.append(
           "link add c%d up master hub type veth peer cluster netns %d\n".formatted(n, pid));
-      if (machine.site()) {
+      if (paths != null && paths.carries(node)) {
+        paths.connect(node, linkBitsPerS.getOrDefault(node, 0L), "t" + n, "v" + n);
+        links.append("link set v%d txqueuelen %d up\n".formatted(n, TUN_PACKETS));
+        links.append("link set t%d txqueuelen %d netns %d name viewers\n".formatted(n, TUN_PACKETS, pid));
+      } else if (machine.site()) {
         links.append("link add v%d up type veth peer viewers netns %d\n".formatted(n, pid));
+      }
+      if (machine.site()) {
         links.append(
             "route add %s dev v%d src %s\n"
                 .formatted(place(node).viewers().host(), n, CROWD_ADDRESS));
@@ -121,24 +145,37 @@ public final class KernelNetwork implements Network {
         """
             .formatted(place(node).cluster().host());
     if (machine(node).site()) {
-      // A millisecond of burst covers late timers, and must hold a few packets on the slowest link.
-      long burstBytes = Math.max(linkBitsPerS / 8_000, 8_192);
       script +=
           """
           ip -batch - <<END
           link set viewers up
           address add %2$s peer %1$s dev viewers
           END
-          tc qdisc add dev viewers root tbf rate %3$dbit burst %4$d latency %5$dms
           """
               .formatted(
                   CROWD_ADDRESS,
-                  place(node).viewers().host(),
-                  Math.round(linkBitsPerS / slowdown),
-                  burstBytes,
-                  Math.round(QUEUE_MS * slowdown));
+                  place(node).viewers().host());
     }
-    Tool.run(launcher(node), script + TUNE_TCP);
+    if (sharedLink(node) != null) {
+      script += STOCK_TCP;
+    } else {
+      script += (machine(node).site() ? tbf(node, linkBitsPerS) : "") + TUNE_TCP;
+    }
+    Tool.run(launcher(node), script);
+  }
+
+  private String tbf(String site, long linkBitsPerS) {
+    // A millisecond of burst covers late timers, and must hold a few packets on the slowest link.
+    long burstBytes = Math.max(linkBitsPerS / 8_000, 8_192);
+    return "tc qdisc add dev viewers root tbf rate %dbit burst %d latency %dus\n"
+        .formatted(
+            Math.round(linkBitsPerS / slowdown),
+            burstBytes,
+            Math.round(scenario.site(site).queueUs() * slowdown));
+  }
+
+  private @Nullable SharedLink sharedLink(String site) {
+    return paths == null ? null : paths.sharedLink(site);
   }
 
   @Override
@@ -212,6 +249,10 @@ public final class KernelNetwork implements Network {
 
   @Override
   public Counters counters(String site) {
+    SharedLink shared = sharedLink(site);
+    if (shared != null) {
+      return new Counters(shared.wireBytes(), shared.packets(), shared.wire().drops());
+    }
     String json = Tool.run(launcher(site), "tc -statistics -json qdisc show dev viewers");
     JsonNode tbf = JsonMapper.shared().readTree(json).path(0);
     return new Counters(
@@ -219,7 +260,33 @@ public final class KernelNetwork implements Network {
   }
 
   @Override
+  public @Nullable Double peakShare(String site) {
+    SharedLink shared = sharedLink(site);
+    return shared == null ? null : shared.wire().peakShare();
+  }
+
+  @Override
+  public void start(long zeroNs) {
+    if (paths != null) {
+      paths.start(zeroNs);
+    }
+  }
+
+  @Override
+  public List<String> crowdOptions() {
+    return paths == null ? List.of() : List.of("--packet-network");
+  }
+
+  @Override
+  public String notes() {
+    return paths == null ? "" : paths.notes();
+  }
+
+  @Override
   public void close() {
+    if (paths != null) {
+      paths.close();
+    }
     machines.values().forEach(machine -> machine.holder().destroyForcibly());
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run.net;
 
+import org.jspecify.annotations.Nullable;
 import com.lumendome.lab.scenario.Fault;
 import java.util.List;
 
@@ -40,6 +41,24 @@ public interface Network extends AutoCloseable {
   Runnable isolate(Fault.Isolate fault);
 
   Counters counters(String site);
+
+  /** The most that the site has offered its link in 100 ms of the showing, if that can be seen. */
+  default @Nullable Double peakShare(String site) {
+    return null;
+  }
+
+  /** A showing begins at this {@link System#nanoTime}. */
+  default void start(long zeroNs) {}
+
+  /** What a crowd must be told. */
+  default List<String> crowdOptions() {
+    return List.of();
+  }
+
+  /** Lines for the run's summary. */
+  default String notes() {
+    return "";
+  }
 
   @Override
   void close();

@@ -1,0 +1,148 @@
+package com.lumendome.lab.run.net;
+
+import java.util.Locale;
+import com.lumendome.lab.crowd.Rehearsal;
+import io.netty.util.NetUtil;
+import static com.lumendome.lab.link.AccessLink.LOST;
+
+import com.lumendome.lab.link.AccessLink;
+import com.lumendome.lab.link.SharedLink;
+import com.lumendome.lab.scenario.Scenario;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.net.InetAddress;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The way of IP packets between sites and viewers, through this process.
+ *
+ * <pre>
+ * down:  site -> its shared link -> half the round trip -> the viewer's queue and rate -> loss
+ * up:    viewer -> loss -> half the round trip -> site
+ * </pre>
+ *
+ * A viewer is known by its address. Packets of any other address meet only the shared link.
+ */
+public final class PacketPaths implements AutoCloseable {
+  /** Viewer N of the scenario has the Nth address after this network's first. */
+  static final String VIEWERS_NETWORK = "10.128.0.0/9";
+
+  private static final int FIRST_VIEWER = 0x0a80_0001;
+  private static final int ETHERNET_BYTES = 14;
+  private static final int SOURCE_OFFSET = 12;
+  private static final int DESTINATION_OFFSET = 16;
+  private static final ValueLayout.OfInt IP_ADDRESS =
+      ValueLayout.JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final Scenario scenario;
+  private final Map<String, SharedLink> sharedLinks = new ConcurrentHashMap<>();
+  private final List<TunDevice> devices = new ArrayList<>();
+  private final List<PacketPump> pumps = new ArrayList<>();
+  private volatile Viewers viewers = new Viewers(0, List.of());
+
+  /** The viewers' links, for one showing that starts at {@code zeroUs}. */
+  private record Viewers(long zeroUs, List<AccessLink> links) {}
+
+  public PacketPaths(Scenario scenario) {
+    this.scenario = scenario;
+  }
+
+  /** The address that the scenario's viewer of this index dials from. */
+  public static InetAddress addressOf(int viewer) {
+    return InetAddress.ofLiteral(NetUtil.intToIpAddress(FIRST_VIEWER + viewer));
+  }
+
+  /** A crowd rehearses at a rate that is too high for this, and has no need of it. */
+  boolean carries(String site) {
+    return scenario.isSite(site) && !site.equals(Rehearsal.SITE);
+  }
+
+  /** Makes the two ends of a site's link, as devices of these names. */
+  void connect(String site, long bitsPerS, String siteDevice, String viewersDevice) {
+    SharedLink shared = new SharedLink((double) bitsPerS, scenario.site(site).queueUs());
+    TunDevice siteEnd = new TunDevice(siteDevice, TunDevice.Kind.IP);
+    TunDevice viewersEnd = new TunDevice(viewersDevice, TunDevice.Kind.IP);
+    SitePaths paths = new SitePaths(site, shared);
+    sharedLinks.put(site, shared);
+    devices.addAll(List.of(siteEnd, viewersEnd));
+    pumps.add(new PacketPump(siteEnd, viewersEnd, paths::down));
+    pumps.add(new PacketPump(viewersEnd, siteEnd, paths::up));
+  }
+
+  /** Starts the viewers' links, for a showing that begins at this {@link System#nanoTime}. */
+  void start(long zeroNs) {
+    sharedLinks.values().forEach(SharedLink::startMeasuring);
+    viewers =
+        new Viewers(zeroNs / 1_000, scenario.viewers().stream().map(scenario::accessLink).toList());
+  }
+
+  @Nullable SharedLink sharedLink(String site) {
+    return sharedLinks.get(site);
+  }
+
+  /** Says how faithful the paths were, which depends on the CPU that the run had. */
+  String notes() {
+    PacketPump.Punctuality all = pumps.stream()
+        .map(PacketPump::punctuality)
+        .reduce(new PacketPump.Punctuality(0, 0), PacketPump.Punctuality::plus);
+    return String.format(Locale.ROOT, "The packet network carried %,d packets, %.2f%% of them over 5 ms late.%n", all.packets(), 100.0 * all.late() / Math.max(1, all.packets()));
+  }
+
+  @Override
+  public void close() {
+    pumps.parallelStream().forEach(PacketPump::close);
+    devices.forEach(TunDevice::close);
+  }
+
+  /** The paths between one site and every viewer. */
+  private final class SitePaths {
+    private final SharedLink shared;
+
+    /** For each viewer. */
+    private final long[] oneWayUs;
+
+    SitePaths(String site, SharedLink shared) {
+      this.shared = shared;
+      oneWayUs =
+          scenario.viewers().stream()
+              .mapToLong(viewer -> scenario.roundTripUs(viewer, site) / 2)
+              .toArray();
+    }
+
+    long down(MemorySegment packet, int length, long nowUs) {
+      if (!isIpv4(packet)) {
+        return LOST;
+      }
+      long leftUs = shared.offer(length + ETHERNET_BYTES, nowUs);
+      Viewers all = viewers;
+      int viewer = packet.get(IP_ADDRESS, DESTINATION_OFFSET) - FIRST_VIEWER;
+      if (leftUs == LOST || viewer < 0 || viewer >= all.links.size()) {
+        return leftUs;
+      }
+      long reachedUs = leftUs + oneWayUs[viewer] - all.zeroUs;
+      long crossedUs = all.links.get(viewer).down(length + ETHERNET_BYTES, reachedUs);
+      return crossedUs == LOST ? LOST : crossedUs + all.zeroUs;
+    }
+
+    long up(MemorySegment packet, int length, long nowUs) {
+      if (!isIpv4(packet)) {
+        return LOST;
+      }
+      Viewers all = viewers;
+      int viewer = packet.get(IP_ADDRESS, SOURCE_OFFSET) - FIRST_VIEWER;
+      if (viewer < 0 || viewer >= all.links.size()) {
+        return nowUs;
+      }
+      return all.links.get(viewer).up(nowUs - all.zeroUs) ? nowUs + oneWayUs[viewer] : LOST;
+    }
+
+    private static boolean isIpv4(MemorySegment packet) {
+      return packet.get(ValueLayout.JAVA_BYTE, 0) >> 4 == 4;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package com.lumendome.lab.run.net;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * A network device whose far end is this process: it reads what the kernel sends there, and writes
+ * what the kernel receives. It may be moved to another namespace, and goes when it is closed.
+ */
+@SuppressWarnings("restricted")
+public final class TunDevice implements AutoCloseable {
+  /** What a packet starts with. */
+  public enum Kind {
+    IP(0x1),
+    ETHERNET(0x2);
+
+    private final int flag;
+
+    Kind(int flag) {
+      this.flag = flag;
+    }
+  }
+
+  // From linux/if_tun.h, fcntl.h and poll.h.
+  private static final long TUNSETIFF = 0x400454ca;
+  private static final int IFF_NO_PI = 0x1000;
+  private static final int IFREQ_BYTES = 40;
+  private static final int IFNAMSIZ = 16;
+  private static final int O_RDWR_NONBLOCK_CLOEXEC = 0x2 | 0x800 | 0x80000;
+  private static final short POLLIN = 1;
+
+  private static final FunctionDescriptor TRANSFER =
+      FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
+  private static final MethodHandle READ = libc("read", TRANSFER);
+  private static final MethodHandle WRITE = libc("write", TRANSFER);
+  private static final MethodHandle OPEN =
+      libc("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+  private static final MethodHandle IOCTL =
+      libc("ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+  private static final MethodHandle POLL =
+      libc("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle CLOSE =
+      libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private final int fd;
+  private final MemorySegment pollRequest = Arena.ofAuto().allocate(8, 4);
+
+  private interface Call {
+    long make() throws Throwable;
+  }
+
+  /** Makes the device, down, in this process's namespace. */
+  public TunDevice(String name, Kind kind) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment path = arena.allocateFrom("/dev/net/tun");
+      fd = (int) call(() -> (int) OPEN.invokeExact(path, O_RDWR_NONBLOCK_CLOEXEC));
+      MemorySegment request = arena.allocate(IFREQ_BYTES, 8);
+      request.setString(0, name);
+      request.set(JAVA_SHORT, IFNAMSIZ, (short) (kind.flag | IFF_NO_PI));
+      if (fd < 0 || call(() -> (int) IOCTL.invokeExact(fd, TUNSETIFF, request)) < 0) {
+        String cause = "the device " + name + " cannot be made; is /dev/net/tun there, and open?";
+        throw new UncheckedIOException(cause, new IOException(cause));
+      }
+    }
+    pollRequest.set(JAVA_INT, 0, fd);
+    pollRequest.set(JAVA_SHORT, 4, POLLIN);
+  }
+
+  /** The length of the next packet, or less than 1 if there is none. */
+  int read(MemorySegment into) {
+    return (int) call(() -> (long) READ.invokeExact(fd, into, into.byteSize()));
+  }
+
+  /** A device that is down loses the packet, as a cable would. */
+  void write(MemorySegment packet, int length) {
+    call(() -> (long) WRITE.invokeExact(fd, packet, (long) length));
+  }
+
+  /** Returns when there is a packet to read, or after the time. */
+  void await(int timeoutMs) {
+    call(() -> (int) POLL.invokeExact(pollRequest, 1L, timeoutMs));
+  }
+
+  @Override
+  public void close() {
+    call(() -> (int) CLOSE.invokeExact(fd));
+  }
+
+  private static long call(Call call) {
+    try {
+      return call.make();
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static MethodHandle libc(String name, FunctionDescriptor signature) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+  }
+}

@@ -1,0 +1,59 @@
+package com.lumendome.lab.scenario;
+
+import com.lumendome.lab.link.LinkTrace;
+import com.lumendome.lab.link.LinkTraceFiles;
+import com.lumendome.lab.link.WifiModel;
+import com.lumendome.lab.scenario.Recipe.Range;
+import com.lumendome.node.config.YamlValue;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of a {@code generate} block that make viewers' links lossy or unsteady.
+ *
+ * @param traces dealt to the viewers in turn
+ */
+record LinkRecipe(
+    Range lossPct, List<LinkTrace> traces, boolean wifi, double dropoutEveryS, Range dropoutMs) {
+
+  static LinkRecipe read(YamlValue block) {
+    boolean wifi = block.find("wifi").map(YamlValue::flag).orElse(false);
+    for (String key : List.of("dropout_every_s", "dropout_ms")) {
+      if (!wifi && block.find(key).isPresent()) {
+        throw block.get(key).error("'" + key + "' needs 'wifi: true'");
+      }
+    }
+    List<YamlValue> files = block.items("link_trace");
+    if (!files.isEmpty() && (wifi || block.find("link_mbps").isPresent())) {
+      throw block.get("link_trace").error("'link_trace' replaces 'link_mbps' and 'wifi'");
+    }
+    return new LinkRecipe(
+        block
+            .find("loss_pct")
+            .map(range -> Range.read(range, 0, LinkConditions.MAX_LOSS_PCT))
+            .orElse(new Range(0, 0)),
+        files.stream().map(file -> LinkTraceFiles.read(file.path())).toList(),
+        wifi,
+        block.find("dropout_every_s").map(s -> s.number(0.1, 86_400)).orElse(10.0),
+        block.find("dropout_ms").map(ms -> Range.read(ms, 1, 60_000)).orElse(new Range(100, 600)));
+  }
+
+  /** Takes the rates that Wi-Fi may have. */
+  LinkConditions draw(int viewer, Range mbps, long forUs, RandomGenerator random) {
+    return new LinkConditions(lossPct.draw(random), trace(viewer, mbps, forUs, random));
+  }
+
+  /** Each viewer starts elsewhere in a recorded trace, or all would meet its gaps together. */
+  private @Nullable LinkTrace trace(int viewer, Range mbps, long forUs, RandomGenerator random) {
+    if (wifi) {
+      return WifiModel.trace(
+          forUs, () -> mbps.draw(random), dropoutEveryS, () -> dropoutMs.draw(random), random);
+    }
+    if (traces.isEmpty()) {
+      return null;
+    }
+    LinkTrace trace = traces.get(viewer % traces.size());
+    return trace.startingAt(random.nextLong(trace.periodUs()) / 1_000 * 1_000);
+  }
+}
