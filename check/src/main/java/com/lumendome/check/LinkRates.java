@@ -7,7 +7,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
-/** The trace of a viewer's own link, if it has one, and what that allows. Times are the player's. */
+/**
+ * The trace of a viewer's own link, if it has one, and what that allows. Times are the player's.
+ */
 final class LinkRates {
   /** One segment's base layer on the wire. It and the rates are before the byte scale. */
   private static final double BASE_MBIT = 1.263;

@@ -170,7 +170,9 @@ final class Playback {
       long fromUs = whereabouts.runUs(deadline.dueUs);
       if (whereabouts.excuses().covers(fromUs, fromUs + Math.max(0, stallUs))
           || !whereabouts.linkRates.allow(
-              deadline.entry.atUs + HANDSHAKE_ROUND_TRIPS * roundTripUs, deadline.segment - deadline.entry.segment + 1, deadline.dueUs)) {
+              deadline.entry.atUs + HANDSHAKE_ROUND_TRIPS * roundTripUs,
+              deadline.segment - deadline.entry.segment + 1,
+              deadline.dueUs)) {
         findings.excused(BASE_DEADLINE);
       } else {
         findings.broken(

@@ -1,7 +1,8 @@
 package com.lumendome.check;
 
 /** A player's name, and its first line. */
-record PlayerFacts(String name, String viewer, String show, double linkMbps, String clock) {
+record PlayerFacts(
+    String name, String viewer, String show, double linkMbps, long roundTripUs, String clock) {
   static PlayerFacts read(String name, Cursor in) {
     if (in.word() != Word.PLAYER) {
       throw in.error("the first line of " + name + " must be 'player'");
@@ -9,8 +10,8 @@ record PlayerFacts(String name, String viewer, String show, double linkMbps, Str
     String viewer = in.name();
     String show = in.show();
     double linkMbps = in.decimal();
-    in.decimal(); // The round trip: no promise depends on it.
-    PlayerFacts facts = new PlayerFacts(name, viewer, show, linkMbps, in.name());
+    long roundTripUs = (long) (in.decimal() * 1e3);
+    PlayerFacts facts = new PlayerFacts(name, viewer, show, linkMbps, roundTripUs, in.name());
     in.endLine();
     return facts;
   }

@@ -48,7 +48,7 @@ final class PlayerJudge {
           .file()
           .error(blocks.offsets().getLast(), player.name() + " has no '" + missing + "' line");
     }
-    playback.judgeDeadlines(whereabouts, player.rttMs() * 1_000L);
+    playback.judgeDeadlines(whereabouts, player.roundTripUs());
     new Failovers(player.name(), evidence.run().faults(), whereabouts, playback)
         .judge(leftUs, findings);
     for (Saved chunk : saved) {

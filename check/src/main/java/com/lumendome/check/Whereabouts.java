@@ -62,7 +62,9 @@ final class Whereabouts {
     return excuses;
   }
 
-  /** When a link with a trace was too poor for too long to resume on, and the recovery after that. */
+  /**
+   * When a link with a trace was too poor for too long to resume on, and the recovery after that.
+   */
   Spans linkOutages() {
     return linkRates.outages(this::runUs).prolonged(RESUME_US);
   }

@@ -27,6 +27,23 @@ class BaseDeadlineTest extends GoodRecord {
     assertBroken("base_deadline", "came 0.001 s late");
   }
 
+  /** Six base layers are 7.578 Mbit, which three quarters of 1.46 Mbps carry from 0.06 to 7 s. */
+  @ParameterizedTest
+  @CsvSource({"1.45, false", "1.46, true"})
+  void aLinkWithATraceAllowsWhatThreeQuartersOfItsRateCarry(double mbps, boolean allowed) {
+    stallUntil(8);
+    viewer("base 8.0s", "rate 0s %s\nrate 7s 50\nbase 8.0s".formatted(mbps));
+    assertThat(tally("base_deadline").violations()).isEqualTo(allowed ? 1 : 0);
+    assertThat(tally("base_deadline").excused()).isEqualTo(allowed ? 0 : 1);
+  }
+
+  @Test
+  void aDropoutExcusesNothingThatCouldHaveComeBeforeIt() {
+    stallUntil(8);
+    viewer("base 8.0s", "rate 0s 50\nrate 4s 0\nrate 8s 50\nbase 8.0s");
+    assertBroken("base_deadline", "came 1.000 s late");
+  }
+
   @Test
   void countsAStallOnceSinceItHoldsThePlayhead() {
     stallUntil(8);

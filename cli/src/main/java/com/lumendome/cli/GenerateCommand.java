@@ -32,6 +32,8 @@ import picocli.CommandLine.Spec;
       "  site_link_mbps=(one site is full; several have 10000)",
       "  real_size_sites=0 (exempt from the byte scale) real_size_link_mbps=(as the others)",
       "  link_mbps=25,200 rtt_ms=20 (a range, or one value)",
+      "  loss_pct=0 (a range) link_trace=FILE,FILE queue_ms=100",
+      "  wifi=false dropout_every_s=10 dropout_ms=100,600",
       "  heads=concert (or lively) fireworks=true history=30 mirror_history=false",
       "  firework_kinds=natural (or a list of natural, place, zenith, seam, back_to_back, split)",
       "  traces=FOLDER videos=measuring (or fitting, all), for recorded heads",
@@ -42,6 +44,9 @@ final class GenerateCommand implements Callable<Integer> {
       List.of(
           "site_viewers",
           "site_cores",
+          "loss_pct",
+          "dropout_ms",
+          "link_trace",
           "site_link_mbps",
           "real_size_link_mbps",
           "link_mbps",
@@ -115,9 +120,14 @@ final class GenerateCommand implements Callable<Integer> {
 
   private static String yaml(String key, String value) {
     if (LISTS.contains(key)) {
-      return Stream.of(value.split(",", -1)).map(GenerateCommand::quoted).toList().toString();
+      return Stream.of(value.split(",", -1)).map(item -> scalar(key, item)).toList().toString();
     }
-    return quoted(key.equals("traces") ? Path.of(value).toAbsolutePath().toString() : value);
+    return scalar(key, value);
+  }
+
+  private static String scalar(String key, String value) {
+    boolean isPath = key.equals("traces") || key.equals("link_trace");
+    return quoted(isPath ? Path.of(value).toAbsolutePath().toString() : value);
   }
 
   private static String quoted(String text) {

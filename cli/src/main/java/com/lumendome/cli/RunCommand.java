@@ -1,6 +1,5 @@
 package com.lumendome.cli;
 
-import java.util.Objects;
 import com.lumendome.lab.run.NetworkMode;
 import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
@@ -9,6 +8,7 @@ import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.SlowClock;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

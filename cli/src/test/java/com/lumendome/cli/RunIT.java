@@ -27,7 +27,7 @@ class RunIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"loopback", "kernel"})
+  @ValueSource(strings = {"loopback", "kernel", "packet"})
   void viewersOutliveTheirSite(String network) throws Exception {
     scenario(
         "- {at_s: 4, do: pause, target: registrar1, for_s: 1}",
@@ -95,6 +95,30 @@ class RunIT {
     assertThat(report.at("/failover/moved").asInt()).isEqualTo(2);
     assertThat(report.at("/sites/s1/sent_gbps").asDouble()).isBetween(0.005, 0.021);
     assertThat(report.at("/sites/s3/sent_gbps").asDouble()).isBetween(0.0005, 0.0021);
+  }
+
+  @Test
+  void onlyThePacketNetworkAppliesALinkTraceAndTcpFeelsIt() throws Exception {
+    Files.writeString(folder.resolve("link.csv"), "t_ms,mbps\n0,4\n");
+    Files.writeString(
+        folder.resolve("scenario.yaml"),
+        """
+        name: test
+        seed: 1
+        duration_s: 6
+        generate: {viewers: 4, site_link_mbps: [200], history: 0, rtt_ms: [100], link_trace: [link.csv]}
+        """);
+
+    assertThat(run("kernel").exitsWith(2)).contains("the kernel network cannot produce");
+    run("packet").exitsWith(0);
+
+    JsonNode report = json("report.json");
+    assertThat(report.at("/ready_ms/p50").asDouble())
+        .as("three round trips, and a base layer at 4 Mbps")
+        .isGreaterThan(300 + 315);
+    assertThat(report.at("/sites/s1/sent_gbps").asDouble()).isBetween(0.005, 0.018);
+    assertThat(report.at("/sites/s1/wire/peak_share").asDouble()).isPositive();
+    assertThat(report.at("/failover/needless").asInt()).isZero();
   }
 
   @Test
@@ -170,7 +194,7 @@ class RunIT {
   }
 
   private Launched run(String network, String option) throws IOException {
-    if (network.equals("kernel")) {
+    if (!network.equals("loopback")) {
       OwnNamespace.obstacle().ifPresent(why -> abort("Skipped: no network namespaces: " + why));
     }
     return lumen(folder, "run", "scenario.yaml", "--out=out", "--network=" + network, option);

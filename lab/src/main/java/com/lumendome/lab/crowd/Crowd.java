@@ -1,11 +1,9 @@
 package com.lumendome.lab.crowd;
 
-import com.lumendome.lab.run.net.PacketPaths;
-import java.net.InetSocketAddress;
-import java.util.HashMap;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Scores;
+import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.viewer.RecordFile;
@@ -19,12 +17,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,7 +111,8 @@ public final class Crowd {
   /** Has each viewer dial from the address by which the packet network knows it. */
   public void usePacketNetwork() {
     for (int i = 0; i < scenario.viewers().size(); i++) {
-      sources.put(scenario.viewers().get(i).id(), new InetSocketAddress(PacketPaths.addressOf(i), 0));
+      sources.put(
+          scenario.viewers().get(i).id(), new InetSocketAddress(PacketPaths.addressOf(i), 0));
     }
   }
 

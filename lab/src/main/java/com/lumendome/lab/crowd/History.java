@@ -162,7 +162,8 @@ public final class History {
     @Override
     public Connection dial(String address, String ticket, Hello hello) {
       Delivery delivery = new Delivery(player);
-      delivery.socket = dialer.dial(loop, null, address, ticket, hello, delivery, MachineLoop::nowUs);
+      delivery.socket =
+          dialer.dial(loop, null, address, ticket, hello, delivery, MachineLoop::nowUs);
       return delivery.socket;
     }
 

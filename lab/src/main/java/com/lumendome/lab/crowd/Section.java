@@ -1,7 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import java.net.InetSocketAddress;
-import java.util.Map;
 import com.lumendome.lab.viewer.Role;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
@@ -12,9 +10,11 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -54,7 +54,13 @@ final class Section {
    *
    * @param sources the address of each viewer whose own link the network applies
    */
-  Section(EventLoop loop, Stage stage, List<Role> roles, SiteDialer dialer, Map<String, InetSocketAddress> sources, LongSupplier clockUs) {
+  Section(
+      EventLoop loop,
+      Stage stage,
+      List<Role> roles,
+      SiteDialer dialer,
+      Map<String, InetSocketAddress> sources,
+      LongSupplier clockUs) {
     this.loop = loop;
     this.stage = stage;
     this.toJoin = new ArrayDeque<>(roles);
@@ -156,7 +162,8 @@ final class Section {
               changed(nowUs);
             }
           };
-      SiteSocket socket = dialer.dial(loop, sources.get(name), address, ticket, hello, watched, clockUs);
+      SiteSocket socket =
+          dialer.dial(loop, sources.get(name), address, ticket, hello, watched, clockUs);
       sockets.removeIf(old -> !old.isOpen());
       sockets.add(socket);
       return socket;

@@ -80,7 +80,8 @@ public final class LinkTrace {
   /** The first time at which {@link #bytesBy} reaches this. */
   public long timeOf(double carriedBytes) {
     long periods = (long) Math.ceil(carriedBytes / periodBytes()) - 1;
-    double rest = Math.clamp(carriedBytes - periods * periodBytes(), Double.MIN_VALUE, periodBytes());
+    double rest =
+        Math.clamp(carriedBytes - periods * periodBytes(), Double.MIN_VALUE, periodBytes());
     // The step in which the total passes it. Steps with no rate repeat a total.
     int step = 0;
     for (int after = bytes.length - 1; after - step > 1; ) {

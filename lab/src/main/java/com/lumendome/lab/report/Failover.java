@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param needless reconnections, and moves away from a site, that no fault of that site explains
  */
 public record Failover(
-    int moved, @Nullable Percentiles resumeMs, @Nullable Percentiles grantMs, int neverGrantable, int needless) {
+    int moved,
+    @Nullable Percentiles resumeMs,
+    @Nullable Percentiles grantMs,
+    int neverGrantable,
+    int needless) {
 
   /** A viewer that dials this long after a pause or a partition has ended was not driven by it. */
   private static final long AFTERMATH_US = 3_000_000;
@@ -38,9 +42,13 @@ public record Failover(
     int moved = (int) resumeUs.count();
     long needless =
         flights.stream()
-            .filter(move -> bySite.getOrDefault(move.from(), List.of()).stream().noneMatch(fault -> explains(fault, move)))
+            .filter(
+                move ->
+                    bySite.getOrDefault(move.from(), List.of()).stream()
+                        .noneMatch(fault -> explains(fault, move)))
             .count();
-    return new Failover(moved, resumeUs.inMs(), grantUs.inMs(), moved - (int) grantUs.count(), (int) needless);
+    return new Failover(
+        moved, resumeUs.inMs(), grantUs.inMs(), moved - (int) grantUs.count(), (int) needless);
   }
 
   /** Unlike a cause, this may have begun before the viewer came, or during its dial. */

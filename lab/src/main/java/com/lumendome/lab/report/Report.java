@@ -51,7 +51,7 @@ public record Report(
       @Nullable Percentiles clearingMs,
       SiteTally.@Nullable Regrant regrantMs,
       @Nullable Long overload,
-@Nullable Wire wire) {}
+      @Nullable Wire wire) {}
 
   /** This percentage of the viewer-seconds scored {@code db} or less. */
   public record Share(double percent, double db) {}
@@ -111,7 +111,8 @@ public record Report(
         own.peakRssMb(),
         own.clearingMs(),
         viewers.regrant(),
-        own.overload(), own.wire());
+        own.overload(),
+        own.wire());
   }
 
   private static List<Share> distribution(ViewTally view) {

@@ -119,7 +119,8 @@ record Summary(Report report) {
       text.append(", grants ").append(ms(failover.grantMs())).append('\n');
     }
     if (failover.needless() > 0) {
-      text.append(cell("  %,d times a viewer left a site that had no fault.\n", failover.needless()));
+      text.append(
+          cell("  %,d times a viewer left a site that had no fault.\n", failover.needless()));
     }
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));

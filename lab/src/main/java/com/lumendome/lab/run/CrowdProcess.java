@@ -2,7 +2,6 @@ package com.lumendome.lab.run;
 
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
-import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
@@ -31,18 +30,15 @@ final class CrowdProcess {
         .toList();
   }
 
-  private CrowdProcess(
-      RunPlan plan,
-      Scenario scenario,
-      Crowd.Part part,
-      Rig rig) {
+  private CrowdProcess(RunPlan plan, Scenario scenario, Crowd.Part part, Rig rig) {
     RunFolder folder = rig.folder();
     List<String> command = command(plan, scenario, part, folder);
     command.add("--threads=" + Crowd.threadsFor(scenario, part, part.of()));
     command.add("--start-at=-");
     command.addAll(rig.network().crowdOptions());
     process =
-        rig.children().start(new ProcessBuilder(command).redirectError(folder.log(part.name()).toFile()));
+        rig.children()
+            .start(new ProcessBuilder(command).redirectError(folder.log(part.name()).toFile()));
     Thread.ofPlatform()
         .daemon()
         .start(

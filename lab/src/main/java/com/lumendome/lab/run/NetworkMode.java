@@ -1,9 +1,9 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.LoopbackNetwork;
 import com.lumendome.lab.run.net.Network;
+import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
@@ -71,7 +71,8 @@ public enum NetworkMode {
     }
     return switch (this) {
       case KERNEL -> new KernelNetwork(scenario, linkBitsPerS, plan.slowdown(), null, children);
-      case PACKET -> new KernelNetwork(scenario, linkBitsPerS, 1, new PacketPaths(scenario), children);
+      case PACKET ->
+          new KernelNetwork(scenario, linkBitsPerS, 1, new PacketPaths(scenario), children);
       case LOOPBACK -> new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
     };
   }

@@ -1,8 +1,8 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.report.Wire;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
+import com.lumendome.lab.report.Wire;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.net.Network.Counters;
 import com.lumendome.lab.run.os.Usage;
@@ -104,7 +104,7 @@ final class SiteMeters implements AutoCloseable {
           Json.rounded(shaper.wireBytes() * 8 / 1e9 / seconds, 4),
           atEnd.coresSince(atStart, seconds),
           atEnd.peakRssMb(),
- new Wire(network.peakShare(site), shaper.drops()));
+          new Wire(network.peakShare(site), shaper.drops()));
     }
   }
 }

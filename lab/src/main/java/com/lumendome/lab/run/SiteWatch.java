@@ -1,8 +1,8 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.report.Wire;
 import com.lumendome.lab.report.Percentiles;
 import com.lumendome.lab.report.RunFacts;
+import com.lumendome.lab.report.Wire;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
@@ -37,7 +37,10 @@ final class SiteWatch {
 
   /** The site's own figures, with those that were measured from outside. */
   RunFacts.Site facts(
-      @Nullable Double sentGbps, @Nullable Double cpuCores, @Nullable Double peakRssMb, @Nullable Wire wire) {
+      @Nullable Double sentGbps,
+      @Nullable Double cpuCores,
+      @Nullable Double peakRssMb,
+      @Nullable Wire wire) {
     return new RunFacts.Site(
         peakViewers(), sentGbps, cpuCores, peakRssMb, clearingMs(), overload(), wire);
   }

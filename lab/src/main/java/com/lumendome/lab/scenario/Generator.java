@@ -148,7 +148,14 @@ final class Generator {
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
       Range link = i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates;
-      sites.add(new Site("s" + (i + 1), link.draw(random), neighbors, i < real, recipe.coresOf(i), ScenarioReader.queueUs(block)));
+      sites.add(
+          new Site(
+              "s" + (i + 1),
+              link.draw(random),
+              neighbors,
+              i < real,
+              recipe.coresOf(i),
+              ScenarioReader.queueUs(block)));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());

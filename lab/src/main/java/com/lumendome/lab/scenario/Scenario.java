@@ -1,12 +1,12 @@
 package com.lumendome.lab.scenario;
 
-import java.util.Objects;
-import com.lumendome.lab.link.LinkTrace;
-import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.link.AccessLink;
+import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SiteSpec;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -57,7 +57,12 @@ public record Scenario(
    * @param queueUs the longest that a packet waits for the link before it is dropped
    */
   public record Site(
-      String id, double linkMbps, List<String> neighbors, boolean realSize, OptionalInt cores, long queueUs) {
+      String id,
+      double linkMbps,
+      List<String> neighbors,
+      boolean realSize,
+      OptionalInt cores,
+      long queueUs) {
     public static final long USUAL_QUEUE_US = 100_000;
 
     /** A site normally admits one viewer for this much of its link. */
@@ -94,7 +99,16 @@ public record Scenario(
       linkMbps = conditions.trace() == null ? linkMbps : conditions.trace().meanMbps();
     }
 
-    public Viewer(String id, String site, String show, long joinUs, long startUs, long watchUs, double linkMbps, long rttUs, TraceSource trace) {
+    public Viewer(
+        String id,
+        String site,
+        String show,
+        long joinUs,
+        long startUs,
+        long watchUs,
+        double linkMbps,
+        long rttUs,
+        TraceSource trace) {
       this(id, site, show, joinUs, startUs, watchUs, linkMbps, rttUs, trace, LinkConditions.CLEAN);
     }
   }

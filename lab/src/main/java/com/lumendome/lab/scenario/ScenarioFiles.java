@@ -1,21 +1,21 @@
 package com.lumendome.lab.scenario;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.io.Writer;
-import com.lumendome.lab.link.LinkTraceFiles;
-import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.heads.TraceFiles;
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.link.LinkTrace;
+import com.lumendome.lab.link.LinkTraceFiles;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.commons.csv.CSVFormat;
@@ -57,7 +57,9 @@ public final class ScenarioFiles {
                   site.neighbors(),
                   realSize(site.realSize()),
                   site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : "",
- site.queueUs() == Site.USUAL_QUEUE_US ? "" : ", queue_ms: " + site.queueUs() / 1e3));
+                  site.queueUs() == Site.USUAL_QUEUE_US
+                      ? ""
+                      : ", queue_ms: " + site.queueUs() / 1e3));
     }
     writeViewers(scenario, folder.resolve("viewers.csv"))
         .forEach((trace, name) -> files.put(name, trace));
@@ -86,16 +88,18 @@ public final class ScenarioFiles {
       header.addAll(clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s"));
       out.printRecord(header);
       for (Viewer viewer : scenario.viewers()) {
-        List<String> cells = new ArrayList<>(List.of(
-            viewer.id(),
-            viewer.site(),
-            viewer.show(),
-            plain(BigDecimal.valueOf(viewer.joinUs(), 6)),
-            plain(BigDecimal.valueOf(viewer.startUs(), 6)),
-            plain(BigDecimal.valueOf(viewer.watchUs(), 6)),
-            plain(BigDecimal.valueOf(viewer.linkMbps())),
-            plain(BigDecimal.valueOf(viewer.rttUs(), 3)),
-            names.computeIfAbsent(viewer.trace(), _ -> "traces/" + viewer.id() + ".csv")));
+        List<String> cells =
+            new ArrayList<>(
+                List.of(
+                    viewer.id(),
+                    viewer.site(),
+                    viewer.show(),
+                    plain(BigDecimal.valueOf(viewer.joinUs(), 6)),
+                    plain(BigDecimal.valueOf(viewer.startUs(), 6)),
+                    plain(BigDecimal.valueOf(viewer.watchUs(), 6)),
+                    plain(BigDecimal.valueOf(viewer.linkMbps())),
+                    plain(BigDecimal.valueOf(viewer.rttUs(), 3)),
+                    names.computeIfAbsent(viewer.trace(), _ -> "traces/" + viewer.id() + ".csv")));
         if (!clean) {
           cells.addAll(linkCells(viewer, linkNames, file));
         }
@@ -106,8 +110,8 @@ public final class ScenarioFiles {
   }
 
   /** Writes the viewer's link trace beside {@code viewersFile}, unless it has a name already. */
-  private static List<String> linkCells(Viewer viewer, Map<LinkTrace, String> names, Path viewersFile)
-      throws IOException {
+  private static List<String> linkCells(
+      Viewer viewer, Map<LinkTrace, String> names, Path viewersFile) throws IOException {
     String lossPct = plain(BigDecimal.valueOf(viewer.conditions().lossPct()));
     LinkTrace trace = viewer.conditions().trace();
     if (trace == null) {

@@ -1,11 +1,10 @@
 package com.lumendome.lab.scenario;
 
-import org.jspecify.annotations.Nullable;
-import com.lumendome.lab.link.LinkTraceFiles;
-import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.csv.CsvTable;
 import com.lumendome.lab.csv.Row;
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.link.LinkTrace;
+import com.lumendome.lab.link.LinkTraceFiles;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a scenario's table of viewers. */
 final class ViewersFile {
@@ -81,18 +81,31 @@ final class ViewersFile {
     long watchUs = microseconds(row, "watch_s");
     LinkTrace linkTrace = linkTrace(row);
     double linkMbps =
-        linkTrace == null ? row.number("link_mbps", 0, ScenarioReader.MAX_LINK_MBPS) : linkTrace.meanMbps();
+        linkTrace == null
+            ? row.number("link_mbps", 0, ScenarioReader.MAX_LINK_MBPS)
+            : linkTrace.meanMbps();
     double lossPct =
         row.text("loss_pct").isEmpty() ? 0 : row.number("loss_pct", 0, LinkConditions.MAX_LOSS_PCT);
     if (watchUs == 0 || linkMbps == 0) {
       throw row.error((watchUs == 0 ? "watch_s" : "link_mbps") + " should be above 0");
     }
     long rttUs = Math.round(row.number("rtt_ms", 0, MAX_RTT_MS) * 1e3);
-    TraceSource trace = traces.computeIfAbsent(row.text("trace"), path -> new TraceSource.File(file(row, path)));
+    TraceSource trace =
+        traces.computeIfAbsent(row.text("trace"), path -> new TraceSource.File(file(row, path)));
     if (show.history().contains(trace)) {
       throw row.error("the trace " + row.text("trace") + " is also in the show's history");
     }
-    return new Viewer(name, site, show.id(), joinUs, startUs, watchUs, linkMbps, rttUs, trace, new LinkConditions(lossPct, linkTrace));
+    return new Viewer(
+        name,
+        site,
+        show.id(),
+        joinUs,
+        startUs,
+        watchUs,
+        linkMbps,
+        rttUs,
+        trace,
+        new LinkConditions(lossPct, linkTrace));
   }
 
   private @Nullable LinkTrace linkTrace(Row row) {

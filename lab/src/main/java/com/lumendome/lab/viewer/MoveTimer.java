@@ -21,7 +21,8 @@ final class MoveTimer implements Witness {
   private long sinceUs;
   private @Nullable Move awaitingSeat;
 
-  private record Attempt(String site, long dialedUs, int baseFrom, boolean bufferFull, boolean planned) {}
+  private record Attempt(
+      String site, long dialedUs, int baseFrom, boolean bufferFull, boolean planned) {}
 
   MoveTimer(Scores scores) {
     this.scores = scores;
@@ -32,7 +33,12 @@ final class MoveTimer implements Witness {
     int buffered = hello.playhead().baseFrom() - hello.playhead().positionMs() / Grid.SEGMENT_MS;
     attempts.put(
         connection,
-        new Attempt(site, nowUs, hello.playhead().baseFrom(), buffered >= hello.bufferSegments(), hello.need() == Hello.Need.NEWCOMER && !site.equals(this.site)));
+        new Attempt(
+            site,
+            nowUs,
+            hello.playhead().baseFrom(),
+            buffered >= hello.bufferSegments(),
+            hello.need() == Hello.Need.NEWCOMER && !site.equals(this.site)));
   }
 
   @Override

@@ -133,7 +133,13 @@ public final class SimulatedViewer {
     all.add(new ReadyTimer(home, viewer.joinUs()));
     all.add(new MoveTimer(stage.scores()));
     if (stage.record() != null) {
-      all.add(new ViewerRecord(stage.record(), role.player(), viewer, role.show(), stage.scenario().leaveUs(viewer)));
+      all.add(
+          new ViewerRecord(
+              stage.record(),
+              role.player(),
+              viewer,
+              role.show(),
+              stage.scenario().leaveUs(viewer)));
     }
     return new Witnesses(all);
   }

@@ -1,10 +1,10 @@
 package com.lumendome.lab.viewer;
 
-import com.lumendome.media.Decimals;
-import com.lumendome.lab.link.LinkTrace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.Decimals;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.player.Frame;

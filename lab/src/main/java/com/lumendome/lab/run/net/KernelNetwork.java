@@ -1,13 +1,12 @@
 package com.lumendome.lab.run.net;
 
-import org.jspecify.annotations.Nullable;
-import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Fault.Direction;
 import com.lumendome.lab.scenario.Fault.From;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,7 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * With {@link PacketPaths}, the line from {@code vN} to {@code viewers} runs through this process.
  *
- * <p>No namespace has a name: each lasts as long as the processes in it, so none can be left behind.
+ * <p>No namespace has a name: each lasts as long as the processes in it, so none can be left
+ * behind.
  */
 public final class KernelNetwork implements Network {
   /** A Linux bridge has 1,023 ports. */
@@ -55,7 +56,7 @@ public final class KernelNetwork implements Network {
       "ip route replace %s dev viewers congctl cubic\n".formatted(PacketPaths.VIEWERS_NETWORK);
 
   /** Room for a whole tick of a fast site, which the pump then reads. */
-  private static final int TUN_PACKETS = 65_536;
+  private static final int TUN_PACKETS = 30_000;
 
   /** A node's namespace, which lasts while {@code holder} runs. */
   private record Machine(int number, Process holder, boolean site) {}
@@ -75,7 +76,11 @@ public final class KernelNetwork implements Network {
    * @param paths null to shape with {@code tbf}, and leave viewers' links to the crowds
    */
   public KernelNetwork(
-      Scenario scenario, Map<String, Long> linkBitsPerS, double slowdown, @Nullable PacketPaths paths, Children children) {
+      Scenario scenario,
+      Map<String, Long> linkBitsPerS,
+      double slowdown,
+      @Nullable PacketPaths paths,
+      Children children) {
     this.scenario = scenario;
     this.paths = paths;
     List<String> nodes = scenario.nodes();
@@ -121,7 +126,8 @@ public final class KernelNetwork implements Network {
       if (paths != null && paths.carries(node)) {
         paths.connect(node, linkBitsPerS.getOrDefault(node, 0L), "t" + n, "v" + n);
         links.append("link set v%d txqueuelen %d up\n".formatted(n, TUN_PACKETS));
-        links.append("link set t%d txqueuelen %d netns %d name viewers\n".formatted(n, TUN_PACKETS, pid));
+        links.append(
+            "link set t%d txqueuelen %d netns %d name viewers\n".formatted(n, TUN_PACKETS, pid));
       } else if (machine.site()) {
         links.append("link add v%d up type veth peer viewers netns %d\n".formatted(n, pid));
       }
@@ -152,9 +158,7 @@ public final class KernelNetwork implements Network {
           address add %2$s peer %1$s dev viewers
           END
           """
-              .formatted(
-                  CROWD_ADDRESS,
-                  place(node).viewers().host());
+              .formatted(CROWD_ADDRESS, place(node).viewers().host());
     }
     if (sharedLink(node) != null) {
       script += STOCK_TCP;

@@ -1,8 +1,8 @@
 package com.lumendome.lab.run.net;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.lab.scenario.Fault;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a run's nodes live, how their sites' links are shaped, and how they are cut off. */
 public interface Network extends AutoCloseable {

@@ -1,19 +1,19 @@
 package com.lumendome.lab.run.net;
 
-import java.util.Locale;
-import com.lumendome.lab.crowd.Rehearsal;
-import io.netty.util.NetUtil;
 import static com.lumendome.lab.link.AccessLink.LOST;
 
+import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.scenario.Scenario;
+import io.netty.util.NetUtil;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.net.InetAddress;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -87,10 +87,15 @@ public final class PacketPaths implements AutoCloseable {
 
   /** Says how faithful the paths were, which depends on the CPU that the run had. */
   String notes() {
-    PacketPump.Punctuality all = pumps.stream()
-        .map(PacketPump::punctuality)
-        .reduce(new PacketPump.Punctuality(0, 0), PacketPump.Punctuality::plus);
-    return String.format(Locale.ROOT, "The packet network carried %,d packets, %.2f%% of them over 5 ms late.%n", all.packets(), 100.0 * all.late() / Math.max(1, all.packets()));
+    PacketPump.Punctuality all =
+        pumps.stream()
+            .map(PacketPump::punctuality)
+            .reduce(new PacketPump.Punctuality(0, 0), PacketPump.Punctuality::plus);
+    return String.format(
+        Locale.ROOT,
+        "The packet network carried %,d packets, %.2f%% of them over 5 ms late.%n",
+        all.packets(),
+        100.0 * all.late() / Math.max(1, all.packets()));
   }
 
   @Override

@@ -1,11 +1,11 @@
 package com.lumendome.lab.run.net;
 
-import java.util.concurrent.CompletableFuture;
 import com.lumendome.lab.link.AccessLink;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** A thread that moves packets from one device to another, each at the time that it is given. */
@@ -78,7 +78,8 @@ public final class PacketPump implements AutoCloseable {
     this.from = from;
     this.to = to;
     this.schedule = schedule;
-    ended = CompletableFuture.runAsync(this::run, Thread.ofPlatform().name("packets").daemon()::start);
+    ended =
+        CompletableFuture.runAsync(this::run, Thread.ofPlatform().name("packets").daemon()::start);
   }
 
   public static long nowUs() {
