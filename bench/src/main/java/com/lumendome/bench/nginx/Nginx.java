@@ -10,6 +10,7 @@ import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.Children;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Settings;
@@ -122,7 +123,9 @@ public final class Nginx implements Callable<Integer> {
     Map<String, Long> link = Map.of(SITE, (long) (viewers * MBPS_A_VIEWER * 1e6));
     boolean right = true;
     try (Children children = new Children();
-        Network network = new KernelNetwork(List.of(SITE), link, 1, children)) {
+        Network network =
+            new KernelNetwork(
+                List.of(SITE), link, _ -> Scenario.Site.USUAL_QUEUE_US, 1, null, children)) {
       NginxSite nginx =
           new NginxSite(network, children, scratch, root, keys.identityFile(SITE), workers);
       for (Way way : ways) {

@@ -14,6 +14,7 @@ import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** The networks that {@code --network} chooses from. */
 public enum NetworkMode {
@@ -69,10 +70,14 @@ public enum NetworkMode {
       double mbps = scenario.scaledMbps(site) * plan.linkScale();
       linkBitsPerS.put(site.id(), Math.max(1_000, Math.round(mbps * 1e6)));
     }
+    ToLongFunction<String> queueUs = site -> scenario.site(site).queueUs();
     return switch (this) {
-      case KERNEL -> new KernelNetwork(scenario, linkBitsPerS, plan.slowdown(), null, children);
+      case KERNEL ->
+          new KernelNetwork(
+              scenario.nodes(), linkBitsPerS, queueUs, plan.slowdown(), null, children);
       case PACKET ->
-          new KernelNetwork(scenario, linkBitsPerS, 1, new PacketPaths(scenario), children);
+          new KernelNetwork(
+              scenario.nodes(), linkBitsPerS, queueUs, 1, new PacketPaths(scenario), children);
       case LOOPBACK -> new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
     };
   }

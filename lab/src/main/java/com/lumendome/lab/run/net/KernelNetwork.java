@@ -6,7 +6,6 @@ import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Fault.Direction;
 import com.lumendome.lab.scenario.Fault.From;
-import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -64,7 +64,7 @@ public final class KernelNetwork implements Network {
   private final Map<String, Machine> machines = new HashMap<>();
   private final Map<String, Runnable> poweredOff = new ConcurrentHashMap<>();
   private final AtomicInteger cuts = new AtomicInteger();
-  private final Scenario scenario;
+  private final ToLongFunction<String> queueUs;
   private final double slowdown;
   private final @Nullable PacketPaths paths;
 
@@ -72,18 +72,19 @@ public final class KernelNetwork implements Network {
    * Builds the network. The process must be in a namespace of its own: see {@link OwnNamespace}.
    *
    * @param linkBitsPerS of each site's viewer link
+   * @param queueUs how long a packet may wait for that link
    * @param slowdown how much slower the nodes' clocks run than the kernel's
    * @param paths null to shape with {@code tbf}, and leave viewers' links to the crowds
    */
   public KernelNetwork(
-      Scenario scenario,
+      List<String> nodes,
       Map<String, Long> linkBitsPerS,
+      ToLongFunction<String> queueUs,
       double slowdown,
       @Nullable PacketPaths paths,
       Children children) {
-    this.scenario = scenario;
+    this.queueUs = queueUs;
     this.paths = paths;
-    List<String> nodes = scenario.nodes();
     this.slowdown = slowdown;
     OwnNamespace.requireEmpty();
     for (String node : nodes) {
@@ -175,7 +176,7 @@ public final class KernelNetwork implements Network {
         .formatted(
             Math.round(linkBitsPerS / slowdown),
             burstBytes,
-            Math.round(scenario.site(site).queueUs() * slowdown));
+            Math.round(queueUs.applyAsLong(site) * slowdown));
   }
 
   private @Nullable SharedLink sharedLink(String site) {
