@@ -5,7 +5,9 @@ import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,8 +22,8 @@ final class DrainCommand implements Callable<Integer> {
   private static final String PATH = "/v1/drain";
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
-  /** A site's answer. */
-  record Draining(int viewers) {}
+  /** A site's answer. Release 0.2.0 gives no {@code staying}. */
+  record Draining(int viewers, @Nullable Integer staying) {}
 
   @Mixin private ClusterArgument clusterFile;
 
@@ -48,29 +50,37 @@ final class DrainCommand implements Callable<Integer> {
         client.call(id, "DELETE", PATH, new byte[0]);
         spec.commandLine().getOut().println(id + " takes viewers again.");
       } else {
-        drain(client, id);
-        spec.commandLine().getOut().println(id + " has no viewers, and can be stopped.");
+        int staying = drain(client, id);
+        spec.commandLine()
+            .getOut()
+            .println(
+                staying == 0
+                    ? id + " has no viewers, and can be stopped."
+                    : "%s can be stopped. That will cut off %d viewers, who ignore the request to leave or cannot reach a neighbor that has room."
+                        .formatted(id, staying));
       }
     }
     return Lumen.OK;
   }
 
-  private void drain(OperatorClient client, String id) throws IOException, InterruptedException {
+  /** Returns how many viewers stay. */
+  private int drain(OperatorClient client, String id) throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
     int most = 0;
     try (Progress progress = new Progress("Draining")) {
       while (true) {
-        int left = client.post(id, PATH, Map.of(), Draining.class).viewers();
+        Draining answer = client.post(id, PATH, Map.of(), Draining.class);
+        int left = answer.viewers();
         most = Math.max(most, left);
         if (most > 0) {
           progress.show(most - left, most);
         }
         if (left == 0) {
-          return;
+          return Objects.requireNonNullElse(answer.staying(), 0);
         }
         if (System.nanoTime() - deadlineNs > 0) {
           throw new IOException(
-              "%s still has %d viewers, and goes on draining. Its neighbors are full or down, or those players ignore the request to leave"
+              "%s still has %d viewers, and goes on draining. Its neighbors are full, down or draining"
                   .formatted(id, left));
         }
         Thread.sleep(POLL_PERIOD);

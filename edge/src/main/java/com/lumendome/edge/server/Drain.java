@@ -9,7 +9,6 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 
 /** Moves a site's viewers to its neighbors, for the operator or before the process ends. */
@@ -22,6 +21,13 @@ final class Drain {
   private final Node node;
   private final Site site; // the node's loop only
 
+  /**
+   * Who is still at the site.
+   *
+   * @param staying those that are not waited for, since they could have moved long ago
+   */
+  record Left(int viewers, int staying) {}
+
   Drain(Node node, Site site) {
     this.node = node;
     this.site = site;
@@ -29,14 +35,8 @@ final class Drain {
 
   void addTo(Routes routes) {
     routes
-        .post(
-            "/v1/drain",
-            Access.OPERATOR,
-            _ -> Response.json(Map.of("viewers", viewersAfter(site::drain))))
-        .delete(
-            "/v1/drain",
-            Access.OPERATOR,
-            _ -> Response.json(Map.of("viewers", viewersAfter(site::undrain))));
+        .post("/v1/drain", Access.OPERATOR, _ -> Response.json(after(site::drain)))
+        .delete("/v1/drain", Access.OPERATOR, _ -> Response.json(after(site::undrain)));
   }
 
   void drainAndClose() {
@@ -46,14 +46,19 @@ final class Drain {
       while (canMove
           && !node.loop().ended().isDone()
           && MachineLoop.nowUs() < untilUs
-          && viewersAfter(site::drain) > 0) {
+          && after(site::drain).viewers() > 0) {
         LockSupport.parkNanos(POLL.toNanos());
       }
     }
   }
 
-  private int viewersAfter(Runnable change) {
+  private Left after(Runnable change) {
     node.loop().execute(_ -> change.run());
-    return await(node.loop().call(_ -> site.status().viewers()));
+    return await(
+        node.loop()
+            .call(
+                _ ->
+                    new Left(
+                        site.viewersToDrain(), site.status().viewers() - site.viewersToDrain())));
   }
 }

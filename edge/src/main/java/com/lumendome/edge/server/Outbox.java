@@ -1,6 +1,8 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.node.MachineLoop;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,37 @@ final class Outbox {
   private final Map<EventLoop, List<Runnable>> writes = new HashMap<>();
 
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+
+  /** Those handed to network threads, oldest first. One goes once it and all before it have run. */
+  private final Queue<Batch> dispatched = new ArrayDeque<>();
+
+  private static final class Batch implements Runnable {
+    final long atUs = MachineLoop.nowUs();
+    final List<Runnable> writes;
+    volatile boolean done;
+
+    Batch(List<Runnable> writes) {
+      this.writes = writes;
+    }
+
+    @Override
+    public void run() {
+      try {
+        writes.forEach(Runnable::run);
+      } finally {
+        writes.clear();
+        done = true;
+      }
+    }
+  }
+
+  /** How long the oldest write that is not done has waited; 0 if there is none. */
+  long behindUs(long nowUs) {
+    while (!dispatched.isEmpty() && dispatched.element().done) {
+      dispatched.remove();
+    }
+    return dispatched.isEmpty() ? 0 : nowUs - dispatched.element().atUs;
+  }
 
   void add(EventLoop loop, Runnable write) {
     writes.computeIfAbsent(loop, _ -> new ArrayList<>()).add(write);
@@ -44,7 +77,9 @@ final class Outbox {
       if (!batch.isEmpty()) {
         any = true;
         entry.setValue(new ArrayList<>(batch.size()));
-        entry.getKey().execute(() -> batch.forEach(Runnable::run));
+        Batch handed = new Batch(batch);
+        dispatched.add(handed);
+        entry.getKey().execute(handed);
       }
     }
     if (any) {

@@ -11,6 +11,7 @@ import com.lumendome.node.PeerMachine;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
@@ -21,21 +22,25 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a site on the node's loop. What viewers send waits for the next tick, which is the first
- * that could act on it, so a bid costs no wake-up. Each connection's frame limit bounds that queue.
+ * that could act on it, so a bid costs no wake-up. A connection has one {@link Mailbox} in that
+ * queue.
  */
 final class SiteDriver implements PeerMachine, Lobby, SiteLog {
-  private final Queue<LongConsumer> inbox = new ConcurrentLinkedQueue<>();
+  private final Queue<Supplier<LongConsumer>> inbox = new ConcurrentLinkedQueue<>();
   private final Outbox outbox;
 
   // The site's thread only.
+  private final List<Supplier<LongConsumer>> polled = new ArrayList<>();
   private final List<LongConsumer> taken = new ArrayList<>();
   private final Timings clearings = new Timings();
   private final Timings tickGaps = new Timings();
   private final Timer clearingTimer;
+  private final Counter droppedMessages;
   private final SiteLog record;
   private final Site site;
   private int visitors;
@@ -48,6 +53,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     this.outbox = outbox;
     this.record = record;
     clearingTimer = meters.timer("lumen.site.clearing");
+    droppedMessages = meters.counter("lumen.edge.dropped.messages");
     site = sites.apply(this);
   }
 
@@ -82,9 +88,13 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     }
     tickStartUs = dueUs;
     outbox.naps.ticked(dueUs);
-    for (LongConsumer event = inbox.poll(); event != null; event = inbox.poll()) {
-      taken.add(event);
+    site.writesBehind(outbox.behindUs(dueUs));
+    for (var event = inbox.poll(); event != null; event = inbox.poll()) {
+      polled.add(event);
     }
+    // A mailbox that is emptied may be queued again, and must then wait for the next tick.
+    polled.forEach(event -> taken.add(event.get()));
+    polled.clear();
     // Only now, so that nothing is handed a time from before it arrived.
     long nowUs = nowUs();
     for (LongConsumer event : taken) {
@@ -123,7 +133,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
     QueuedVisit visit = new QueuedVisit();
-    inbox.add(
+    post(
         nowUs -> {
           visitors++;
           visit.session = site.open(link, viewer, show, hello, nowUs);
@@ -131,26 +141,38 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     return visit;
   }
 
+  private void post(LongConsumer event) {
+    inbox.add(() -> event);
+  }
+
   private final class QueuedVisit implements Visit {
+    private final Mailbox mailbox = new Mailbox(droppedMessages::increment);
     private @Nullable Session session;
 
     @Override
     public void receive(ViewerMessage message) {
-      inbox.add(nowUs -> site.receive(session(), message, nowUs));
+      if (mailbox.add(message)) {
+        inbox.add(this::collect);
+      }
     }
 
     @Override
     public void send(SiteMessage message) {
-      inbox.add(_ -> site.send(session(), message));
+      post(_ -> site.send(session(), message));
     }
 
     @Override
     public void leave() {
-      inbox.add(
+      post(
           _ -> {
             visitors--;
             site.closed(session());
           });
+    }
+
+    private LongConsumer collect() {
+      List<ViewerMessage> messages = mailbox.take();
+      return nowUs -> messages.forEach(message -> site.receive(session(), message, nowUs));
     }
 
     private Session session() {

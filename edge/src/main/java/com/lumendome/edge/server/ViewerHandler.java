@@ -8,6 +8,8 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.ViewerCodec;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -18,11 +20,13 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import org.jspecify.annotations.Nullable;
 
 /** Passes one viewer's messages to the site, for as long as its ticket holds. */
 final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final SocketLink link;
   private final Visit visit;
+  private byte @Nullable [] ping;
 
   ViewerHandler(Channel channel, SocketLink link, Visit visit, Pass pass, TicketOffice office) {
     this.link = link;
@@ -53,15 +57,20 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
       switch (frame) {
         case BinaryWebSocketFrame _ ->
             visit.receive(ViewerCodec.decode(frame.content().nioBuffer()));
-        case PingWebSocketFrame _ -> {
-          if (context.channel().isWritable()) {
-            context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
-          }
-        }
+        case PingWebSocketFrame _ -> ping = ByteBufUtil.getBytes(frame.content());
         case PongWebSocketFrame _ -> {}
         default -> throw new BadInputException("a message must be binary");
       }
     }
+  }
+
+  /** Of pings that come together, only the last need be answered (RFC 6455, 5.5.3). */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (ping != null && context.channel().isWritable() && !link.hasEnded()) {
+      context.writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(ping)));
+    }
+    ping = null;
   }
 
   /** Anything else is a reset or a broken TLS record: the viewer's affair, and nothing to log. */

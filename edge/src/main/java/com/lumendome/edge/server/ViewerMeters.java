@@ -25,6 +25,7 @@ final class ViewerMeters {
   final Counter mediaBytes;
   final Counter bursts;
   final Counter receivedFrames;
+  final Counter pausedReads;
   private final MeterRegistry registry;
 
   ViewerMeters(MeterRegistry registry) {
@@ -33,6 +34,7 @@ final class ViewerMeters {
     sentBytes = registry.counter("lumen.edge.sent.bytes");
     mediaBytes = registry.counter("lumen.edge.media.bytes");
     bursts = registry.counter("lumen.edge.bursts");
+    pausedReads = registry.counter("lumen.edge.paused.reads");
     receivedFrames = registry.counter("lumen.edge.received.frames");
   }
 

@@ -51,6 +51,8 @@ final class ViewerPort implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, limits.handshakes())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) limits.unsentBytes())
+            .option(ChannelOption.SO_RCVBUF, ReadLimit.SOCKET_BYTES)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, ReadLimit.SHORT_READS)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

@@ -1,36 +1,184 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.Place.Ground;
+import com.lumendome.edge.site.SiteReport.Room;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** How many viewers a site takes, by how badly they need it. */
+/**
+ * Whom a site takes. Past its capacity, the need that a viewer states counts only as far as the
+ * neighbors' own reports bear it out. See journal/viewers-claims.md.
+ */
 final class Admission {
   /** A fifth more when they have lost their own site. */
-  private static final double FAILOVER_HEADROOM = 1.2;
+  private static final double FAILOVER_RESERVE = 0.2;
 
   /** Even in overload a tenth of the link stays free, so that newcomers' buffers can fill. */
   private static final double MAX_BASE_SHARE = 0.9;
 
-  private final int newcomers;
-  private final int displaced;
-  private final int lastResort;
+  /**
+   * No site can see that one viewer's path to another is broken, so some are taken on their word.
+   * The base layer of this share of the capacity costs the others under a fifth of their sharp
+   * tiles.
+   */
+  private static final double UNCONFIRMED_SHARE = 0.5;
 
-  Admission(SiteConfig config, LinkBudget budget) {
-    double viewerRate = Clearing.viewerBaseBytesPerSecond(config.byteScale());
-    lastResort = (int) (budget.bytesPerSecond() * MAX_BASE_SHARE / viewerRate);
-    displaced = Math.min(lastResort, (int) Math.round(config.capacity() * FAILOVER_HEADROOM));
-    newcomers = Math.min(lastResort, config.capacity());
+  /** A broken path is rare, so the first few of those get sharp tiles too. */
+  private static final double UNCONFIRMED_SHARP_SHARE = 0.05;
+
+  /** Twice as long as a player stays away from a home that has room. */
+  private static final long GROUND_OUTLASTS_US = 30_000_000;
+
+  private final Roster roster;
+  private final NeighborWatch watch;
+  private final int capacity;
+  private final int reserve;
+  private final double usualBaseRate;
+  private final double maxBaseRate;
+
+  private int residents;
+  private int displaced;
+  private int unconfirmed;
+  private double baseRate;
+
+  Admission(SiteConfig config, LinkBudget budget, Roster roster, NeighborWatch watch) {
+    this.roster = roster;
+    this.watch = watch;
+    capacity = config.capacity();
+    reserve = (int) Math.round(capacity * FAILOVER_RESERVE);
+    usualBaseRate = BaseRates.nominal(config.byteScale());
+    maxBaseRate = budget.bytesPerSecond() * MAX_BASE_SHARE;
   }
 
-  boolean admits(Need need, int viewers, boolean draining) {
-    return switch (need) {
-      case NEWCOMER -> !draining && viewers < newcomers;
-      case DISPLACED -> !draining && viewers < displaced;
-      case LAST_RESORT -> viewers < lastResort;
-    };
+  /**
+   * Null if the viewer is refused. It may dismiss unconfirmed viewers to make room.
+   *
+   * @param rate of the base layer of the viewer's show
+   */
+  @Nullable Place admit(String viewer, Need need, double rate, boolean draining, long nowUs) {
+    if (!draining && roster.size() < capacity && fits(rate)) {
+      return book(new Place(Ground.RESIDENT, List.of(), rate, nowUs));
+    }
+    if (need == Need.NEWCOMER
+        || (draining && (need == Need.DISPLACED || watch.servedByDrainingSite(viewer, nowUs)))) {
+      return null;
+    }
+    List<String> lateSites = watch.lateSitesOf(viewer);
+    Ground ground = groundOf(lateSites, !watch.roomForNewcomers(nowUs), nowUs);
+    boolean lastResort = need == Need.LAST_RESORT;
+    boolean inReserve = roster.size() < capacity + reserve;
+    boolean admitted =
+        switch (ground) {
+          case RESIDENT, DISPLACED -> (lastResort || room() > 0) && makeRoom(rate);
+          case STRANDED -> (lastResort || inReserve) && fitsBesideReserve(rate);
+          // A crash shows in the reports a little later than its first viewers come.
+          case UNCONFIRMED ->
+              (lastResort || (inReserve && !lateSites.isEmpty()))
+                  && unconfirmed < Math.ceil(capacity * UNCONFIRMED_SHARE)
+                  && fitsBesideReserve(rate);
+        };
+    return admitted ? book(new Place(ground, lateSites, rate, nowUs)) : null;
   }
 
-  /** How many more displaced viewers fit; negative in overload. */
-  int room(int viewers) {
-    return displaced - viewers;
+  /** Books a better figure for a viewer that has no stream yet. False if that does not fit. */
+  boolean rebook(Place place, double rate) {
+    double more = rate - place.baseBytesPerSecond;
+    if (more > 0 && !fits(more)) {
+      return false;
+    }
+    baseRate += more;
+    place.baseBytesPerSecond = rate;
+    return true;
+  }
+
+  /** Counts the places anew, and moves each to the best ground that it has now. */
+  void review(long nowUs) {
+    boolean stranded = !watch.roomForNewcomers(nowUs);
+    int vacancies = capacity;
+    for (Session session : roster.sessions()) {
+      vacancies -= session.place.ground == Ground.RESIDENT ? 1 : 0;
+    }
+    residents = 0;
+    displaced = 0;
+    unconfirmed = 0;
+    baseRate = 0;
+    for (Session session : roster.sessions()) {
+      Place place = session.place;
+      if (place.ground != Ground.RESIDENT) {
+        move(
+            place,
+            vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, stranded, nowUs),
+            nowUs);
+      }
+      book(place);
+    }
+  }
+
+  /** How many more displaced viewers fit before overload. No other kind uses this room up. */
+  int room() {
+    int byCount = capacity + reserve - residents - displaced;
+    return (int) Math.min(byCount, Math.floor((maxBaseRate - baseRate) / usualBaseRate));
+  }
+
+  boolean overloaded() {
+    return roster.size() > capacity + reserve;
+  }
+
+  Room offer() {
+    if (!fits(usualBaseRate)) {
+      return Room.NOBODY;
+    }
+    return roster.size() < capacity ? Room.NEWCOMERS : Room.DISPLACED;
+  }
+
+  private Ground groundOf(List<String> lateSites, boolean stranded, long nowUs) {
+    if (watch.anyInTrouble(lateSites, nowUs)) {
+      return Ground.DISPLACED;
+    }
+    return stranded ? Ground.STRANDED : Ground.UNCONFIRMED;
+  }
+
+  private static void move(Place place, Ground ground, long nowUs) {
+    if (ground != Ground.UNCONFIRMED
+        || (place.ground != ground && nowUs - place.confirmedAtUs > GROUND_OUTLASTS_US)) {
+      place.ground = ground;
+      place.confirmedAtUs = nowUs;
+    }
+  }
+
+  private Place book(Place place) {
+    baseRate += place.baseBytesPerSecond;
+    residents += place.ground == Ground.RESIDENT ? 1 : 0;
+    displaced += place.ground == Ground.DISPLACED ? 1 : 0;
+    unconfirmed += place.ground == Ground.UNCONFIRMED ? 1 : 0;
+    place.baseOnly =
+        place.ground == Ground.UNCONFIRMED
+            && unconfirmed > Math.ceil(capacity * UNCONFIRMED_SHARP_SHARE);
+    return place;
+  }
+
+  private boolean fits(double rate) {
+    return baseRate + rate <= maxBaseRate;
+  }
+
+  /** The last of the link is kept for a failover, if there is a site that could fail. */
+  private boolean fitsBesideReserve(double rate) {
+    return fits(rate + (watch.any() ? reserve * usualBaseRate : 0));
+  }
+
+  private boolean makeRoom(double rate) {
+    if (!fits(rate) && unconfirmed > 0) {
+      for (Session session : roster.sessions().reversed()) {
+        if (!fits(rate) && session.place.ground == Ground.UNCONFIRMED) {
+          unconfirmed--;
+          baseRate -= session.place.baseBytesPerSecond;
+          roster.dismiss(session, Goodbye.of(Reason.FULL, "a failover needs this viewer's place"));
+        }
+      }
+    }
+    return fits(rate);
   }
 }

@@ -32,9 +32,8 @@ final class BaseSchedule {
   private long[] order = new long[0];
 
   private int count;
-  private int playing;
+  private double bytesPerSecond;
   private double fill;
-  private long misses;
 
   BaseSchedule(LinkBudget budget) {
     this.budget = budget;
@@ -48,9 +47,8 @@ final class BaseSchedule {
         break;
       }
       if (isDue(stream) && stream.mayDrawDueBase()) {
-        boolean late = stream.baseSlackUs() < 0 && stream.base.started() && stream.needsBase();
         long queueUs = stream.baseSlackUs() < EMPTY_US ? EMPTY_QUEUE_US : DUE_QUEUE_US;
-        misses += stream.base.send(queueUs) && late ? 1 : 0;
+        stream.base.send(queueUs);
       }
     }
   }
@@ -73,17 +71,13 @@ final class BaseSchedule {
     return budget.baseBytes() - before;
   }
 
-  /** How many viewers are using up base layer. */
-  int playing() {
-    return playing;
+  /** How fast the viewers are using up base layer. */
+  double bytesPerSecond() {
+    return bytesPerSecond;
   }
 
   double fill() {
     return fill;
-  }
-
-  long misses() {
-    return misses;
   }
 
   private void sort(List<Stream> all) {
@@ -92,13 +86,15 @@ final class BaseSchedule {
       order = new long[2 * all.size()];
     }
     count = 0;
-    playing = 0;
+    bytesPerSecond = 0;
+    int playing = 0;
     double filled = 0;
     for (int i = 0; i < all.size(); i++) {
       Stream stream = all.get(i);
       long slackUs = stream.baseSlackUs();
       if (stream.needsBase()) {
         playing++;
+        bytesPerSecond += stream.session.place.baseBytesPerSecond;
         double spanUs = (stream.session.hello.bufferSegments() - 1) * Grid.SEGMENT_US - DUE_US;
         filled += Math.clamp((slackUs - DUE_US - Grid.SEGMENT_US) / spanUs, 0, 1);
       }

@@ -2,7 +2,6 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.auction.Market;
-import com.lumendome.media.Grid;
 import java.util.List;
 
 /** Spends one tick: base layer that is due, tiles under way, the allocator's, then read-ahead. */
@@ -10,24 +9,22 @@ final class Clearing implements Market {
   private final LinkBudget budget;
   private final Allocator allocator;
   private final BaseSchedule base;
-  private final double viewerBaseBytesPerSecond;
+  private final CpuLimit cpu;
+  private long withheldBytes;
   private long nowUs;
   private long droppedTiles;
   private int rotation;
 
-  Clearing(LinkBudget budget, Allocator allocator, double byteScale) {
+  Clearing(LinkBudget budget, Allocator allocator, CpuLimit cpu) {
+    this.cpu = cpu;
     this.budget = budget;
     this.allocator = allocator;
     this.base = new BaseSchedule(budget);
-    this.viewerBaseBytesPerSecond = viewerBaseBytesPerSecond(byteScale);
   }
 
-  /** The pack, its head, and the overhead of five bursts a second. */
-  static double viewerBaseBytesPerSecond(double byteScale) {
-    return Grid.sphereBytes(Grid.BASE_LEVEL) * byteScale + 1_600;
-  }
-
+  /** Sends the base layer that is due, and more only as far as the CPU allows. */
   void run(List<Stream> streams, long tickNowUs) {
+    withheldBytes = (long) (budget.left() * (1 - cpu.tickShare()));
     nowUs = tickNowUs;
     base.sendDue(streams);
     // If the tick runs out among the tiles under way, the next one starts with other viewers.
@@ -36,11 +33,7 @@ final class Clearing implements Market {
       droppedTiles += streams.get((rotation + i) % streams.size()).continueTile() ? 0 : 1;
     }
     allocator.clear(this);
-    base.readAhead(budget.left(), nowUs);
-  }
-
-  long baseMisses() {
-    return base.misses();
+    base.readAhead(bytesLeft(), nowUs);
   }
 
   long droppedTiles() {
@@ -59,12 +52,12 @@ final class Clearing implements Market {
 
   @Override
   public double sharpBytesPerSecond() {
-    return Math.max(0, budget.bytesPerSecond() - baseBytesPerSecond());
+    return Math.max(0, budget.bytesPerSecond() * cpu.lastingShare() - baseBytesPerSecond());
   }
 
   @Override
   public double baseBytesPerSecond() {
-    return base.playing() * viewerBaseBytesPerSecond;
+    return base.bytesPerSecond();
   }
 
   @Override
@@ -74,12 +67,12 @@ final class Clearing implements Market {
 
   @Override
   public long bytesLeft() {
-    return budget.left();
+    return Math.max(0, budget.left() - withheldBytes);
   }
 
   @Override
   public long readAhead(long maxBytes) {
-    return base.readAhead(maxBytes, nowUs);
+    return base.readAhead(Math.min(maxBytes, bytesLeft()), nowUs);
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.seats.Seat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One viewer's connection to a site. Only the site looks inside. */
@@ -17,7 +18,7 @@ public final class Session {
   final Hello hello;
   final Outbox outbox;
   final Pacer pacer;
-  final Arrival arrival;
+  final MissWatch misses;
   final ViewerClock clock = new ViewerClock();
 
   /** Null until the show's catalog is here and the viewer has been welcomed. */
@@ -27,6 +28,7 @@ public final class Session {
   @Nullable Seat seat;
 
   @Nullable Bid bid;
+  Place place;
   Playhead playhead;
   Standing standing = Standing.WAITING;
   boolean open = true;
@@ -49,7 +51,8 @@ public final class Session {
     this.pacer = new Pacer(byteScale, nowUs);
     this.outbox = new Outbox(link, budget, pacer);
     this.playhead = hello.playhead();
-    this.arrival = new Arrival(playhead, nowUs);
+    this.misses = new MissWatch(playhead, nowUs);
+    this.place = new Place(Place.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
     clock.report(playhead, hello.link(), nowUs);
     pacer.report(hello.link(), nowUs);
@@ -58,9 +61,6 @@ public final class Session {
   void take(Bid latest, long nowUs) {
     if (stream != null) {
       stream.follow(playhead, latest.playhead());
-    }
-    if (bid == null) {
-      arrival.firstBid(latest, nowUs);
     }
     bid = latest;
     bidAtUs = nowUs;
@@ -87,7 +87,7 @@ public final class Session {
   }
 
   Beat beat(long nowUs) {
-    return new Beat(nowUs, bidNumber(), bidAtUs, standing, askedToLeave);
+    return new Beat(nowUs, bidNumber(), bidAtUs, standing, askedToLeave || place.overstayed(nowUs));
   }
 
   int bidNumber() {

@@ -47,26 +47,33 @@ public final class Site implements PeerMachine {
   private final Roster roster;
   private final Clearing clearing;
   private final Dispatch dispatch;
-  private final Strain strain;
+  private final NeighborWatch watch;
+  private final BaseRates baseRates;
+  private final CpuLimit cpu = new CpuLimit();
+  private final OwnCondition condition = new OwnCondition();
+  private final DrainGrace grace = new DrainGrace();
   private final SiteMeter meter = new SiteMeter();
   private boolean draining;
   private boolean cutOff;
   private int seated;
   private long refused;
+  private long baseMisses;
+  private long behindUs;
 
   public Site(SiteConfig config, Ports ports, long nowUs) {
     this.config = config;
     this.ports = ports;
     budget = new LinkBudget(config.wireBytesPerSecond());
-    admission = new Admission(config, budget);
     seats = new SeatKeeper(config.id(), config.incarnation(), config.seats(), ports.peers(), nowUs);
     relay = new TraceRelay(config.traceGroups(), ports.peers());
     traces = new TraceDesk(relay);
     neighborhood = new Neighborhood(config.neighbors(), ports.peers(), nowUs);
     roster = new Roster(seats, ports.allocator());
-    clearing = new Clearing(budget, ports.allocator(), config.byteScale());
+    watch = new NeighborWatch(config.neighbors().keySet(), ports.peers(), nowUs);
+    admission = new Admission(config, budget, roster, watch);
+    baseRates = new BaseRates(ports.library(), config.byteScale());
+    clearing = new Clearing(budget, ports.allocator(), cpu);
     dispatch = new Dispatch(budget, ports.log(), neighborhood, traces);
-    strain = new Strain(nowUs);
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
@@ -77,14 +84,10 @@ public final class Site implements PeerMachine {
       roster.dismiss(session, superseded(other.hello.counter()));
     } else if (other != null) {
       roster.dismiss(other, superseded(hello.counter()));
+      session.place = other.place;
       roster.add(session);
-    } else if (admission.admits(hello.need(), roster.size(), draining)) {
-      roster.add(session);
-      ports.log().admitted(viewer, admission.room(roster.size()) < 0, roster.size(), nowUs);
     } else {
-      refused++;
-      session.outbox.sendNow(neighborhood.message());
-      roster.dismiss(session, Goodbye.of(Reason.FULL, "site " + config.id() + " has no room"));
+      admit(session, nowUs);
     }
     return session;
   }
@@ -132,6 +135,19 @@ public final class Site implements PeerMachine {
   /** Replaces the neighbors' addresses, by site id. */
   public void neighbors(Map<String, String> addresses) {
     neighborhood.change(addresses);
+    watch.change(addresses.keySet());
+  }
+
+  /**
+   * How many viewers a drain waits for. One that has long had somewhere to go is not among them.
+   */
+  public int viewersToDrain() {
+    return grace.over() ? 0 : roster.size();
+  }
+
+  /** Says, before a tick, how long the oldest burst that is not yet written has waited for CPU. */
+  public void writesBehind(long waitedUs) {
+    behindUs = waitedUs;
   }
 
   @Override
@@ -140,8 +156,11 @@ public final class Site implements PeerMachine {
       seats.receive(from, message, nowUs);
     } else if (relay.isStore(from)) {
       relay.receive(from, message, nowUs);
+    } else if (SiteReport.matches(message)) {
+      watch.receive(from, SiteReport.decode(message), nowUs);
     } else if (Neighborhood.isGossip(message)) {
-      int room = draining || cutOff ? 0 : admission.room(roster.size());
+      watch.gossiped(from, nowUs);
+      int room = draining || cutOff ? 0 : admission.room();
       neighborhood.receive(from, message, room, nowUs);
     }
   }
@@ -151,13 +170,21 @@ public final class Site implements PeerMachine {
   public void tick(long nowUs) {
     seats.tick(nowUs);
     relay.tick(nowUs);
+    if (watch.reportDue(nowUs)) {
+      watch.report(
+          condition.report(roster.sessions(), admission.offer(), draining, cutOff, nowUs), nowUs);
+    }
     neighborhood.tick(cutOff, nowUs);
     if (!budget.open(nowUs)) {
       return;
     }
-    strain.tick(nowUs);
+    cpu.tick(behindUs);
+    grace.tick(
+        draining && watch.roomForDisplaced(nowUs), roster.size() * TICK_US / DRAIN_STEP, nowUs);
+    admission.review(nowUs);
     reviewSessions(nowUs);
     List<Stream> streams = roster.streams();
+    baseRates.tick(streams, nowUs);
     clearing.run(streams, nowUs);
     meter.record(budget);
     dispatch.run(streams, nowUs);
@@ -175,25 +202,42 @@ public final class Site implements PeerMachine {
         meter.baseRate(),
         meter.grantedRate(),
         ports.allocator().price(),
-        clearing.baseMisses(),
+        baseMisses,
         refused,
         clearing.droppedTiles(),
-        strain.shortTicks(),
+        cpu.shortTicks(),
         Heatmaps.gaze(streams),
         Heatmaps.levels(streams));
+  }
+
+  private void admit(Session session, long nowUs) {
+    Place place =
+        admission.admit(
+            session.viewer, session.hello.need(), baseRates.of(session.show), draining, nowUs);
+    if (place == null) {
+      refuse(session);
+    } else {
+      session.place = place;
+      roster.add(session);
+      ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
+    }
+  }
+
+  private void refuse(Session session) {
+    refused++;
+    session.outbox.sendNow(neighborhood.message());
+    roster.dismiss(session, Goodbye.of(Reason.FULL, "site " + config.id() + " has no room"));
   }
 
   private void reviewSessions(long nowUs) {
     int toAsk = draining ? DRAIN_STEP : 0;
     int unreachable = 0;
-    int slowJoins = 0;
-    boolean shortOfCpu = strain.shortOfCpu();
     seated = 0;
     for (Session session : roster.sessions()) {
       session.checkSeat(budget, nowUs);
       seated += session.standing == Standing.SEATED ? 1 : 0;
       unreachable += session.standing == Standing.CUT_OFF ? 1 : 0;
-      slowJoins += session.arrival.slow(nowUs) ? 1 : 0;
+      baseMisses += session.misses.missed(session, nowUs) ? 1 : 0;
       if (toAsk > 0 && !session.askedToLeave) {
         toAsk--;
         session.askedToLeave = true;
@@ -207,16 +251,17 @@ public final class Site implements PeerMachine {
         welcome(session, nowUs);
       }
       if (session.open && session.stream != null) {
-        session.stream.startTick(shortOfCpu, nowUs);
+        session.stream.startTick(session.place.baseOnly, nowUs);
       }
     }
     cutOff = unreachable > seated;
-    strain.joins(slowJoins, roster.size());
   }
 
   private void welcome(Session session, long nowUs) {
     Library.Show show = ports.library().show(session.show);
-    if (show != null) {
+    if (show != null && !admission.rebook(session.place, baseRates.of(session.show))) {
+      refuse(session);
+    } else if (show != null) {
       session.outbox.sendNow(
           new Welcome(config.id(), config.incarnation(), show.catalog().manifest()));
       roster.startStream(session, show, budget, nowUs);

@@ -5,8 +5,8 @@ package com.lumendome.edge.site;
  *
  * @param linkRate what the link can carry after framing, TLS and TCP/IP
  * @param price see {@link com.lumendome.auction.Allocator#price()}
- * @param baseMisses segments whose base layer left after its deadline, since the start
- * @param shortTicks ticks that sent only the base layer that was due, because CPU was short
+ * @param baseMisses segments whose base layer was still unsent at its deadline, since the start
+ * @param shortTicks ticks that sold less than the link, because CPU was short
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that have bid to see it now; 0 if none has
  */

@@ -55,8 +55,8 @@ final class Stream implements Bidder {
   }
 
   /** Brings the stream to this tick. The session's seat has been checked for it. */
-  void startTick(boolean shortOfCpu, long tickNowUs) {
-    dueBaseOnly = shortOfCpu;
+  void startTick(boolean baseOnly, long tickNowUs) {
+    dueBaseOnly = baseOnly;
     nowUs = tickNowUs;
     session.pacer.drain(nowUs);
     ViewerClock clock = session.clock;

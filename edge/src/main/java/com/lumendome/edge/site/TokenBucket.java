@@ -24,7 +24,7 @@ public final class TokenBucket {
     return left;
   }
 
-  void spend(double amount) {
+  public void spend(double amount) {
     left -= amount;
   }
 

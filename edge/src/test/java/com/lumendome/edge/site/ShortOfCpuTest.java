@@ -3,114 +3,74 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
-import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Grant;
-import com.lumendome.protocol.SiteMessage.SegmentHead;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a site gives up when its ticks come late, or its newcomers do. */
+/** What a full site gives up when it cannot write as fast as its link could carry. */
 class ShortOfCpuTest {
-  private final SiteRig rig = new SiteRig(new Auction(), 400);
-  private final Viewer watching = rig.join(1).getFirst();
+  private static final double LINK_BYTES_PER_SECOND =
+      4 * SiteRig.WIRE_BYTES_PER_SECOND * LinkBudget.PAYLOAD_SHARE;
+
+  private final SiteRig rig = new SiteRig(new Auction(), 40);
+  private final List<Viewer> viewers = rig.join(40);
+  private double behindUs;
+  private double mostBehindUs;
 
   @BeforeEach
   void play() {
     rig.run(6_000);
-    watching.received.clear();
   }
 
   @ParameterizedTest
-  @CsvSource({"16, 500, true", "15, 500, false", "16, 499, false"})
-  void sharpTilesGiveWayToARushOfSlowJoins(int count, int handshakeMs, boolean rush) {
-    List<Viewer> newcomers = join(count, handshakeMs);
-    rig.run(300);
-    watching.received.clear();
-    rig.run(700);
+  @ValueSource(doubles = {0.4, 0.6, 0.8})
+  void itSendsWhatItCanWriteAndEveryViewerKeepsSharpTiles(double cpuShare) {
+    sentShare(cpuShare, 4);
+    viewers.forEach(viewer -> viewer.received.clear());
 
-    assertThat(watching.got(Grant.class).isEmpty()).isEqualTo(rush);
-    assertThat(rig.site.status().shortTicks()).isEqualTo(rush ? 39 : 0);
-    for (Viewer newcomer : newcomers) {
-      assertThat(newcomer.got(SegmentHead.class))
-          .extracting(SegmentHead::segment)
-          .startsWith(0, 1, 2);
-    }
-  }
+    assertThat(sentShare(cpuShare, 10)).isBetween(0.85 * cpuShare, 1.01 * cpuShare);
+    assertThat(mostBehindUs).isLessThan(4.0 * Site.TICK_US);
+    assertThat(viewers).allMatch(viewer -> viewer.got(Grant.class).size() >= 8);
+    assertThat(rig.site.status().baseMisses()).isZero();
+    assertThat(rig.site.status().shortTicks()).isPositive();
 
-  @ParameterizedTest
-  @CsvSource({"600, true, false", "700, true, true", "600, false, true"})
-  void distanceAloneMakesNoRush(int handshakeMs, boolean wantsSharp, boolean rush) {
-    List<Viewer> newcomers = join(16, handshakeMs - 200);
-    newcomers.forEach(viewer -> viewer.bidding = false);
-    rig.run(200);
-    for (Viewer newcomer : newcomers) {
-      newcomer.wantsSharp = wantsSharp;
-      newcomer.bid(false);
-    }
-    rig.run(100);
-
-    assertThat(rig.site.status().shortTicks() > 0).isEqualTo(rush);
+    sentShare(10, 8);
+    assertThat(sentShare(10, 4)).isGreaterThan(0.95);
   }
 
   @Test
-  void aRushIsOverASecondAfterItsLastJoin() {
-    join(16, 500);
-    rig.run(1_300);
-    watching.received.clear();
-    rig.run(500);
+  void withCpuForTheBaseLayerAloneNothingElseIsSent() {
+    sentShare(0.28, 4);
 
-    assertThat(watching.got(Grant.class)).isNotEmpty();
+    assertThat(sentShare(0.28, 15)).isLessThan(0.29);
+    assertThat(rig.site.status().baseMisses()).isZero();
   }
 
   @Test
-  void connectionsThatNeverBidHoldSharpTilesBackOnlyOnce() {
-    join(16, 0).forEach(viewer -> viewer.bidding = false);
-    rig.run(1_600);
-    watching.received.clear();
-    rig.run(500);
-
-    assertThat(watching.got(Grant.class)).isNotEmpty();
-  }
-
-  @Test
-  void aSiteThatMissesEveryOtherTickSendsOnlyTheBaseLayerThatIsDue() {
-    runLate(40);
-    watching.received.clear();
-    runLate(240);
-
-    assertThat(watching.got(Grant.class)).isEmpty();
-    int playing = (int) ((rig.nowUs - watching.startUs) / 1_000_000);
-    assertThat(watching.got(SegmentHead.class).getLast().segment() - playing).isBetween(3, 5);
-
-    rig.run(1_000);
-    assertThat(watching.got(Grant.class)).isNotEmpty();
-  }
-
-  @Test
-  void onePauseChangesNothing() {
+  void onePauseCostsLittle() {
     rig.nowUs += 750_000;
-    rig.run(100);
+    rig.site.writesBehind(750_000);
+    rig.run(25);
 
-    assertThat(watching.got(Grant.class)).isNotEmpty();
+    assertThat(sentShare(10, 2)).isGreaterThan(0.85);
   }
 
-  private List<Viewer> join(int count, int handshakeMs) {
-    List<Viewer> viewers =
-        IntStream.range(0, count).mapToObj(i -> rig.join("new" + i, Need.NEWCOMER)).toList();
-    viewers.forEach(viewer -> viewer.startUs -= handshakeMs * 1_000L);
-    return viewers;
-  }
-
-  private void runLate(int ticks) {
-    for (int tick = 0; tick < ticks; tick++) {
-      rig.nowUs += Site.TICK_US;
+  /** Plays on a CPU that writes a share of the link, and returns the share that was sent. */
+  private double sentShare(double cpuShare, int seconds) {
+    rig.ticks.clear();
+    mostBehindUs = 0;
+    for (int tick = 0; tick < seconds * 40; tick++) {
+      rig.site.writesBehind(behindUs > 0 ? Site.TICK_US + (long) behindUs : 0);
       rig.run(25);
-      watching.bid(false);
+      double workUs = rig.ticks.getLast().bytes() * 1e6 / (cpuShare * LINK_BYTES_PER_SECOND);
+      behindUs = Math.max(0, behindUs + workUs - Site.TICK_US);
+      mostBehindUs = Math.max(mostBehindUs, behindUs);
     }
+    return rig.ticks.stream().mapToDouble(Tick::bytes).sum() / seconds / LINK_BYTES_PER_SECOND;
   }
 }

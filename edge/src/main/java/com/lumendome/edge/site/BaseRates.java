@@ -1,0 +1,67 @@
+package com.lumendome.edge.site;
+
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the base layer of each show that is watched here costs a viewer, in bytes a second. */
+final class BaseRates {
+  /** A segment's head, and five bursts a second. */
+  private static final double OVERHEAD_BYTES_PER_SECOND = 1_600;
+
+  /** A viewer's buffer evens out about this many segments. */
+  private static final double SMOOTHING_SEGMENTS = 4;
+
+  private final Library library;
+  private final double siteByteScale;
+  private Map<Digest, Double> measured = new HashMap<>();
+  private long measureAtUs = Long.MIN_VALUE;
+
+  BaseRates(Library library, double siteByteScale) {
+    this.library = library;
+    this.siteByteScale = siteByteScale;
+  }
+
+  static double nominal(double byteScale) {
+    return Grid.sphereBytes(Grid.BASE_LEVEL) * byteScale + OVERHEAD_BYTES_PER_SECOND;
+  }
+
+  /**
+   * By its segments' sizes if it is being played, and otherwise by its manifest if that is here.
+   */
+  double of(Digest id) {
+    Double rate = measured.get(id);
+    if (rate != null) {
+      return rate;
+    }
+    Library.Show show = library.show(id);
+    return nominal(show == null ? siteByteScale : show.catalog().manifest().byteScale());
+  }
+
+  /** Once a second, samples one segment of each show, and updates its viewers' places. */
+  void tick(List<Stream> streams, long nowUs) {
+    if (nowUs < measureAtUs || streams.isEmpty()) {
+      return;
+    }
+    measureAtUs = nowUs + Grid.SEGMENT_US;
+    Map<Digest, Double> latest = new HashMap<>();
+    for (Stream stream : streams) {
+      Digest show = stream.session.show;
+      SegmentIndex index =
+          latest.containsKey(show) ? null : stream.index(stream.session.clock.segment(nowUs));
+      if (index != null) {
+        double sample = index.packBytes(Grid.BASE_LEVEL) + OVERHEAD_BYTES_PER_SECOND;
+        double before = measured.getOrDefault(show, sample);
+        latest.put(show, before + (sample - before) / SMOOTHING_SEGMENTS);
+      }
+    }
+    measured = latest;
+    for (Stream stream : streams) {
+      Place place = stream.session.place;
+      place.baseBytesPerSecond = latest.getOrDefault(stream.session.show, place.baseBytesPerSecond);
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package com.lumendome.edge.site;
+
+import static com.lumendome.protocol.Hello.Need.DISPLACED;
+import static com.lumendome.protocol.Hello.Need.LAST_RESORT;
+import static com.lumendome.protocol.Hello.Need.NEWCOMER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteReport.Condition;
+import com.lumendome.edge.site.SiteReport.Room;
+import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.Beat;
+import com.lumendome.protocol.SiteMessage.Grant;
+import com.lumendome.protocol.SiteMessage.SegmentHead;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A site for 20, with a reserve of 4 and base layer for 69, goes by what its neighbors report. */
+class ClaimsTest {
+  private final SiteRig rig = new SiteRig(new Auction(), 20);
+  private final Map<String, SiteReport> reports = new HashMap<>();
+
+  @BeforeEach
+  void twoNeighborsWithRoom() {
+    rig.site.neighbors(Map.of("s2", "ws://s2", "s3", "ws://s3"));
+    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 100));
+    report("s3", Condition.WELL, Room.NEWCOMERS, List.of());
+    run(250);
+  }
+
+  @Test
+  void claimsThatNothingBearsOutLeaveTheReserveAndMostSharpTiles() {
+    List<Viewer> residents = admitted("v", 20, NEWCOMER);
+    double before = granted(residents);
+
+    assertThat(admitted("liar", 50, DISPLACED)).isEmpty();
+    List<Viewer> claimers = admitted("liar", 50, LAST_RESORT);
+
+    assertThat(claimers).hasSize(10);
+    assertThat(granted(residents) / before).isGreaterThan(0.7);
+    assertThat(claimers).filteredOn(viewer -> !viewer.got(Grant.class).isEmpty()).hasSize(1);
+    assertThat(claimers).allMatch(viewer -> viewer.got(SegmentHead.class).size() > 10);
+    assertThat(claimers.getLast().got(Beat.class).getLast().leave()).isTrue();
+
+    reports.remove("s2");
+    run(750);
+    assertThat(admitted("liar", 50, DISPLACED)).hasSize(10); // in their own places
+    assertThat(admitted("away", 50, DISPLACED)).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DRAINING", "CUT_OFF", "UNHEARD"})
+  void theViewersOfANeighborInTroubleAreServedInFull(Condition trouble) {
+    admitted("v", 20, NEWCOMER);
+    List<Viewer> early = admitted("away", 4, DISPLACED);
+    report("s2", trouble, Room.NOBODY, List.of());
+    run(500);
+
+    List<Viewer> all = admitted("away", 100, LAST_RESORT);
+    run(6_000);
+
+    assertThat(early).hasSize(4);
+    assertThat(all).hasSize(49);
+    assertThat(all).noneMatch(viewer -> viewer.session.place.baseOnly);
+    assertThat(rig.site.status().baseMisses()).isZero();
+  }
+
+  @Test
+  void thoseWithNowhereElseToGoAreServedButLeaveTheReserve() {
+    report("s2", Condition.WELL, Room.DISPLACED, names("away", 100));
+    report("s3", Condition.WELL, Room.DISPLACED, List.of());
+    run(250);
+    assertThat(admitted("v", 100, LAST_RESORT)).hasSize(65);
+
+    reports.remove("s2");
+    run(750);
+    assertThat(admitted("away", 100, DISPLACED)).hasSize(4);
+  }
+
+  @Test
+  void viewersThatStayOnAfterTheirSiteIsWellAgainGiveWayToTheNextFailover() {
+    admitted("v", 20, NEWCOMER);
+    report("s2", Condition.DRAINING, Room.NOBODY, names("away", 100));
+    run(250);
+    assertThat(admitted("away", 100, LAST_RESORT)).hasSize(49);
+    report("s2", Condition.WELL, Room.NEWCOMERS, List.of());
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("next", 30));
+    run(30_250);
+
+    reports.remove("s3");
+    run(750);
+    assertThat(admitted("next", 30, LAST_RESORT)).hasSize(30);
+    assertThat(rig.site.status().viewers()).isEqualTo(69);
+  }
+
+  @Test
+  void besideASiteOfAnEarlierReleaseClaimsAreBelieved() {
+    admitted("v", 20, NEWCOMER);
+    rig.site.receive("s4", new byte[] {'N'}, rig.nowUs);
+
+    assertThat(admitted("unknown", 50, DISPLACED)).hasSize(4);
+  }
+
+  @Test
+  void nobodyWhoCouldMoveHoldsADrainUp() {
+    Viewer deaf = rig.join("deaf", NEWCOMER);
+    rig.site.drain();
+    run(5_750);
+    assertThat(rig.site.viewersToDrain()).isOne();
+
+    run(500);
+    assertThat(admitted("liar", 3, LAST_RESORT)).hasSize(3);
+    assertThat(rig.site.viewersToDrain()).isZero();
+    assertThat(deaf.closed).isFalse();
+
+    reports.clear();
+    run(750);
+    assertThat(rig.site.viewersToDrain()).isEqualTo(4);
+  }
+
+  @Test
+  void aDrainedSiteTakesNoViewerFromAnotherThatDrainsUntilThatStops() {
+    rig.site.drain();
+    reports.clear();
+    report("s2", Condition.DRAINING, Room.NOBODY, names("away", 1));
+    run(750);
+    assertThat(admitted("away", 1, LAST_RESORT)).isEmpty();
+
+    reports.clear();
+    run(750);
+    assertThat(admitted("away", 1, LAST_RESORT)).hasSize(1);
+  }
+
+  @Test
+  void aRushOfViewersThatSayTheyWereKeptWaitingCostsOnlyTheirShare() {
+    SiteRig large = new SiteRig(new Auction(), 200);
+    Viewer watching = large.join(1).getFirst();
+    large.run(6_000);
+    watching.received.clear();
+    for (int round = 0; round < 4; round++) {
+      for (String name : names("few", 30)) {
+        large.new Viewer(name, round + 1, DISPLACED).startUs -= 1_000_000;
+      }
+      large.run(900);
+    }
+
+    assertThat(large.site.status().shortTicks()).isZero();
+    assertThat(watching.got(Grant.class)).hasSizeGreaterThan(4);
+  }
+
+  private static List<String> names(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+  }
+
+  private List<Viewer> admitted(String prefix, int count, Need need) {
+    return names(prefix, count).stream()
+        .map(name -> rig.new Viewer(name, rig.nowUs, need))
+        .filter(viewer -> !viewer.closed)
+        .toList();
+  }
+
+  private void report(String site, Condition condition, Room room, List<String> viewers) {
+    reports.put(site, SiteReport.of(condition, room, viewers));
+  }
+
+  private void run(int ms) {
+    for (int done = 0; done < ms; done += 250) {
+      reports.forEach((site, report) -> rig.site.receive(site, report.encode(), rig.nowUs));
+      rig.run(250);
+    }
+  }
+
+  /** Over 10 s, once the market has settled. */
+  private double granted(List<Viewer> viewers) {
+    run(10_000);
+    viewers.forEach(viewer -> viewer.received.clear());
+    run(10_000);
+    return viewers.stream()
+        .flatMap(viewer -> viewer.got(Grant.class).stream())
+        .mapToDouble(Grant::bytes)
+        .sum();
+  }
+}
