@@ -1,0 +1,207 @@
+package com.lumendome.edge.steering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.steering.Region.Place;
+import com.lumendome.edge.steering.Region.Viewer;
+import com.lumendome.media.Digest;
+import com.lumendome.node.config.SteeringMode;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Each site's link gives 200 viewers 5 Mbps, and 33 viewers an ample 30. */
+class SteeringTest {
+  private final Region region = new Region(SteeringMode.PRICE);
+  private final Place a = region.site("a", "b");
+  private final Place b = region.site("b", "a");
+
+  @Test
+  void aFullSiteSharesWithAnEmptyNeighborAndStaysALittleDearer() {
+    a.join(200);
+    region.run(2);
+    assertThat(b.viewers.size()).isBetween(94, 99);
+    assertThat(b.steering.status().guests()).isEqualTo(b.viewers.size());
+    region.run(60);
+    assertThat(region.moves()).isEqualTo(b.viewers.size());
+  }
+
+  @Test
+  void nobodyMovesWhileTheShareIsAmpleAndAQuietSiteSaysNothing() {
+    a.join(16);
+    region.run(5);
+    assertThat(region.messages).isZero();
+    a.join(17);
+    region.run(5);
+    assertThat(region.moves()).isZero();
+    a.join(7);
+    region.run(5);
+    assertThat(a.viewers).hasSize(34);
+  }
+
+  @Test
+  void aSmallDifferenceMovesNobody() {
+    a.join(110);
+    b.join(100);
+    region.run(5);
+    assertThat(region.moves()).isZero();
+  }
+
+  @Test
+  void viewersThatTheirOwnLinksHoldBackStayAndLeaveMoreToTheRest() {
+    List<Viewer> fast = a.join(100);
+    List<Viewer> slow = a.join(100);
+    slow.forEach(viewer -> viewer.usableRate = 2 * Region.BASE_RATE);
+    region.run(5);
+    assertThat(slow).allMatch(viewer -> viewer.moves == 0);
+    // They leave the others 95 of 125 MB/s here, against all of it there.
+    assertThat(fast.stream().filter(viewer -> viewer.moves == 0).count()).isBetween(44L, 46L);
+  }
+
+  @Test
+  void pausedViewersCostNothingAndAHeavierShowCostsMore() {
+    a.join(100).forEach(viewer -> viewer.usableRate = 0);
+    a.join(60);
+    b.join(30).forEach(viewer -> viewer.baseRate *= 2);
+    region.run(5);
+    assertThat(region.moves()).isZero();
+  }
+
+  @Test
+  void guestsGoHomeWhenTheHostsOwnAudienceComesAndAreThenLeftAlone() {
+    a.join(200);
+    region.run(5);
+    List<Viewer> own = b.join(200);
+    region.run(5);
+    assertThat(b.steering.status().guests()).isLessThan(10);
+    assertThat(own).allMatch(viewer -> viewer.moves == 0);
+    b.viewers.removeAll(own);
+    region.run(60);
+    assertThat(b.viewers.size()).isGreaterThan(90);
+    assertThat(region.everybody).allMatch(viewer -> viewer.moves <= 2);
+  }
+
+  @Test
+  void guestsGoHomeOnceThatHasLinkToSpare() {
+    a.join(200);
+    region.run(5);
+    a.viewers.clear();
+    b.viewers.subList(20, b.viewers.size()).clear();
+    region.run(2);
+    assertThat(b.viewers).isEmpty();
+  }
+
+  @Test
+  void anOperatorCapsGuestsAndLaterForbidsThem() {
+    b.steering.configure(new SteeringConfig(SteeringMode.PRICE, OptionalInt.of(30)));
+    a.join(200);
+    region.run(5);
+    assertThat(b.viewers).hasSize(30);
+    b.steering.configure(new SteeringConfig(SteeringMode.PRICE, OptionalInt.of(0)));
+    region.run(2);
+    assertThat(b.viewers).isEmpty();
+  }
+
+  @Test
+  void aSiteThatIsUnwellOrDoesNotSteerGetsNoGuests() {
+    a.join(200);
+    b.takesViewers = false;
+    region.run(2);
+    b.takesViewers = true;
+    b.steering.configure(SteeringConfig.OFF);
+    region.run(2);
+    assertThat(region.moves()).isZero();
+    assertThat(b.steering.arrive("v0", 0)).isNull();
+  }
+
+  @Test
+  void aLongDetourNeedsALargerGain() {
+    b.detourMs = 150;
+    a.join(60);
+    region.run(5);
+    a.join(140);
+    region.run(5);
+    assertThat(b.viewers.size()).isBetween(60, 75);
+  }
+
+  @Test
+  void aNeighborWhoseViewersWatchAnotherShowNeedsALargerGain() {
+    a.join(120);
+    b.join(100).forEach(viewer -> viewer.show = Digest.of(new byte[] {2}));
+    region.run(5);
+    assertThat(region.moves()).isZero();
+    b.viewers.getFirst().show = Region.SHOW;
+    region.run(5);
+    assertThat(region.moves()).isPositive();
+  }
+
+  @Test
+  void aViewerTakesItsDebtAlong() {
+    Viewer newest = a.join(200).getLast();
+    a.balances.put(newest.name, -7.5);
+    region.run(2);
+    assertThat(b.balance(newest.name)).isEqualTo(-7.5);
+  }
+
+  @Test
+  void othersGoInPlaceOfViewersThatDoNotFollow() {
+    a.join(200).subList(150, 200).forEach(viewer -> viewer.follows = false);
+    region.run(10);
+    assertThat(a.steering.status().stayed()).isEqualTo(50);
+    assertThat(b.viewers.size()).isBetween(94, 99);
+  }
+
+  @Test
+  void twoFullSitesShareOneHostWithoutOverfillingItWhateverBecomesOfMessages() {
+    region.loss = 0.2;
+    region.repeats = 0.2;
+    Place c = region.site("c", "b");
+    a.join(200);
+    c.join(200);
+    region.run(30);
+    assertThat(b.viewers.size()).isBetween(120, 134);
+    assertThat(region.moves()).isEqualTo(b.viewers.size());
+  }
+
+  @Test
+  void aChainEvensOutWithEachSiteSheddingOnlyItsOwn() {
+    Region chain = new Region(SteeringMode.PRICE);
+    Place first = chain.site("first", "second");
+    Place second = chain.site("second", "first", "third");
+    Place third = chain.site("third", "second");
+    first.join(200);
+    second.join(200);
+    chain.run(10);
+    assertThat(first.viewers.size()).isLessThan(148);
+    assertThat(third.viewers).allMatch(viewer -> viewer.home.equals(second));
+    assertThat(chain.everybody).allMatch(viewer -> viewer.moves <= 1);
+  }
+
+  @Test
+  void steeringByLoadOnlyCountsViewers() {
+    Region byLoad = new Region(SteeringMode.LOAD);
+    Place full = byLoad.site("full", "quiet");
+    Place quiet = byLoad.site("quiet", "full");
+    full.join(20).forEach(viewer -> viewer.usableRate = Region.BASE_RATE);
+    byLoad.run(5);
+    assertThat(quiet.viewers).hasSize(9);
+  }
+
+  @Test
+  void malformedMessagesAreIgnored() {
+    Random random = new Random(2);
+    for (int i = 0; i < 20_000; i++) {
+      byte[] message = new byte[1 + random.nextInt(120)];
+      random.nextBytes(message);
+      message[0] = SteeringCodec.TAG;
+      if (message.length > 1) {
+        message[1] = (byte) random.nextInt(6);
+      }
+      b.steering.receive("a", message, 0);
+    }
+    a.join(200);
+    region.run(6);
+    assertThat(b.viewers.size()).isBetween(94, 99);
+  }
+}
