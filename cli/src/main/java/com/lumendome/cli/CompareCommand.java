@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
 final class CompareCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin PolicyOptions policyOptions;
+  @Mixin SteeringOption steering;
 
   @Parameters(paramLabel = "SCENARIO.yaml")
   Path scenarioFile;
@@ -66,7 +67,10 @@ final class CompareCommand implements Callable<Integer> {
     List<Policy> policies = policies();
     Sweep sweep =
         new Sweep(
-            TraceReview.checked(ScenarioReader.read(scenarioFile)), policies, linkScales, threads);
+            TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering.mode),
+            policies,
+            linkScales,
+            threads);
     try {
       Files.createDirectories(out);
     } catch (IOException e) {

@@ -54,7 +54,7 @@ final class DemoCommand implements Callable<Integer> {
     Scenario scenario = ScenarioReader.read(file);
     try (DemoStory story = new DemoStory(scenario, out)) {
       // A browser does not trust the cluster's authority, and all of the demo is on loopback.
-      RunPlan plan = new RunPlan(file, "lumen", List.of(), 1, keep, 1);
+      RunPlan plan = new RunPlan(file, "lumen", List.of(), 1, keep, 1, null);
       Runner runner =
           new Runner(
               plan, NetworkMode.LOOPBACK, Objects.requireNonNullElse(keptIn, scratch), story);

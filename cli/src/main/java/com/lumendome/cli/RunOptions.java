@@ -20,6 +20,7 @@ final class RunOptions {
   String policy = "lumen";
 
   @Mixin PolicyOptions policies;
+  @Mixin SteeringOption steering;
 
   @Option(
       names = "--link-scale",
@@ -42,6 +43,6 @@ final class RunOptions {
       throw new BadInputException("--slowdown is from 1 to 100, not " + slowdown);
     }
     Settings.checkLinkScale(linkScale);
-    return new RunPlan(scenario, policy, policies.jars, linkScale, plain, slowdown);
+    return new RunPlan(scenario, policy, policies.jars, linkScale, plain, slowdown, steering.mode);
   }
 }

@@ -33,6 +33,7 @@ import picocli.CommandLine.Spec;
 final class SimulateCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin PolicyOptions policies;
+  @Mixin SteeringOption steering;
 
   @Parameters(arity = "0..1", paramLabel = "SCENARIO.yaml")
   @Nullable Path scenarioFile;
@@ -84,13 +85,14 @@ final class SimulateCommand implements Callable<Integer> {
       throw new BadInputException("--out " + out + " is not a folder");
     }
     if (schedules != null && scenarioFile == null) {
-      refuse("with --random", "--link-scale", "--no-check", "--threads");
+      refuse("with --random", "--link-scale", "--no-check", "--threads", "--steering");
       return explore(policy, schedules);
     }
     if (schedules == null && scenarioFile != null) {
       refuse("with a scenario, which has its own seed", "--seed");
       Settings settings = new Settings(policy, linkScale, threads);
-      Scenario scenario = TraceReview.checked(ScenarioReader.read(scenarioFile));
+      Scenario scenario =
+          TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering.mode);
       return noCheck ? measure(scenario, settings) : check(scenario, settings);
     }
     throw new BadInputException("give either a scenario file or --random N");

@@ -32,9 +32,7 @@ final class ScriptedSites implements AutoCloseable {
   ScriptedSites(Path folder, int sites) throws IOException {
     clusterFile = folder.resolve("cluster.yaml");
     Settings usual = Settings.defaults(folder);
-    Settings plain =
-        new Settings(
-            usual.keys(), usual.data(), usual.shows(), Security.PLAIN, 1, 1_200, 3_600, "");
+    Settings plain = usual.withSecurity(Security.PLAIN);
     cluster = LocalCluster.of(plain, sites, LocalCluster.freePorts(LocalCluster.ports(sites)));
     for (Member member : cluster.members()) {
       viewers.put(member.id(), 60 + 2_400 / (1 + servers.size() * 37 % 41));

@@ -84,7 +84,8 @@ public final class Rehearsal {
         sites,
         viewers,
         List.of(),
-        scenario.backend());
+        scenario.backend(),
+        scenario.steering());
   }
 
   private static Viewer extra(Viewer model, Crowd.Part part, int number, int count) {

@@ -67,7 +67,8 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         scenario.byteScale(),
         usual.leaseMs(),
         ticketLifeS,
-        Scenario.HISTORY_PREFIX);
+        Scenario.HISTORY_PREFIX,
+        scenario.steering());
   }
 
   /** Each origin has a folder of its own, so that one can lose its disk. */
@@ -92,6 +93,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         site.linkMbps() * plan.linkScale(),
         site.realSize(),
         OptionalInt.of(site.capacity()),
+        OptionalInt.empty(),
         site.neighbors(),
         cache.memoryMb().orElse(memoryMb(site)),
         cache.diskMb().orElse(scaledMb(site, SiteSpec.DEFAULT_CACHE_DISK_MB)));

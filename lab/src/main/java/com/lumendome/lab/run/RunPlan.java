@@ -4,15 +4,18 @@ import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.scenario.TraceReview;
+import com.lumendome.node.config.SteeringMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario, and the choices with which it is played.
  *
  * @param policyJars hold policies from outside the project
  * @param plain whether connections go without TLS
+ * @param steering null for the scenario's own
  * @param slowdown how many seconds each of the run's seconds takes
  */
 public record RunPlan(
@@ -21,12 +24,13 @@ public record RunPlan(
     List<Path> policyJars,
     double linkScale,
     boolean plain,
-    double slowdown) {
+    double slowdown,
+    @Nullable SteeringMode steering) {
 
   /** Reads the scenario, and refuses anything wrong with it, its trace files or the policy. */
   Scenario checkedScenario() {
     new Policies(policyJars).forRun(policy);
-    return TraceReview.checked(ScenarioReader.read(scenarioFile));
+    return TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering);
   }
 
   /** How an edge or a crowd is told the policy. */

@@ -15,6 +15,7 @@ import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.http.OperatorClient;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,7 +45,8 @@ public final class Staging {
       List<String> policyJars,
       double linkScale,
       boolean plain,
-      @Nullable SlowClock clock) {}
+      @Nullable SlowClock clock,
+      @Nullable SteeringMode steering) {}
 
   private final RunPlan plan;
   private final Scenario scenario;
@@ -69,7 +71,8 @@ public final class Staging {
               jars,
               plan.linkScale(),
               plan.plain(),
-              new SlowClock(plan.slowdown(), Instant.now()));
+              new SlowClock(plan.slowdown(), Instant.now()),
+              plan.steering());
       Json.MAPPER.writeValue(folder.root().resolve("plan.json"), choices);
       return new ClusterLayout(plan, staged, folder)
           .write(node -> Objects.requireNonNull(places.get(node)));
@@ -90,8 +93,9 @@ public final class Staging {
             jars,
             choices.linkScale(),
             choices.plain(),
-            clock.slowdown());
-    scenario = ScenarioReader.read(scenarioFile);
+            clock.slowdown(),
+            choices.steering());
+    scenario = ScenarioReader.read(scenarioFile).steered(plan.steering());
   }
 
   /**

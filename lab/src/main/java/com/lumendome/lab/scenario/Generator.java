@@ -12,7 +12,9 @@ import com.lumendome.node.config.YamlValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Makes the shows, sites and viewers of a recipe, the same for the same seed. */
@@ -155,7 +157,8 @@ final class Generator {
               neighbors,
               i < real,
               recipe.coresOf(i),
-              ScenarioReader.queueUs(block)));
+              ScenarioReader.queueUs(block),
+              detoursUs(block, neighbors)));
     }
     if (!recipe.siteViewers().isEmpty()) {
       return homes(sites, recipe.siteViewers().stream().mapToInt(Integer::intValue).toArray());
@@ -171,6 +174,15 @@ final class Generator {
               .formatted(room, recipe.viewers()));
     }
     return homes(bySize, apportion(limits, SITE_SKEW));
+  }
+
+  private static Map<String, Long> detoursUs(YamlValue block, List<String> neighbors) {
+    Map<String, Long> detoursUs = new TreeMap<>();
+    block
+        .find("detour_ms")
+        .map(ScenarioReader::detourUs)
+        .ifPresent(us -> neighbors.forEach(neighbor -> detoursUs.put(neighbor, us)));
+    return detoursUs;
   }
 
   /** A site's four nearest among those numbered {@code from} up to, but not, {@code to}. */

@@ -91,6 +91,7 @@ record Recipe(
         "site_link_mbps",
         "link_mbps",
         "rtt_ms",
+        "detour_ms",
         "loss_pct",
         "link_trace",
         "wifi",

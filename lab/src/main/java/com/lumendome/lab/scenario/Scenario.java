@@ -5,13 +5,16 @@ import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.config.SteeringMode;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a run or a simulation plays. Times count from the start of the run. Rates are as
@@ -28,7 +31,8 @@ public record Scenario(
     List<Site> sites,
     List<Viewer> viewers,
     List<Fault> faults,
-    Backend backend) {
+    Backend backend,
+    SteeringMode steering) {
 
   /** A viewer's first frame is due this long after it joins. */
   public static final long STARTUP_US = 2_000_000;
@@ -54,6 +58,7 @@ public record Scenario(
    *
    * @param realSize whether it is exempt from the byte scale, as its neighbors and shows then are
    * @param cores how many its edge has to itself; if empty, it shares the rest of the run's
+   * @param detoursUs what each other site adds to the round trip of this one's viewers
    * @param queueUs the longest that a packet waits for the link before it is dropped
    */
   public record Site(
@@ -62,14 +67,15 @@ public record Scenario(
       List<String> neighbors,
       boolean realSize,
       OptionalInt cores,
-      long queueUs) {
+      long queueUs,
+      Map<String, Long> detoursUs) {
     public static final long USUAL_QUEUE_US = 100_000;
 
     /** A site normally admits one viewer for this much of its link. */
     public static final double MBPS_PER_VIEWER = SiteSpec.MBPS_A_VIEWER;
 
     public Site(String id, double linkMbps, List<String> neighbors) {
-      this(id, linkMbps, neighbors, false, OptionalInt.empty(), USUAL_QUEUE_US);
+      this(id, linkMbps, neighbors, false, OptionalInt.empty(), USUAL_QUEUE_US, Map.of());
     }
 
     public int capacity() {
@@ -167,6 +173,38 @@ public record Scenario(
     faults = List.copyOf(faults);
   }
 
+  /** With the usual steering. */
+  public Scenario(
+      String name,
+      long seed,
+      long durationUs,
+      double byteScale,
+      List<Show> shows,
+      List<Site> sites,
+      List<Viewer> viewers,
+      List<Fault> faults,
+      Backend backend) {
+    this(
+        name,
+        seed,
+        durationUs,
+        byteScale,
+        shows,
+        sites,
+        viewers,
+        faults,
+        backend,
+        SteeringMode.PRICE);
+  }
+
+  /** The same with another steering, unless that is null. */
+  public Scenario steered(@Nullable SteeringMode other) {
+    return other == null
+        ? this
+        : new Scenario(
+            name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend, other);
+  }
+
   public Show show(String id) {
     return shows.stream().filter(show -> show.id().equals(id)).findFirst().orElseThrow();
   }
@@ -195,7 +233,7 @@ public record Scenario(
 
   /** The round trip between a viewer and a site that serves it. */
   public long roundTripUs(Viewer viewer, String site) {
-    return viewer.rttUs();
+    return viewer.rttUs() + site(viewer.site()).detoursUs().getOrDefault(site, 0L);
   }
 
   /** A new model of a viewer's own link, for packets to cross. */

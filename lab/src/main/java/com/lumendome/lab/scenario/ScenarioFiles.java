@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 
@@ -50,11 +51,12 @@ public final class ScenarioFiles {
     yaml.append("sites:\n");
     for (Site site : scenario.sites()) {
       yaml.append(
-          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s}\n"
+          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s%s}\n"
               .formatted(
                   site.id(),
                   plain(BigDecimal.valueOf(site.linkMbps())),
                   site.neighbors(),
+                  detours(site),
                   realSize(site.realSize()),
                   site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : "",
                   site.queueUs() == Site.USUAL_QUEUE_US
@@ -66,6 +68,14 @@ public final class ScenarioFiles {
     files.entrySet().parallelStream()
         .forEach(file -> write(file.getValue(), folder.resolve(file.getKey())));
     return yaml.append("viewers: viewers.csv\n").toString();
+  }
+
+  private static String detours(Site site) {
+    return site.detoursUs().isEmpty()
+        ? ""
+        : site.detoursUs().entrySet().stream()
+            .map(detour -> detour.getKey() + ": " + plain(BigDecimal.valueOf(detour.getValue(), 3)))
+            .collect(Collectors.joining(", ", ", detour_ms: {", "}"));
   }
 
   private static String realSize(boolean realSize) {

@@ -10,6 +10,7 @@ import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.config.YamlValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Reads a scenario file and its viewers file. Trace files are found but not opened. */
 public final class ScenarioReader {
@@ -38,6 +40,7 @@ public final class ScenarioReader {
         "seed",
         "duration_s",
         "byte_scale",
+        "steering",
         "shows",
         "sites",
         "viewers",
@@ -69,7 +72,8 @@ public final class ScenarioReader {
             ? made.get().viewers()
             : new ViewersFile(folder, durationUs, shows, sites)
                 .read(resolve(folder, root.get("viewers").text()));
-    return new Scenario(name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend);
+    return new Scenario(name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend)
+        .steered(root.find("steering").map(mode -> mode.choice(SteeringMode.class)).orElse(null));
   }
 
   private static Optional<Generator> generator(YamlValue root, long seed, long durationUs) {
@@ -140,7 +144,7 @@ public final class ScenarioReader {
   private static List<Site> sites(YamlValue list, Backend backend) {
     Map<String, YamlValue> byId = new HashMap<>();
     for (YamlValue site : list.items()) {
-      site.only("id", "link_mbps", "neighbors", "real_size", "cores", "queue_ms");
+      site.only("id", "link_mbps", "neighbors", "real_size", "cores", "queue_ms", "detour_ms");
       YamlValue id = site.get("id");
       if (backend.nodes().contains(id.text()) || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
@@ -172,7 +176,24 @@ public final class ScenarioReader {
         List.copyOf(neighbors),
         realSize(site),
         site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny(),
-        queueUs(site));
+        queueUs(site),
+        detoursUs(site, neighbors));
+  }
+
+  private static Map<String, Long> detoursUs(YamlValue site, List<String> neighbors) {
+    Map<String, Long> detoursUs = new TreeMap<>();
+    Optional<YamlValue> given = site.find("detour_ms");
+    given.ifPresent(map -> map.only(neighbors.toArray(String[]::new)));
+    for (String neighbor : neighbors) {
+      given
+          .flatMap(map -> map.find(neighbor))
+          .ifPresent(ms -> detoursUs.put(neighbor, detourUs(ms)));
+    }
+    return detoursUs;
+  }
+
+  static long detourUs(YamlValue ms) {
+    return Math.round(ms.number(0, 1_000) * 1e3);
   }
 
   static long queueUs(YamlValue siteOrRecipe) {

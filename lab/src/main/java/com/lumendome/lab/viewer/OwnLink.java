@@ -24,8 +24,7 @@ final class OwnLink implements Dialer {
   private final Sockets sockets;
   private final Witness witness;
   private final Line down;
-  private final long roundTripUs;
-  private final long delayUs;
+  private final Scenario.Viewer viewer;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final PriorityQueue<Departure> departures =
       new PriorityQueue<>(
@@ -49,8 +48,7 @@ final class OwnLink implements Dialer {
     this.witness = witness;
     boolean included = sockets.includeOwnLink();
     down = new Line(included ? Double.POSITIVE_INFINITY : stage.scenario().scaledMbps(viewer));
-    roundTripUs = included ? 0 : viewer.rttUs();
-    delayUs = Math.max(0, roundTripUs / 2 - stage.networkDelayUs());
+    this.viewer = viewer;
   }
 
   /** Sets the time at which the player's next calls happen. */
@@ -60,8 +58,11 @@ final class OwnLink implements Dialer {
 
   @Override
   public Connection dial(String address, String ticket, Hello hello) {
-    Connection connection = new Connection(connectionCount++);
-    witness.dialed(connection.number, stage.siteAt().apply(address), hello, nowUs);
+    String site = stage.siteAt().apply(address);
+    long roundTripUs = sockets.includeOwnLink() ? 0 : stage.scenario().roundTripUs(viewer, site);
+    long delayUs = Math.max(0, roundTripUs / 2 - stage.networkDelayUs());
+    Connection connection = new Connection(connectionCount++, delayUs);
+    witness.dialed(connection.number, site, hello, nowUs);
     depart(
         HANDSHAKE_ROUND_TRIPS * roundTripUs + delayUs,
         () -> {
@@ -105,6 +106,20 @@ final class OwnLink implements Dialer {
     return down.backlogUs(nowUs);
   }
 
+  /** Nearly always at the end, but a message from a nearer site overtakes a farther one's. */
+  private static void addInOrder(ArrayDeque<Arrival> queue, Arrival arrival) {
+    if (queue.isEmpty() || queue.getLast().atUs() <= arrival.atUs()) {
+      queue.add(arrival);
+      return;
+    }
+    ArrayDeque<Arrival> later = new ArrayDeque<>();
+    while (!queue.isEmpty() && queue.getLast().atUs() > arrival.atUs()) {
+      later.addFirst(queue.removeLast());
+    }
+    queue.add(arrival);
+    queue.addAll(later);
+  }
+
   private void depart(long afterUs, Runnable action) {
     departures.add(new Departure(nowUs + afterUs, departureCount++, action));
   }
@@ -112,11 +127,13 @@ final class OwnLink implements Dialer {
   /** What the player holds, and what the socket under it reports to. */
   final class Connection implements Dialer.Connection, Sockets.Receiver {
     final int number;
+    private final long delayUs;
     private Dialer.@Nullable Connection socket;
     private boolean open = true;
 
-    private Connection(int number) {
+    private Connection(int number, long delayUs) {
       this.number = number;
+      this.delayUs = delayUs;
     }
 
     @Override
@@ -154,10 +171,10 @@ final class OwnLink implements Dialer {
         return;
       }
       Arrival arrival = new Arrival(down.carry(wireBytes, atUs) + delayUs, this, message);
-      arrivals.add(arrival);
+      addInOrder(arrivals, arrival);
       switch (message) {
-        case SiteMessage.Welcome _, SiteMessage.Goodbye _ -> urgent.add(arrival);
-        case null -> urgent.add(arrival);
+        case SiteMessage.Welcome _, SiteMessage.Goodbye _ -> addInOrder(urgent, arrival);
+        case null -> addInOrder(urgent, arrival);
         default -> {}
       }
     }

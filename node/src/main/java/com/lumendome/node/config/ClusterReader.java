@@ -35,6 +35,7 @@ final class ClusterReader {
                 "lease_ms",
                 "ticket_life_s",
                 "crowd_map_viewers",
+                "steering",
                 "origins",
                 "registrar_groups",
                 "trace_groups",
@@ -58,7 +59,8 @@ final class ClusterReader {
         root.find("ticket_life_s")
             .map(v -> v.integer(Settings.MIN_TICKET_LIFE_S, Settings.MAX_TICKET_LIFE_S))
             .orElse(usual.ticketLifeS()),
-        root.find("crowd_map_viewers").map(YamlValue::text).orElse(usual.crowdMapViewers()));
+        root.find("crowd_map_viewers").map(YamlValue::text).orElse(usual.crowdMapViewers()),
+        root.find("steering").map(v -> v.choice(SteeringMode.class)).orElse(usual.steering()));
   }
 
   private ClusterFile cluster(YamlValue root) {
@@ -120,6 +122,7 @@ final class ClusterReader {
         "link_mbps",
         "real_size",
         "capacity",
+        "max_guests",
         "neighbors",
         "cache_memory_mb",
         "cache_disk_mb");
@@ -146,6 +149,7 @@ final class ClusterReader {
             .find("capacity")
             .map(v -> OptionalInt.of(v.integer(1, 200_000)))
             .orElse(OptionalInt.empty()),
+        entry.find("max_guests").stream().mapToInt(v -> v.integer(0, 200_000)).findAny(),
         neighbors,
         entry
             .find("cache_memory_mb")

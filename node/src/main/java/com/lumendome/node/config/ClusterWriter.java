@@ -37,6 +37,9 @@ final class ClusterWriter {
     root.put("lease_ms", settings.leaseMs());
     root.put("ticket_life_s", settings.ticketLifeS());
     root.put("crowd_map_viewers", settings.crowdMapViewers());
+    if (settings.steering() != SteeringMode.PRICE) {
+      root.put("steering", settings.steering().name().toLowerCase(Locale.ROOT));
+    }
     root.put("origins", members(cluster.origins()));
     root.put("registrar_groups", groups(cluster.registrarGroups()));
     root.put("trace_groups", groups(cluster.traceGroups()));
@@ -76,6 +79,7 @@ final class ClusterWriter {
       entry.put("real_size", true);
     }
     site.capacity().ifPresent(viewers -> entry.put("capacity", viewers));
+    site.maxGuests().ifPresent(guests -> entry.put("max_guests", guests));
     entry.put("neighbors", site.neighbors().stream().toList());
     entry.put("cache_memory_mb", site.cacheMemoryMb());
     entry.put("cache_disk_mb", site.cacheDiskMb());

@@ -70,7 +70,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           keep("byte_scale", file -> file.settings().byteScale()),
           keep("lease_ms", file -> file.settings().leaseMs()),
           edited.settings().ticketLifeS(),
-          keep("crowd_map_viewers", file -> file.settings().crowdMapViewers()));
+          keep("crowd_map_viewers", file -> file.settings().crowdMapViewers()),
+          edited.settings().steering());
     }
 
     private List<List<Member>> groups(
@@ -103,6 +104,7 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           keep("link_mbps", file -> file.site(id).linkMbps()),
           keep("real_size", file -> file.site(id).realSize()),
           keep("capacity", file -> file.site(id).capacity()),
+          site.maxGuests(),
           site.neighbors(),
           keep("cache_memory_mb", file -> file.site(id).cacheMemoryMb()),
           keep("cache_disk_mb", file -> file.site(id).cacheDiskMb()));

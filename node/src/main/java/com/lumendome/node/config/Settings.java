@@ -19,7 +19,8 @@ public record Settings(
     double byteScale,
     int leaseMs,
     int ticketLifeS,
-    String crowdMapViewers) {
+    String crowdMapViewers,
+    SteeringMode steering) {
   public static final double MIN_BYTE_SCALE = 1e-6;
 
   /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
@@ -39,15 +40,18 @@ public record Settings(
         1,
         MAX_LEASE_MS,
         3_600,
-        "");
+        "",
+        SteeringMode.PRICE);
   }
 
   public Settings withByteScale(double other) {
-    return new Settings(keys, data, shows, security, other, leaseMs, ticketLifeS, crowdMapViewers);
+    return new Settings(
+        keys, data, shows, security, other, leaseMs, ticketLifeS, crowdMapViewers, steering);
   }
 
   public Settings withSecurity(Security other) {
-    return new Settings(keys, data, shows, other, byteScale, leaseMs, ticketLifeS, crowdMapViewers);
+    return new Settings(
+        keys, data, shows, other, byteScale, leaseMs, ticketLifeS, crowdMapViewers, steering);
   }
 
   public boolean tls() {

@@ -10,6 +10,7 @@ import java.util.OptionalInt;
  * @param viewerListen what the edge binds for them
  * @param linkMbps the rate on the wire, before the byte scale
  * @param capacity the viewers it normally admits, if that does not follow from the link
+ * @param maxGuests the most viewers that other sites may steer to it; if empty, as many as fit
  * @param realSize whether it is exempt from the cluster's byte scale
  * @param cacheMemoryMb taken as it is at any byte scale, like {@code cacheDiskMb}
  */
@@ -20,6 +21,7 @@ public record SiteSpec(
     double linkMbps,
     boolean realSize,
     OptionalInt capacity,
+    OptionalInt maxGuests,
     List<String> neighbors,
     int cacheMemoryMb,
     int cacheDiskMb) {
@@ -40,6 +42,7 @@ public record SiteSpec(
         viewerAddress,
         linkMbps,
         false,
+        OptionalInt.empty(),
         OptionalInt.empty(),
         neighbors,
         DEFAULT_CACHE_MEMORY_MB,

@@ -58,6 +58,7 @@ class ClusterFileTest {
                 2500.5,
                 false,
                 OptionalInt.of(400),
+                OptionalInt.empty(),
                 List.of("010"),
                 2_048,
                 20_000));
