@@ -1,5 +1,6 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.nginx.Joins;
 import com.lumendome.bench.nginx.Nginx;
 import com.lumendome.bench.waits.Waits;
 import com.lumendome.node.NodeLauncher;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       Cheaters.class,
       TraceStores.class,
       Nginx.class,
+      Joins.class,
       Waits.class,
     })
 public final class Bench {

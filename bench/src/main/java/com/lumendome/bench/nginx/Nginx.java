@@ -127,7 +127,14 @@ public final class Nginx implements Callable<Integer> {
             new KernelNetwork(
                 List.of(SITE), link, _ -> Scenario.Site.USUAL_QUEUE_US, 1, null, children)) {
       NginxSite nginx =
-          new NginxSite(network, children, scratch, root, keys.identityFile(SITE), workers);
+          new NginxSite(
+              network.place(SITE).viewers(),
+              network.launcher(SITE),
+              children,
+              scratch,
+              root,
+              keys.identityFile(SITE),
+              workers);
       for (Way way : ways) {
         List<List<List<Wanted>>> scripts = scripts(files, way);
         for (SslContext tls : new SslContext[] {null, Tls.viewerClient(keys)}) {

@@ -1,6 +1,5 @@
 package com.lumendome.bench.nginx;
 
-import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.node.config.Address;
@@ -18,9 +17,16 @@ final class NginxSite {
   private final Address plain;
   private final Process process;
 
-  NginxSite(Network network, Children children, Path scratch, Path root, Path identity, int workers)
+  NginxSite(
+      Address plain,
+      List<String> launcher,
+      Children children,
+      Path scratch,
+      Path root,
+      Path identity,
+      int workers)
       throws IOException, InterruptedException {
-    plain = network.place(SITE).viewers();
+    this.plain = plain;
     Path config = scratch.resolve("nginx.conf");
     Files.writeString(config, configuration(workers, identity, root));
     String nginx = Tool.run(List.of(), "command -v nginx").strip();
@@ -37,9 +43,7 @@ final class NginxSite {
             scratch.toString(),
             "-c",
             config.toString());
-    process =
-        children.start(
-            new ProcessBuilder(Tool.concat(network.launcher(SITE), command)).inheritIO());
+    process = children.start(new ProcessBuilder(Tool.concat(launcher, command)).inheritIO());
     while (!listens()) {
       if (!process.isAlive()) {
         throw new IOException("nginx did not start");
