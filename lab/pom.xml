@@ -36,6 +36,11 @@
       <artifactId>commons-csv</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.cryptomator</groupId>
+      <artifactId>jfuse-linux-amd64</artifactId>
+      <version>0.7.3</version>
+    </dependency>
+    <dependency>
       <groupId>org.webjars.npm</groupId>
       <artifactId>uplot</artifactId>
       <version>1.6.30</version>

@@ -58,6 +58,7 @@ public record Failover(
         && switch (fault) {
           case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
           case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;
+          case Fault.SlowDisk slow -> sinceFaultUs <= slow.forUs() + AFTERMATH_US;
           case Fault.Drain _ -> true;
           default -> fault.atUs() >= move.sinceUs() - AFTERMATH_US;
         };
@@ -71,7 +72,7 @@ public record Failover(
     return switch (fault) {
       case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
       case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;
-      case Fault.Drain _ -> false;
+      case Fault.Drain _, Fault.SlowDisk _ -> false;
       case Fault.Restart restart -> !restart.graceful();
       case Fault.Crash _, Fault.Wipe _, Fault.Rollback _ -> true;
     };

@@ -117,6 +117,11 @@ final class FaultDriver {
           node.pause();
           endAfter(nowUs, pause.forUs(), node::resume, forUs -> new Fault.Pause(nowUs, id, forUs));
         }
+        case Fault.SlowDisk slow -> {
+          node.slowDisk(slow.iops(), slow.forUs());
+          happened.add(new Fault.SlowDisk(nowUs, id, slow.forUs(), slow.iops()));
+          endings.add(() -> node.slowDisk(slow.iops(), 0));
+        }
         case Fault.Isolate cut ->
             endAfter(
                 nowUs,

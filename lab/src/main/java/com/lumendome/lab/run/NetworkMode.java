@@ -3,6 +3,7 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.LoopbackNetwork;
 import com.lumendome.lab.run.net.Network;
+import com.lumendome.lab.run.net.OriginPaths;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Fault;
@@ -40,7 +41,13 @@ public enum NetworkMode {
     }
     if (this == LOOPBACK) {
       scenario.refuseQueues("the loopback network");
+      scenario.backend().originLink().refuse("the loopback network");
+      Fault.SlowDisk.refuse(scenario.faults(), "the loopback network");
       checkLoopback(scenario);
+    }
+    if (plan.slowdown() != 1) {
+      scenario.backend().originLink().refuse("a run with --slowdown");
+      Fault.SlowDisk.refuse(scenario.faults(), "a run with --slowdown");
     }
   }
 
@@ -71,13 +78,20 @@ public enum NetworkMode {
       linkBitsPerS.put(site.id(), Math.max(1_000, Math.round(mbps * 1e6)));
     }
     ToLongFunction<String> queueUs = site -> scenario.site(site).queueUs();
+    OriginPaths origins = new OriginPaths(scenario);
     return switch (this) {
       case KERNEL ->
           new KernelNetwork(
-              scenario.nodes(), linkBitsPerS, queueUs, plan.slowdown(), null, children);
+              scenario.nodes(), linkBitsPerS, queueUs, plan.slowdown(), null, origins, children);
       case PACKET ->
           new KernelNetwork(
-              scenario.nodes(), linkBitsPerS, queueUs, 1, new PacketPaths(scenario), children);
+              scenario.nodes(),
+              linkBitsPerS,
+              queueUs,
+              1,
+              new PacketPaths(scenario),
+              origins,
+              children);
       case LOOPBACK -> new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
     };
   }

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
@@ -28,6 +29,7 @@ final class NodeProcess {
   private final List<String> command;
   private final RunFolder folder;
   private final Network network;
+  private final @Nullable ThrottledDisk disk;
   private final Children children;
   private final Consumer<String> died;
 
@@ -41,6 +43,7 @@ final class NodeProcess {
   /**
    * Starts nothing yet.
    *
+   * @param disk null unless the node's disk is to be slow at some time
    * @param died is told the cause if the process ends unasked
    */
   NodeProcess(
@@ -48,10 +51,14 @@ final class NodeProcess {
       List<String> command,
       RunFolder folder,
       Network network,
+      @Nullable ThrottledDisk disk,
       Children children,
       Consumer<String> died) {
     this.id = id;
-    this.command = Tool.concat(network.launcher(id), command);
+    this.command =
+        Tool.concat(
+            network.launcher(id), disk == null ? command : Tool.concat(disk.launcher(), command));
+    this.disk = disk;
     this.folder = folder;
     this.network = network;
     this.children = children;
@@ -101,6 +108,9 @@ final class NodeProcess {
   void kill() {
     crash();
     if (state == State.CRASHED) {
+      if (disk != null) {
+        disk.releaseWaiters();
+      }
       network.powerOn(id, process());
       state = State.STOPPED;
     }
@@ -126,6 +136,10 @@ final class NodeProcess {
       Children.signal(process(), "CONT");
     }
     paused = false;
+  }
+
+  void slowDisk(int iops, long forUs) {
+    Objects.requireNonNull(disk).limit(iops, forUs);
   }
 
   /** Copies the disk. Files that vanish meanwhile are left out. */

@@ -60,13 +60,13 @@ public final class RunRecord {
       }
     }
 
-    /** A drain excuses nothing, so it has no line. */
+    /** A drain or a slow disk excuses nothing, so it has no line. */
     private String line(Fault fault) {
       long atUs = startUs + fault.atUs();
       String verb = fault instanceof Fault.Rollback ? "wipe" : fault.verb();
       String head = "fault " + atUs + " " + verb + " " + fault.target();
       return switch (fault) {
-        case Fault.Drain _ -> "";
+        case Fault.Drain _, Fault.SlowDisk _ -> "";
         case Fault.Crash _, Fault.Restart _, Fault.Wipe _, Fault.Rollback _ -> head + "\n";
         case Fault.Pause pause -> head + " " + (atUs + pause.forUs()) + "\n";
         case Fault.Isolate cut -> {

@@ -3,10 +3,12 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.report.RunFacts;
+import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.run.net.Network;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.run.os.Tool;
+import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.files.Folders;
@@ -91,7 +93,9 @@ public final class Runner {
         for (String id : staged.nodes()) {
           List<String> command =
               Tool.concat(cores.launcher(id), layout.command(cluster, id, recorded));
-          nodes.put(id, new NodeProcess(id, command, folder, network, children, alarm::raise));
+          ThrottledDisk disk = hasSlowDisk(id) ? new ThrottledDisk(folder.disks(), children) : null;
+          nodes.put(
+              id, new NodeProcess(id, command, folder, network, disk, children, alarm::raise));
         }
         nodes.values().forEach(NodeProcess::start);
         try (OperatorClient operator = new OperatorClient(cluster, CALL_TIMEOUT)) {
@@ -101,6 +105,11 @@ public final class Runner {
         }
       }
     }
+  }
+
+  private boolean hasSlowDisk(String node) {
+    return scenario.faults().stream()
+        .anyMatch(fault -> fault instanceof Fault.SlowDisk && fault.target().equals(node));
   }
 
   private Outcome finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.run.os.SlowClock;
 import com.lumendome.lab.run.os.Tool;
+import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
@@ -61,6 +62,8 @@ public final class Staging {
     staged.refuseCores("a run on separate machines");
     staged.refuseLinkConditions("a run on separate machines");
     staged.refuseQueues("a run on separate machines");
+    staged.backend().originLink().refuse("a run on separate machines");
+    Fault.SlowDisk.refuse(staged.faults(), "a run on separate machines");
     var places = placement.places(staged.nodes());
     RunFolder folder = new RunFolder(out);
     try (Closeable _ = folder.claim()) {

@@ -1,5 +1,8 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.media.BadInputException;
+import java.util.List;
+
 /** Something that happens to one node during a run. */
 public sealed interface Fault {
   long atUs();
@@ -69,6 +72,22 @@ public sealed interface Fault {
     @Override
     public String verb() {
       return "drain";
+    }
+  }
+
+  /** The node's disk takes only so many operations a second. With 0 it hangs. */
+  record SlowDisk(long atUs, String target, long forUs, int iops) implements Fault {
+    @Override
+    public String verb() {
+      return "slow_disk";
+    }
+
+    /** For a {@code mode} that has no say in nodes' disks. */
+    public static void refuse(List<Fault> faults, String mode) {
+      if (faults.stream().anyMatch(SlowDisk.class::isInstance)) {
+        throw new BadInputException(
+            mode + " cannot produce 'slow_disk'; use 'lumen run --network kernel'");
+      }
     }
   }
 

@@ -18,9 +18,13 @@ import java.util.stream.Stream;
 
 /** Reads a scenario's faults, and refuses those that could have no effect. */
 final class FaultList {
+  private static final int MAX_IOPS = 1_000_000;
+
   private final long durationUs;
   private final Set<String> sites;
   private final List<String> otherNodes;
+  private final List<String> registrars;
+  private final Map<String, Long> slowUntilUs = new HashMap<>();
   private final Set<String> down = new HashSet<>();
   private final Map<String, Long> pausedUntilUs = new HashMap<>();
 
@@ -28,6 +32,7 @@ final class FaultList {
     this.durationUs = durationUs;
     this.sites = sites.stream().map(Site::id).collect(Collectors.toSet());
     this.otherNodes = backend.nodes();
+    this.registrars = backend.registrars().stream().flatMap(List::stream).toList();
   }
 
   List<Fault> read(YamlValue list) {
@@ -73,11 +78,19 @@ final class FaultList {
         Fault fault = new Fault.Isolate(atUs, node, lengthUs(entry), from, direction);
         yield allow(entry, fault, "for_s", "from", "direction");
       }
+      case "slow_disk" -> {
+        if (registrars.contains(target)) {
+          throw entry.get("target").error("a registrar keeps its seats in memory, not on a disk");
+        }
+        int iops = entry.get("iops").integer(0, MAX_IOPS);
+        yield allow(
+            entry, new Fault.SlowDisk(atUs, target, lengthUs(entry), iops), "for_s", "iops");
+      }
       default ->
           throw verb.error(
               "'"
                   + verb.text()
-                  + "' is not crash, restart, wipe, rollback, pause, isolate or drain");
+                  + "' is not crash, restart, wipe, rollback, pause, isolate, drain or slow_disk");
     };
   }
 
@@ -99,6 +112,12 @@ final class FaultList {
       case Fault.Restart _, Fault.Wipe _, Fault.Rollback _ -> {
         down.remove(target);
         pausedUntilUs.remove(target);
+      }
+      case Fault.SlowDisk slow -> {
+        if (slow.atUs() < slowUntilUs.getOrDefault(target, 0L)) {
+          throw entry.error("the disk of " + target + " is still slow then");
+        }
+        slowUntilUs.put(target, slow.atUs() + slow.forUs());
       }
       case Fault.Isolate _, Fault.Drain _ -> {}
     }

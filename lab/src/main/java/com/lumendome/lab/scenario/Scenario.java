@@ -129,10 +129,14 @@ public record Scenario(
   }
 
   /** The nodes behind the sites, which a scenario counts but does not list. */
-  public record Backend(int registrarGroups, int traceGroups, Cache cache) {
+  public record Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
 
     private static final int GROUP_SIZE = 3;
+
+    public Backend(int registrarGroups, int traceGroups, Cache cache) {
+      this(registrarGroups, traceGroups, cache, OriginLink.NEAR);
+    }
 
     public List<String> origins() {
       return List.of("origin1", "origin2");

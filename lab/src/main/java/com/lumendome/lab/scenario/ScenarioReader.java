@@ -48,6 +48,8 @@ public final class ScenarioReader {
         "faults",
         "registrar_groups",
         "trace_groups",
+        "origin_rtt_ms",
+        "origin_mbps",
         "cache");
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     String name = root.get("name").text();
@@ -58,7 +60,8 @@ public final class ScenarioReader {
         new Backend(
             groups(root, "registrar_groups"),
             groups(root, "trace_groups"),
-            root.find("cache").map(ScenarioReader::cache).orElse(Cache.DEFAULT));
+            root.find("cache").map(ScenarioReader::cache).orElse(Cache.DEFAULT),
+            OriginLink.read(root));
     Optional<Generator> made = generator(root, seed, durationUs);
     List<Show> shows = made.map(Generator::shows).orElseGet(() -> shows(root.get("shows"), folder));
     List<Site> sites =

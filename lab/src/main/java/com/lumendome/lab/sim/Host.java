@@ -168,7 +168,7 @@ final class Host implements Peers {
       }
       case Fault.Pause pause -> freeze(pause.atUs() + pause.forUs());
       case Fault.Drain _ -> run(program::drain);
-      case Fault.Isolate _ -> {}
+      case Fault.Isolate _, Fault.SlowDisk _ -> {}
     }
   }
 

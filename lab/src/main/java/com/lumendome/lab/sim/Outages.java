@@ -54,7 +54,7 @@ final class Outages {
             deathsUs.add(fault.atUs());
           }
         }
-        case Fault.Drain _ -> {}
+        case Fault.Drain _, Fault.SlowDisk _ -> {}
       }
     }
     stops.add(new Span(downSinceUs, FOREVER));

@@ -45,6 +45,8 @@ final class World {
 
   /** Takes the folder in which sites keep their logs, or null if they keep none. */
   World(Scenario scenario, Settings settings, Assets assets, @Nullable Path runFolder) {
+    scenario.backend().originLink().refuse("a simulation");
+    Fault.SlowDisk.refuse(scenario.faults(), "a simulation");
     this.scenario = scenario;
     this.settings = settings;
     this.assets = assets;

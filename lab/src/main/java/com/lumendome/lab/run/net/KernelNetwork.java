@@ -31,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * </pre>
  *
  * With {@link PacketPaths}, the line from {@code vN} to {@code viewers} runs through this process.
+ * With {@link OriginPaths}, so does that from an origin's {@code cluster} to its {@code cN}.
  *
  * <p>No namespace has a name: each lasts as long as the processes in it, so none can be left
  * behind.
@@ -67,6 +68,18 @@ public final class KernelNetwork implements Network {
   private final ToLongFunction<String> queueUs;
   private final double slowdown;
   private final @Nullable PacketPaths paths;
+  private final @Nullable OriginPaths originPaths;
+
+  /** A network whose origins are next door. */
+  public KernelNetwork(
+      List<String> nodes,
+      Map<String, Long> linkBitsPerS,
+      ToLongFunction<String> queueUs,
+      double slowdown,
+      @Nullable PacketPaths paths,
+      Children children) {
+    this(nodes, linkBitsPerS, queueUs, slowdown, paths, null, children);
+  }
 
   /**
    * Builds the network. The process must be in a namespace of its own: see {@link OwnNamespace}.
@@ -82,9 +95,11 @@ public final class KernelNetwork implements Network {
       ToLongFunction<String> queueUs,
       double slowdown,
       @Nullable PacketPaths paths,
+      @Nullable OriginPaths originPaths,
       Children children) {
     this.queueUs = queueUs;
     this.paths = paths;
+    this.originPaths = originPaths;
     this.slowdown = slowdown;
     OwnNamespace.requireEmpty();
     for (String node : nodes) {
@@ -122,8 +137,15 @@ public final class KernelNetwork implements Network {
       Machine machine = machine(node);
       long pid = machine.holder().pid();
       int n = machine.number();
-      links.append(
-          "link add c%d up master hub type veth peer cluster netns %d\n".formatted(n, pid));
+      if (originPaths != null && originPaths.carries(node)) {
+        originPaths.connect("o" + n, "c" + n);
+        links.append("link set c%d txqueuelen %d up master hub\n".formatted(n, TUN_PACKETS));
+        links.append(
+            "link set o%d txqueuelen %d netns %d name cluster\n".formatted(n, TUN_PACKETS, pid));
+      } else {
+        links.append(
+            "link add c%d up master hub type veth peer cluster netns %d\n".formatted(n, pid));
+      }
       if (paths != null && paths.carries(node)) {
         paths.connect(node, linkBitsPerS.getOrDefault(node, 0L), "t" + n, "v" + n);
         links.append("link set v%d txqueuelen %d up\n".formatted(n, TUN_PACKETS));
@@ -163,6 +185,8 @@ public final class KernelNetwork implements Network {
     }
     if (sharedLink(node) != null) {
       script += STOCK_TCP;
+    } else if (originPaths != null && originPaths.carries(node)) {
+      script += "ip route replace 10.1.0.0/16 dev cluster congctl cubic\n";
     } else {
       script += (machine(node).site() ? tbf(node, linkBitsPerS) : "") + TUNE_TCP;
     }
@@ -291,6 +315,9 @@ public final class KernelNetwork implements Network {
   public void close() {
     if (paths != null) {
       paths.close();
+    }
+    if (originPaths != null) {
+      originPaths.close();
     }
     machines.values().forEach(machine -> machine.holder().destroyForcibly());
   }

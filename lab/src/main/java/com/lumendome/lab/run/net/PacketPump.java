@@ -13,8 +13,11 @@ public final class PacketPump implements AutoCloseable {
   /** An MTU of 1,500, and Ethernet's header. */
   private static final int PACKET_BYTES = 1_536;
 
-  /** 400 MB. Past this a packet is lost, and counted. */
-  private static final int MAX_HELD = 1 << 18;
+  /** See {@link TunDevice.Kind#ETHERNET_BATCHES}. */
+  private static final int BATCH_BYTES = 66_000;
+
+  /** Past this a packet is lost, and counted. */
+  private static final long MAX_HELD_BYTES = 400 << 20;
 
   /** Reading comes first, so that a sender's bursts keep their shape. */
   private static final int WRITES_BETWEEN_READS = 16;
@@ -66,11 +69,13 @@ public final class PacketPump implements AutoCloseable {
   private final CompletableFuture<?> ended;
   private final PriorityQueue<Packet> held = new PriorityQueue<>();
   private final ArrayDeque<Packet> spare = new ArrayDeque<>();
+  private final ArrayDeque<Packet> spareBatches = new ArrayDeque<>();
   private volatile boolean closed;
 
   // Only the pump's thread writes these.
   private long packets;
   private long late;
+  private long heldBytes;
   private volatile Punctuality punctuality = new Punctuality(0, 0);
 
   /** Starts it. The devices stay the caller's, to close after the pump. */
@@ -121,22 +126,37 @@ public final class PacketPump implements AutoCloseable {
   }
 
   private boolean take(Arena arena) {
-    if (spare.isEmpty()) {
-      spare.push(new Packet(arena.allocate(PACKET_BYTES)));
-    }
-    Packet packet = spare.element();
-    packet.length = from.read(packet.bytes);
-    if (packet.length <= 0) {
+    Packet packet = spare(spareBatches, BATCH_BYTES, arena);
+    int length = from.read(packet.bytes);
+    if (length <= 0) {
       return false;
     }
+    if (length <= PACKET_BYTES) {
+      MemorySegment read = packet.bytes;
+      packet = spare(spare, PACKET_BYTES, arena);
+      MemorySegment.copy(read, 0, packet.bytes, 0, length);
+    }
+    packet.length = length;
     packet.number = packets++;
     packet.dueUs = schedule.arrivalUs(packet.bytes, packet.length, nowUs());
-    if (held.size() >= MAX_HELD) {
+    if (heldBytes >= MAX_HELD_BYTES) {
       late++;
     } else if (packet.dueUs != AccessLink.LOST) {
-      held.add(spare.pop());
+      held.add(sparesOf(packet).pop());
+      heldBytes += packet.bytes.byteSize();
     }
     return true;
+  }
+
+  private static Packet spare(ArrayDeque<Packet> spares, int bytes, Arena arena) {
+    if (spares.isEmpty()) {
+      spares.push(new Packet(arena.allocate(bytes)));
+    }
+    return spares.element();
+  }
+
+  private ArrayDeque<Packet> sparesOf(Packet packet) {
+    return packet.length <= PACKET_BYTES ? spare : spareBatches;
   }
 
   /** Returns whether more is due. */
@@ -149,7 +169,8 @@ public final class PacketPump implements AutoCloseable {
       }
       late += nowUs - packet.dueUs > LATE_US ? 1 : 0;
       to.write(packet.bytes, packet.length);
-      spare.push(held.remove());
+      sparesOf(packet).push(held.remove());
+      heldBytes -= packet.bytes.byteSize();
     }
     return true;
   }

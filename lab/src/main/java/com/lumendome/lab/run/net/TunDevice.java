@@ -22,7 +22,13 @@ public final class TunDevice implements AutoCloseable {
   /** What a packet starts with. */
   public enum Kind {
     IP(0x1),
-    ETHERNET(0x2);
+    ETHERNET(0x2),
+
+    /**
+     * Ethernet behind a virtio header. TCP's segments stay together in batches of up to 64 KiB, as
+     * on their way to a network card, so a pump carries many times the rate.
+     */
+    ETHERNET_BATCHES(0x2 | 0x4000);
 
     private final int flag;
 
@@ -33,6 +39,8 @@ public final class TunDevice implements AutoCloseable {
 
   // From linux/if_tun.h, fcntl.h and poll.h.
   private static final long TUNSETIFF = 0x400454ca;
+  private static final long TUNSETOFFLOAD = 0x400454d0;
+  private static final MemorySegment CHECKSUMS_AND_TSO4 = MemorySegment.ofAddress(0x1 | 0x2);
   private static final int IFF_NO_PI = 0x1000;
   private static final int IFREQ_BYTES = 40;
   private static final int IFNAMSIZ = 16;
@@ -71,6 +79,9 @@ public final class TunDevice implements AutoCloseable {
         String cause = "the device " + name + " cannot be made; is /dev/net/tun there, and open?";
         throw new UncheckedIOException(cause, new IOException(cause));
       }
+    }
+    if (kind == Kind.ETHERNET_BATCHES) {
+      call(() -> (int) IOCTL.invokeExact(fd, TUNSETOFFLOAD, CHECKSUMS_AND_TSO4));
     }
     pollRequest.set(JAVA_INT, 0, fd);
     pollRequest.set(JAVA_SHORT, 4, POLLIN);

@@ -1,0 +1,14 @@
+# A full site plays on demand from a warmed disk, which takes 20 operations a second from the start.
+name: slow-disk
+seed: 1005
+duration_s: 30
+cache: {disk_mb: 10000, warm: true}
+generate:
+  viewers: 2000
+  shows: 2
+  show_seconds: 120
+  timing: scattered
+  join_over_s: 5
+  history: 0
+faults:
+  - {at_s: 0, do: slow_disk, target: s1, iops: 20, for_s: 30}
