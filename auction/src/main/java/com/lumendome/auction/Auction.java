@@ -92,6 +92,16 @@ public final class Auction implements Allocator {
   }
 
   @Override
+  public double balance(String viewer) {
+    return credit.balance(viewer);
+  }
+
+  @Override
+  public void carryBalance(String viewer, double balance) {
+    credit.carry(viewer, balance);
+  }
+
+  @Override
   public double price() {
     return price == 0 ? 0 : Price.perByte(price) * 1e6;
   }

@@ -54,6 +54,12 @@ final class Credit {
       }
     }
 
+    private void setBalance(double latest) {
+      balance = Math.clamp(latest, -MAX_DEBT, MAX_SAVINGS);
+      double octaves = Math.min(0, balance + FREE_DEBT) / HALVING_DEBT;
+      boostSteps = (int) Math.round(octaves * Price.STEPS_PER_OCTAVE);
+    }
+
     /** What its debt takes off the value of its bids: 0 or less. */
     int boostSteps() {
       return boostSteps;
@@ -68,6 +74,16 @@ final class Credit {
       accounts.pollFirstEntry();
     }
     return account;
+  }
+
+  double balance(String viewer) {
+    Account account = accounts.get(viewer);
+    return account == null ? 0 : account.balance;
+  }
+
+  /** A fair share is each site's own, so a balance in seconds of one needs no converting. */
+  void carry(String viewer, double balance) {
+    open(viewer).setBalance(balance);
   }
 
   void settle(List<Book> books, int price) {
@@ -90,11 +106,9 @@ final class Credit {
     double income = account.bidding ? dividend : 0;
     // With no price to pay, nobody takes anything from anybody, and time repays debts.
     double change = dividend > 0 ? (income - account.spent) / fairShare : account.bidding ? 1 : 0;
-    account.balance = Math.clamp(account.balance * writeDown + change, -MAX_DEBT, MAX_SAVINGS);
+    account.setBalance(account.balance * writeDown + change);
     account.spent = 0;
     account.bidding = false;
-    double octaves = Math.min(0, account.balance + FREE_DEBT) / HALVING_DEBT;
-    account.boostSteps = (int) Math.round(octaves * Price.STEPS_PER_OCTAVE);
   }
 
   /** Viewers that their own links hold back are left out, or all others would sink into debt. */
