@@ -17,8 +17,11 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "traces",
     description = "Runs a trace store, or exports or deletes saved traces.",
-    customSynopsis = {"lumen traces CLUSTER.yaml ID", "       lumen traces export|delete ..."},
-    subcommands = {TracesExportCommand.class, TracesDeleteCommand.class})
+    customSynopsis = {
+      "lumen traces CLUSTER.yaml ID",
+      "       lumen traces export|delete|forget ..."
+    },
+    subcommands = {TracesExportCommand.class, TracesDeleteCommand.class, TracesForgetCommand.class})
 final class TracesCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 

@@ -1,8 +1,16 @@
 package com.lumendome.cli;
 
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.origin.OriginClient;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,6 +24,8 @@ import picocli.CommandLine.Spec;
     name = "delete",
     description = "Deletes a viewer's traces and refuses its later ones. It cannot be undone.")
 final class TracesDeleteCommand implements Callable<Integer> {
+  private static final Duration ORIGIN_TIMEOUT = Duration.ofSeconds(5);
+
   @Spec CommandSpec spec;
 
   @Mixin ClusterArgument clusterFile;
@@ -27,19 +37,64 @@ final class TracesDeleteCommand implements Callable<Integer> {
       description = "As in its tickets.")
   String viewer;
 
-  @Option(names = "--show", paramLabel = "ID", description = "Only this show. Default: every show.")
+  @Option(
+      names = "--show",
+      paramLabel = "SHOW",
+      description = "Only this show: an id, or a title for all its versions. Default: every show.")
   @Nullable String show;
 
   @Override
   public Integer call() throws IOException {
-    try (TraceClient client = new TraceClient(clusterFile.read())) {
-      client.delete(new DeleteRequest(viewer, show));
+    // It is what Java makes of a letter that the shell's locale lacks.
+    if (viewer.indexOf('\uFFFD') >= 0) {
+      throw new BadInputException("the viewer's name did not arrive as UTF-8; set LC_ALL=C.UTF-8");
     }
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Deleted the traces of '%s' in %s%n",
-            viewer, show == null ? "every show" : "show " + show);
+    ClusterFile cluster = clusterFile.read();
+    try (TraceClient client = new TraceClient(cluster)) {
+      if (show == null) {
+        report(client.delete(new DeleteRequest(viewer, null)), "all shows");
+      } else {
+        for (String id : ids(cluster, show)) {
+          report(client.delete(new DeleteRequest(viewer, id)), "show " + id);
+        }
+      }
+    }
     return Lumen.OK;
+  }
+
+  /** An id needs no origin, since traces outlast their show. */
+  private static List<String> ids(ClusterFile cluster, String idOrTitle) throws IOException {
+    if (idOrTitle.matches("\\p{XDigit}{64}")) {
+      return List.of(idOrTitle);
+    }
+    try (OperatorClient client = new OperatorClient(cluster, ORIGIN_TIMEOUT)) {
+      List<String> ids =
+          new OriginClient(cluster, client)
+              .shows().stream()
+                  .filter(holding -> holding.show().title().equals(idOrTitle))
+                  .map(holding -> holding.show().id())
+                  .toList();
+      if (ids.isEmpty()) {
+        throw new BadInputException(
+            "no origin that answers has a show titled '%s', and an id is 64 hex digits; see 'lumen shows'"
+                .formatted(idOrTitle));
+      }
+      return ids;
+    }
+  }
+
+  private void report(OptionalLong chunks, String where) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (chunks.isEmpty()) {
+      out.printf(
+          "Whatever '%s' had in %s is gone; a store is too old to count it.%n", viewer, where);
+    } else if (chunks.getAsLong() == 0) {
+      out.printf(
+          "Found 0 chunks of '%s' in %s. Check the spelling and the case, unless this is a repeat.%n",
+          viewer, where);
+    } else {
+      out.printf("Deleted %d chunks of '%s' in %s.%n", chunks.getAsLong(), viewer, where);
+    }
+    out.println("Later uploads under that name will be refused there.");
   }
 }

@@ -9,8 +9,14 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
+import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.OriginServer;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -23,6 +29,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +47,7 @@ class TraceStoresIT {
   private static final Digest SHOW = Digest.of(new byte[] {1});
 
   @TempDir Path folder;
+  private final StringWriter output = new StringWriter();
   private final StringWriter errors = new StringWriter();
   private StoreRig rig;
 
@@ -105,13 +114,76 @@ class TraceStoresIT {
     assertThat(lumen("traces", "export", cluster, "--out", partial.toString()))
         .isEqualTo(Lumen.FAILED);
     assertThat(lumen("traces", "delete", cluster, "--viewer", "ann")).isEqualTo(Lumen.FAILED);
-    assertThat(lumen("traces", "delete", cluster, "--viewer", "ann", "--show", "x"))
-        .isEqualTo(Lumen.BAD_INPUT);
-    assertThat(errors.toString()).contains("may be incomplete", "run it again", "64 hex digits");
+    assertThat(errors.toString()).contains("may be incomplete", "run it again");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThatThrownBy(() -> client.readStore("traces2", _ -> {}))
           .isInstanceOf(IOException.class);
     }
+  }
+
+  @Test
+  void aDeleteSaysHowMuchWentAndTakesATitleAndEitherFormOfAName() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    for (String seconds : List.of("1", "2")) {
+      assertThat(lumen("publish", cluster, "encore", "--seconds", seconds)).isEqualTo(Lumen.OK);
+    }
+    try (Node origin = new Node(rig.clusterFile(), "origin1", Role.ORIGIN);
+        OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
+      OriginServer.install(origin);
+      origin.start();
+      for (var holding : new OriginClient(rig.cluster(), operator).shows()) {
+        save(new Chunk(Digest.parse(holding.show().id()), "Zoe\u0308", chunk("", 0).bytes()))
+            .join();
+      }
+      save(chunk("Zoe\u0308", 0)).join();
+
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë", "--show", "Encore"))
+          .isEqualTo(Lumen.BAD_INPUT);
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zo\uFFFD"))
+          .isEqualTo(Lumen.BAD_INPUT);
+      assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8");
+      assertThat(said("traces", "delete", cluster, "--viewer", "zoë")).contains("Found 0 chunks");
+      assertThat(said("traces", "delete", cluster, "--viewer", "Zoë", "--show", "encore").lines())
+          .filteredOn(line -> line.startsWith("Deleted 1 chunks"))
+          .hasSize(2);
+      assertThat(said("traces", "export", cluster, "--out", folder + "/out"))
+          .contains("(1 chunks)");
+    }
+  }
+
+  @Test
+  void aFileThatLacksAGroupGetsNoWholeAnswerUntilThatGroupIsForgotten() throws Exception {
+    rig.close();
+    rig = new StoreRig(folder.resolve("two"), 2, 1, System.getProperty("java.class.path"));
+    rig.start(rig.stores());
+    String newer = rig.clusterFile().toString();
+    ClusterFile all = rig.cluster();
+    Path older = rig.clusterFile().resolveSibling("older.yaml");
+    new ClusterFile(
+            all.settings(),
+            all.origins(),
+            all.registrarGroups(),
+            all.traceGroups().subList(0, 1),
+            all.sites())
+        .write(older);
+    IntStream.range(0, 20).forEach(i -> save(chunk("v" + i, 0)).join());
+
+    assertThat(said("traces", "export", newer, "--out", folder + "/whole")).contains("(20 chunks)");
+    assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/half"))
+        .isEqualTo(Lumen.FAILED);
+    assertThat(folder.resolve("half/INCOMPLETE.txt")).content().contains("traces4,traces5,traces6");
+    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
+        .isEqualTo(Lumen.FAILED);
+    String[] forget = {"traces", "forget", older.toString(), "--group", "traces6,traces5,traces4"};
+    assertThat(lumen(forget)).as("while the stores still list it").isEqualTo(Lumen.FAILED);
+
+    rig.stores().forEach(rig::kill);
+    Files.copy(older, rig.clusterFile(), StandardCopyOption.REPLACE_EXISTING);
+    rig.start(rig.stores().subList(0, 3));
+    assertThat(lumen(forget)).isEqualTo(Lumen.OK);
+    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1")).isEqualTo(Lumen.OK);
+    assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/rest"))
+        .isEqualTo(Lumen.OK);
   }
 
   @Test
@@ -137,9 +209,15 @@ class TraceStoresIT {
                     : CompletableFuture.completedFuture(result));
   }
 
+  private String said(String... args) {
+    output.getBuffer().setLength(0);
+    assertThat(lumen(args)).as("%s", errors).isEqualTo(Lumen.OK);
+    return output.toString();
+  }
+
   private int lumen(String... args) {
     return Lumen.commandLine()
-        .setOut(new PrintWriter(new StringWriter()))
+        .setOut(new PrintWriter(output, true))
         .setErr(new PrintWriter(errors, true))
         .execute(args);
   }

@@ -5,6 +5,7 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.PeerMachine;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.disk.Witness;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Objects;
 final class StoreProgram implements Program {
   private final List<List<String>> groups;
   private final Map<Fault, MemoryStorage> backups = new HashMap<>();
+  private final Witness witness = new Witness.InMemory();
   private MemoryStorage disk = new MemoryStorage();
 
   StoreProgram(List<List<String>> groups) {
@@ -27,7 +29,7 @@ final class StoreProgram implements Program {
     TraceStore.Config config =
         new TraceStore.Config(
             host.name(), groups, host.random().nextLong(), Scenario.HISTORY_PREFIX);
-    return new TraceStore(config, disk, host, Runnable::run);
+    return new TraceStore(config, disk, witness, host, Runnable::run);
   }
 
   @Override

@@ -13,6 +13,7 @@ import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.disk.Witness;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
@@ -89,13 +90,14 @@ final class PeerTargets {
             new TraceMessage.Upload(ENTRY),
             new TraceMessage.Outcome(UploadResult.SAVED, List.of(SHOW)),
             new TraceMessage.Forward(9, 1, List.of(ENTRY, TOMBSTONE)),
-            new TraceMessage.Status(stamp, stamp, true, true, true, Map.of(1L, 0L)),
+            new TraceMessage.Status(
+                stamp, stamp, true, true, true, Map.of(1L, 0L), new TraceMessage.Vote(5, true, 0)),
             new TraceMessage.MapQuery(window, 0),
             new TraceMessage.MapReply(
                 window, 1, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),
             new TraceMessage.SampleQuery(window, 8),
             new TraceMessage.SampleReply(window, List.of(ENTRY)),
-            new TraceMessage.TombstoneQuery(0, 10),
+            new TraceMessage.TombstoneQuery(0, 10, "t7,t8,t9"),
             new TraceMessage.TombstoneReply(1, 0, List.of(TOMBSTONE)),
             new TraceMessage.Declined(List.of(TOMBSTONE)))
         .map(TraceCodec::encode)
@@ -115,17 +117,23 @@ final class PeerTargets {
             }
           };
       TraceStore.Config config = new TraceStore.Config(name, GROUPS, stores.size() + 1, "");
-      stores.put(name, new TraceStore(config, new MemoryStorage(), peers, Runnable::run));
+      stores.put(
+          name,
+          new TraceStore(
+              config, new MemoryStorage(), new Witness.InMemory(), peers, Runnable::run));
     }
     TraceRelay relay = new TraceRelay(GROUPS, NOBODY);
     relay.crowdMap(SHOW, 0, 0);
     relay.receive("t1", input, 0);
     relay.crowdMap(SHOW, 0, 0);
-    stores.get("t1").save(ENTRY, _ -> {}, 0);
-    stores.get("t1").save(TOMBSTONE, _ -> {}, 0);
-    for (int tick = 0; tick < 8; tick++, nowUs[0] += 4 * TICK_US) {
+    for (int tick = 0; tick < 16; tick++, nowUs[0] += 4 * TICK_US) {
       stores.values().forEach(store -> store.tick(nowUs[0]));
-      if (tick == 5) {
+      if (tick == 10) {
+        assertThat(stores.get("t1").health(nowUs[0]).votes()).isTrue();
+        stores.get("t1").save(ENTRY, _ -> {}, nowUs[0]);
+        stores.get("t1").save(TOMBSTONE, _ -> {}, nowUs[0]);
+      }
+      if (tick == 13) {
         byte[] query = TraceCodec.encode(new TraceMessage.MapQuery(MapWindow.of(SHOW, 0), 0));
         stores.get("t1").receive("s1", query, nowUs[0]);
         stores.get("t1").tick(nowUs[0]);
@@ -153,7 +161,7 @@ final class PeerTargets {
     Ledger ledger = new Ledger(disk, 1, "");
     ledger.add(entries.getFirst());
     ledger.sync();
-    assertThat(new Ledger(disk, 2, "").page(null, Integer.MAX_VALUE))
+    assertThat(new Ledger(disk, 2, "").page(null, Integer.MAX_VALUE, true))
         .extracting(Entry::encode)
         .containsExactly(input);
   }

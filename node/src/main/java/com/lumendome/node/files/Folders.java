@@ -3,8 +3,11 @@ package com.lumendome.node.files;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.apache.commons.io.file.PathUtils;
 
 /** Makes and removes whole folders. */
@@ -18,6 +21,20 @@ public final class Folders {
     }
     if (!PathUtils.isEmptyDirectory(Files.createDirectories(folder))) {
       throw new BadInputException(folder + " is not empty; choose a new folder");
+    }
+    return folder;
+  }
+
+  /** Closes a folder to other users. One that is open to all and cannot be closed is refused. */
+  public static Path makePrivate(Path folder) throws IOException {
+    try {
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    } catch (FileSystemException notOurs) {
+      if (Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        throw new BadInputException(
+            folder + " is open to every user, and this one cannot close it; use 'chmod o-rwx'",
+            notOurs);
+      }
     }
     return folder;
   }

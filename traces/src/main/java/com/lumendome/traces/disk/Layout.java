@@ -16,8 +16,10 @@ import java.util.Arrays;
  * <pre>
  * key                                              value
  * 'v'                                              format u32
+ * 'g'                                              the group's name; empty until the store has joined
+ * 'p'                                              how many deletes are purged u32
  * 'h' stream u64                                   the stream's last number u64
- * 'l' stream u64 | number u64                      the 'e' key of that entry
+ * 'l' stream u64 | number u64                      the 'e' key of that entry, or of its tombstone
  * 'e' 0 | show 32 | viewer                         position                  (a tombstone)
  * 'e' 1 | show 32 | viewer | tail                  position | chunk
  * 'w' show 32 | window u32 | hash u64 | viewer | tail    first ms u32 | last ms u32
@@ -25,10 +27,15 @@ import java.util.Arrays;
  * viewer: length u16 | UTF-8      tail: viewing u64 | number u32 | SHA-256 of the chunk
  * position: stream u64 | number u64
  * </pre>
+ *
+ * <p>Version 0.2.0 neither writes nor reads 'g' and 'p'.
  */
 public final class Layout {
   static final int FORMAT = 1;
   static final byte[] FORMAT_KEY = {'v'};
+  static final byte[] GROUP_KEY = {'g'};
+  static final byte[] PURGED_KEY = {'p'};
+  static final byte[] LOGS = {'l'};
   static final byte[] HEADS = {'h'};
   static final byte[] ENTRIES = {'e'};
   static final byte[] TOMBSTONES = {'e', 0};
@@ -89,7 +96,7 @@ public final class Layout {
   }
 
   static byte[] log(long stream) {
-    return ByteBuffer.allocate(9).put((byte) 'l').putLong(stream).array();
+    return ByteBuffer.allocate(9).put(LOGS).putLong(stream).array();
   }
 
   static byte[] log(long stream, long number) {

@@ -1,8 +1,11 @@
 package com.lumendome.traces.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -17,7 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,13 @@ public final class Ledger {
   private final WindowIndex index;
   private final SortedMap<Long, Long> heads = new TreeMap<>();
   private final Set<Tombstone> tombstones = new HashSet<>();
+  private KnownGroups knownGroups = new KnownGroups();
   private long tombstoneFingerprint;
+  private long lastOwnTombstone;
+  private int deletes;
+  private int purgedDeletes;
+  private @Nullable String group;
+  private boolean joined;
   private boolean unsynced;
 
   /**
@@ -71,8 +80,16 @@ public final class Ledger {
           return true;
         });
     tombstones.clear();
+    knownGroups = new KnownGroups();
     tombstoneFingerprint = 0;
+    deletes = 0;
     tombstones(0, Integer.MAX_VALUE).forEach(entry -> remember((Tombstone) entry));
+    lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
+    byte[] purged = storage.get(Layout.PURGED_KEY);
+    purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
+    byte[] name = storage.get(Layout.GROUP_KEY);
+    group = name == null || name.length == 0 ? null : new String(name, UTF_8);
+    joined = name == null ? !heads.isEmpty() : name.length > 0;
     unsynced = false;
   }
 
@@ -131,12 +148,29 @@ public final class Ledger {
     return page.entries;
   }
 
-  /** The entries that follow a {@link Layout#key}, in key order; none at the end. */
-  public List<Entry> page(byte @Nullable [] afterKey, int maxBytes) {
+  /**
+   * The entries that follow a {@link Layout#key}, in key order; none at the end.
+   *
+   * @param withNotes whether to include those of {@link KnownGroups}
+   */
+  public List<Entry> page(byte @Nullable [] afterKey, int maxBytes, boolean withNotes) {
     Page page = new Page(Long.MAX_VALUE, maxBytes);
     byte[] from = afterKey == null ? Layout.ENTRIES : Layout.after(afterKey);
-    storage.scan(Layout.ENTRIES, from, (key, value) -> page.add(Layout.entry(key, value), key));
+    storage.scan(
+        Layout.ENTRIES,
+        from,
+        (key, value) -> {
+          Entry entry = Layout.entry(key, value);
+          return (!withNotes && KnownGroups.isNote(entry)) || page.add(entry, key);
+        });
     return page.entries;
+  }
+
+  /** How many chunks the tombstone would erase. */
+  public long chunksUnder(Tombstone tombstone) {
+    long[] count = {0};
+    visitChunksUnder(tombstone, (_, _) -> count[0]++);
+    return count[0];
   }
 
   /** A part of the list of tombstones, which has the same order on every store. */
@@ -156,6 +190,73 @@ public final class Ledger {
     return tombstoneFingerprint;
   }
 
+  /**
+   * The number of the last tombstone in this store's own stream, or 0. Every tombstone that it has
+   * learned since it started is in that stream.
+   */
+  public long lastOwnTombstone() {
+    return lastOwnTombstone;
+  }
+
+  public KnownGroups knownGroups() {
+    return knownGroups;
+  }
+
+  /** The group in which this disk last voted, if it says. */
+  public @Nullable String group() {
+    return group;
+  }
+
+  /** False for a disk that began empty, until {@link #recordGroup}. */
+  public boolean joined() {
+    return joined;
+  }
+
+  public void recordGroup(String name) {
+    apply(List.of(new Change(Layout.GROUP_KEY, name.getBytes(UTF_8))));
+    group = name;
+    joined = true;
+  }
+
+  /** Deletes whose chunks may still have bytes on this disk. */
+  public int unpurgedDeletes() {
+    return deletes - purgedDeletes;
+  }
+
+  int deletes() {
+    return deletes;
+  }
+
+  void recordPurged(int count) {
+    apply(List.of(new Change(Layout.PURGED_KEY, ByteBuffer.allocate(4).putInt(count).array())));
+    purgedDeletes = count;
+  }
+
+  /**
+   * Makes the streams' rows of deleted chunks name the tombstone instead. A chunk does not know all
+   * its rows, since each store that took it has put it in a stream.
+   *
+   * @return the row to go on from, or null at the end
+   */
+  byte @Nullable [] dropDeletedKeys(byte[] fromRow, int maxRows) {
+    List<Change> changes = new ArrayList<>();
+    List<byte[]> rows = new ArrayList<>();
+    storage.scan(
+        Layout.LOGS,
+        fromRow,
+        (row, key) -> {
+          if (Layout.startsWith(key, Layout.CHUNKS)
+              && isDeleted(Layout.show(key), Layout.viewer(key))) {
+            changes.add(new Change(row, Layout.key(eraserOf(key))));
+          }
+          return rows.add(row) && rows.size() < maxRows;
+        });
+    if (!changes.isEmpty()) {
+      apply(changes);
+    }
+    return rows.size() < maxRows ? null : Layout.after(rows.getLast());
+  }
+
   public boolean isDeleted(Digest show, String viewer) {
     return Tombstone.covering(show, viewer, tombstones) != null;
   }
@@ -171,6 +272,11 @@ public final class Ledger {
     return heads.getOrDefault(stream, 0L);
   }
 
+  /** How many it has ever taken or copied. */
+  public long entries() {
+    return heads.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   public Map<Long, Long> heads() {
     return Collections.unmodifiableMap(heads);
   }
@@ -184,6 +290,7 @@ public final class Ledger {
     if (heads.isEmpty()) {
       byte[] format = ByteBuffer.allocate(4).putInt(Layout.FORMAT).array();
       changes.add(new Change(Layout.FORMAT_KEY, format));
+      changes.add(new Change(Layout.GROUP_KEY, new byte[0]));
     }
     byte[] head = ByteBuffer.allocate(8).putLong(position.number()).array();
     changes.add(new Change(Layout.head(position.stream()), head));
@@ -197,28 +304,42 @@ public final class Ledger {
       changes.add(new Change(keyed.key(), Layout.value(position, entry)));
       index.add(keyed.key(), (Chunk) entry, decoded, changes);
     }
-    storage.write(changes);
-    unsynced = true;
+    apply(changes);
     heads.put(position.stream(), position.number());
     if (entry instanceof Tombstone tombstone) {
       remember(tombstone);
+      if (position.stream() == ownStream) {
+        lastOwnTombstone = position.number();
+      }
     }
   }
 
+  private void apply(List<Change> changes) {
+    storage.write(changes);
+    unsynced = true;
+  }
+
   private void erase(Tombstone tombstone, List<Change> changes) {
-    if (tombstones.contains(tombstone)) {
-      return;
+    if (!tombstones.contains(tombstone)) {
+      visitChunksUnder(
+          tombstone,
+          (key, value) -> {
+            index.remove(key, (Chunk) Layout.entry(key, value), changes);
+            changes.add(new Change(key, null));
+          });
     }
-    Predicate<Digest> covered =
-        show -> tombstone.show().equals(Tombstone.EVERY_SHOW) || tombstone.show().equals(show);
-    for (Digest show : shows().stream().filter(covered).toList()) {
+  }
+
+  private void visitChunksUnder(Tombstone tombstone, BiConsumer<byte[], byte[]> visitor) {
+    boolean everyShow = tombstone.show().equals(Tombstone.EVERY_SHOW);
+    for (Digest show : everyShow ? shows() : List.of(tombstone.show())) {
       byte[] prefix = Layout.chunksOf(show, tombstone.viewer());
       storage.scan(
           prefix,
           prefix,
           (key, value) -> {
-            index.remove(key, (Chunk) Layout.entry(key, value), changes);
-            return changes.add(new Change(key, null));
+            visitor.accept(key, value);
+            return true;
           });
     }
   }
@@ -243,6 +364,11 @@ public final class Ledger {
   private void remember(Tombstone tombstone) {
     if (tombstones.add(tombstone)) {
       tombstoneFingerprint ^= Digest.of(tombstone.encode()).word0();
+      if (KnownGroups.isNote(tombstone)) {
+        knownGroups.learn(tombstone);
+      } else {
+        deletes++;
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class MemoryStorage implements Storage {
   private final Deque<List<Change>> undo = new ArrayDeque<>();
 
   private boolean full;
+  private boolean nearlyFull;
   private boolean failNextSync;
 
   /** A power cut: some of the newest unsynced writes are lost, or all, or none. */
@@ -37,6 +39,11 @@ public final class MemoryStorage implements Storage {
 
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** It has no room, but can still erase. */
+  public void setNearlyFull(boolean nearlyFull) {
+    this.nearlyFull = nearlyFull;
   }
 
   /** The disk fills up between a check for room and the sync that follows. */
@@ -81,7 +88,17 @@ public final class MemoryStorage implements Storage {
 
   @Override
   public boolean hasRoom() {
+    return !full && !nearlyFull;
+  }
+
+  @Override
+  public boolean canErase() {
     return !full;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rewrite() {
+    return CompletableFuture.completedFuture(true);
   }
 
   private WriteFailedException failure() {

@@ -1,20 +1,24 @@
 package com.lumendome.traces.disk;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -44,12 +48,18 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private final Path folder;
+  private final StoreFolder files;
   private final FileStore disk;
   private final long reserveBytes;
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options = options(filter);
   private final WriteOptions unsynced = new WriteOptions();
   private final WriteBatch batch = new WriteBatch();
+  private final CompactRangeOptions wholeRewrite =
+      new CompactRangeOptions()
+          .setExclusiveManualCompaction(false)
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+  private CompletableFuture<Boolean> rewriting = CompletableFuture.completedFuture(true);
   private RocksDB db;
   private boolean writable;
   private long tooFewBytesToOpen;
@@ -60,15 +70,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
     this.folder = folder.toAbsolutePath();
     this.reserveBytes = reserveBytes;
     try {
-      Path existing = this.folder;
-      while (!Files.exists(existing)) {
-        existing = existing.resolve("..").normalize();
-      }
-      Files.createDirectories(this.folder);
-      // The engine syncs its own folder, but not the entries that lead to it.
-      for (Path made = this.folder; !made.equals(existing); made = made.resolve("..").normalize()) {
-        AtomicFiles.sync(made.resolve(".."));
-      }
+      this.files = new StoreFolder(this.folder);
       this.disk = Files.getFileStore(this.folder);
       this.db = open();
     } catch (IOException | RocksDBException e) {
@@ -90,7 +92,19 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private static Options options(BloomFilter filter) {
-    return new Options()
+    // The manifest names the first and last key of files that are long gone, and those may be keys
+    // of deleted chunks. With these, each change begins a new one.
+    Properties freshManifest = new Properties();
+    freshManifest.setProperty("max_manifest_file_size", "1");
+    freshManifest.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions base = DBOptions.getDBOptionsFromProps(freshManifest);
+        ColumnFamilyOptions tables = new ColumnFamilyOptions()) {
+      return tune(new Options(base, tables), filter);
+    }
+  }
+
+  private static Options tune(Options options, BloomFilter filter) {
+    return options
         .setCreateIfMissing(true)
         .setManualWalFlush(true)
         // Replay stops at the first damaged record. What is left is an old disk, with no gaps,
@@ -99,8 +113,6 @@ public final class RocksStorage implements Storage, AutoCloseable {
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setMaxBackgroundJobs(4)
         .setBytesPerSync(1 << 20)
-        // Rewriting old files is what takes the bytes of deleted chunks off the disk.
-        .setPeriodicCompactionSeconds(Duration.ofDays(7).toSeconds())
         .setMaxOpenFiles(512)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(4)
@@ -160,13 +172,18 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
+  /** Throws if the folder has lost its files, since what was just synced is then on no disk. */
   @Override
   public boolean hasRoom() {
     try {
-      if (!writable && hasSpace() && disk.getUsableSpace() > tooFewBytesToOpen) {
+      if (writable && !files.intact()) {
+        throw new IOException(
+            "its files were removed while it ran. Start it again, and it copies them from its peers");
+      }
+      if (!writable && hasSpace(eraseBytes()) && disk.getUsableSpace() > tooFewBytesToOpen) {
         reopen();
       }
-      boolean hasRoom = writable && hasSpace();
+      boolean hasRoom = writable && hasSpace(reserveBytes);
       if (hadRoom && !hasRoom) {
         LOG.warn("{}: the disk is nearly full, so uploads are refused", folder);
       }
@@ -178,32 +195,74 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public boolean canErase() {
+    try {
+      return writable && hasSpace(eraseBytes());
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> rewrite() {
+    RocksDB open = db;
+    rewriting =
+        rewriting.thenApplyAsync(
+            _ -> rewrite(open), task -> Thread.ofPlatform().name("purge").daemon().start(task));
+    return rewriting;
+  }
+
+  @Override
   public void close() {
-    db.close();
+    closeEngine();
+    wholeRewrite.close();
     batch.close();
     unsynced.close();
     options.close();
     filter.close();
   }
 
-  private boolean hasSpace() throws IOException {
-    return disk.getUsableSpace() >= reserveBytes;
+  /** Runs on a thread of its own. The first flush ends the log, and the last one the manifest. */
+  private boolean rewrite(RocksDB open) {
+    try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+      open.flush(flush);
+      open.compactRange(open.getDefaultColumnFamily(), null, null, wholeRewrite);
+      open.delete(new byte[1]);
+      open.flush(flush);
+      return true;
+    } catch (RocksDBException e) {
+      if (!wholeRewrite.canceled()) {
+        LOG.warn("{}: deleted traces are still on the disk: {}", folder, e.getMessage());
+      }
+      return false;
+    }
+  }
+
+  private void closeEngine() {
+    wholeRewrite.setCanceled(true);
+    rewriting.join();
+    wholeRewrite.setCanceled(false);
+    db.close();
+  }
+
+  /** Uploads stop at the reserve. Deletes may use most of it, since they give space back. */
+  private long eraseBytes() {
+    return reserveBytes / 4;
+  }
+
+  private boolean hasSpace(long bytes) throws IOException {
+    return disk.getUsableSpace() >= bytes;
   }
 
   /** Whichever way it opens, everything that can then be read is synced. */
   private RocksDB open() throws IOException, RocksDBException {
-    // A killed process leaves log records that are readable but were never synced.
-    try (DirectoryStream<Path> logs = Files.newDirectoryStream(folder, "*.log")) {
-      for (Path log : logs) {
-        AtomicFiles.sync(log);
-      }
-    }
-    AtomicFiles.sync(folder);
+    files.syncLogs();
     writable = false;
     long freeBytes = disk.getUsableSpace();
-    if (freeBytes >= reserveBytes || !Files.exists(folder.resolve("CURRENT"))) {
+    if (freeBytes >= eraseBytes() || !Files.exists(folder.resolve("CURRENT"))) {
       try {
         RocksDB opened = RocksDB.open(options, folder.toString());
+        files.opened();
         writable = true;
         return opened;
       } catch (RocksDBException e) {
@@ -218,7 +277,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private void reopen() {
-    db.close();
+    closeEngine();
     try {
       db = open();
     } catch (IOException | RocksDBException e) {
@@ -228,6 +287,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   private WriteFailedException failed(RocksDBException e) {
     LOG.warn("{}: a write failed: {}", folder, e.getMessage());
+    if (writable && !files.intact()) {
+      throw unreadable(e);
+    }
     reopen();
     return new WriteFailedException(folder + ": " + e.getMessage(), e);
   }

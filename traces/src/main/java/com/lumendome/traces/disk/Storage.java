@@ -1,6 +1,7 @@
 package com.lumendome.traces.disk;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,4 +33,13 @@ public interface Storage {
 
   /** False when the disk is too full to take more. */
   boolean hasRoom();
+
+  /** Whether it takes the few writes that a delete needs. That may last after the room is gone. */
+  boolean canErase();
+
+  /**
+   * Takes the bytes of everything that has been removed or overwritten off the disk. Other calls go
+   * on meanwhile. The result says whether it succeeded.
+   */
+  CompletableFuture<Boolean> rewrite();
 }

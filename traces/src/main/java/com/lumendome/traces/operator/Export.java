@@ -3,7 +3,8 @@ package com.lumendome.traces.operator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.lumendome.media.Digest;
@@ -18,6 +19,7 @@ import java.io.Writer;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,6 +44,11 @@ public record Export(long viewings, long chunks, List<String> gaps) {
 
   private static final byte[] TRACE_HEADER = "t_ms,yaw_deg,pitch_deg\n".getBytes(US_ASCII);
 
+  /** Each file is closed too, so that it stays so when it is moved. */
+  private static final FileAttribute<?> PRIVATE_FILE = asFileAttribute(fromString("rw-------"));
+
+  private static final FileAttribute<?> PRIVATE_FOLDER = asFileAttribute(fromString("rwx------"));
+
   /** One chunk as text. */
   private record Part(String file, byte[] rows, String listingLine) {
     static Part of(Chunk chunk) {
@@ -61,7 +68,9 @@ public record Export(long viewings, long chunks, List<String> gaps) {
 
   public static Export write(MergedRead read, Path folder) throws IOException {
     // Files of an earlier export could hold traces that have since been deleted.
-    Folders.createEmpty(folder);
+    Folders.makePrivate(Folders.createEmpty(folder));
+    Files.createFile(folder.resolve(LISTING), PRIVATE_FILE);
+    Files.createFile(folder.resolve(INCOMPLETE), PRIVATE_FILE);
     Files.writeString(folder.resolve(INCOMPLETE), "the export did not finish\n");
     long viewings = 0;
     long chunks = 0;
@@ -102,10 +111,13 @@ public record Export(long viewings, long chunks, List<String> gaps) {
     try {
       Path showFolder = Objects.requireNonNull(file.getParent());
       if (!Files.isDirectory(showFolder)) {
-        Files.createDirectories(showFolder);
+        Files.createDirectories(showFolder, PRIVATE_FOLDER);
+      }
+      if (begins) {
+        Files.createFile(file, PRIVATE_FILE);
       }
       try (OutputStream out =
-          new BufferedOutputStream(Files.newOutputStream(file, CREATE, APPEND), 1 << 16)) {
+          new BufferedOutputStream(Files.newOutputStream(file, APPEND), 1 << 16)) {
         out.write(begins ? TRACE_HEADER : new byte[0]);
         for (Part part : parts) {
           out.write(part.rows());

@@ -1,15 +1,18 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ public final class MergedRead {
   /** They sort before all chunks, so a store that has missed a delete cannot undo it. */
   private final Set<Tombstone> tombstones = new HashSet<>();
 
+  private final KnownGroups known = new KnownGroups();
+
   public MergedRead(List<List<String>> storeGroups, Pages pages) {
     for (List<String> stores : storeGroups) {
       Queue<String> unread = new ArrayDeque<>(stores);
@@ -41,7 +46,9 @@ public final class MergedRead {
   /** Null at the end. */
   public @Nullable Chunk next() {
     for (Entry entry; (entry = nextEntry()) != null; ) {
-      if (entry instanceof Tombstone tombstone) {
+      if (KnownGroups.isNote(entry)) {
+        known.learn(entry);
+      } else if (entry instanceof Tombstone tombstone) {
         tombstones.add(tombstone);
       } else if (Tombstone.covering(entry.show(), entry.viewer(), tombstones) == null) {
         return (Chunk) entry;
@@ -52,6 +59,24 @@ public final class MergedRead {
 
   /** After the end: for each group of which fewer than two stores were read, why. */
   public List<String> gaps() {
+    List<List<String>> listed = groups.stream().map(GroupRead::stores).toList();
+    return Stream.concat(unread().stream(), unlisted(known.names(), listed).stream()).toList();
+  }
+
+  /** What to say of each group that the stores know and the cluster file does not. */
+  static List<String> unlisted(Collection<String> known, List<List<String>> listed) {
+    List<String> names = listed.stream().map(KnownGroups::name).toList();
+    return known.stream()
+        .filter(group -> !names.contains(group))
+        .map(
+            group ->
+                ("the cluster file lacks the trace group %s. Use the newest file, or, if that group"
+                        + " is gone for good, see 'lumen traces forget'")
+                    .formatted(group))
+        .toList();
+  }
+
+  private List<String> unread() {
     return groups.stream()
         .filter(group -> !group.cursors().stream().allMatch(StoreCursor::complete))
         .map(

@@ -1,12 +1,17 @@
 package com.lumendome.traces.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Layout;
+import com.lumendome.traces.server.DeleteAnswer;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.traces.server.ForgetRequest;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
@@ -17,6 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads and deletes traces with the operator credential. Calls block. */
 public final class TraceClient implements Pages, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** From a store of version 0.2.0. */
+  private static final String ANSWER_WITHOUT_COUNT = "deleted";
 
   private final List<List<String>> groups;
   private final OperatorClient client;
@@ -53,21 +64,56 @@ public final class TraceClient implements Pages, AutoCloseable {
     return new MergedRead(groups, this);
   }
 
-  /** Returns once two stores of every group have synced the tombstone. It is safe to repeat. */
-  public void delete(DeleteRequest request) throws IOException {
+  /**
+   * Returns once two stores of every group have synced the tombstone. It is safe to repeat.
+   *
+   * @return how many chunks went, unless a store is too old to say
+   */
+  public OptionalLong delete(DeleteRequest request) throws IOException {
     List<String> gaps = new ArrayList<>();
+    Set<String> known = new TreeSet<>();
+    long chunks = 0;
+    boolean counted = true;
     for (List<String> group : groups) {
-      gaps.addAll(deleteIn(group, Json.write(request)));
+      // A group that is joining has been noted by two stores, so by one of any two.
+      long most = 0;
+      for (byte[] body : postToTwo(group, TraceServer.DELETE_PATH, request, gaps)) {
+        if (new String(body, UTF_8).startsWith(ANSWER_WITHOUT_COUNT)) {
+          counted = false;
+        } else {
+          DeleteAnswer answer = Json.read(body, DeleteAnswer.class);
+          most = Math.max(most, answer.chunks());
+          known.addAll(answer.groups());
+        }
+      }
+      chunks += most;
     }
+    gaps.addAll(MergedRead.unlisted(known, groups));
     if (!gaps.isEmpty()) {
       throw new IOException(
           "the delete may be only partly done; run it again (" + String.join("; ", gaps) + ")");
+    }
+    return counted ? OptionalLong.of(chunks) : OptionalLong.empty();
+  }
+
+  /** Makes the stores stop counting on a group that the cluster file no longer lists. */
+  public void forget(List<String> stores) throws IOException {
+    String name = KnownGroups.name(stores);
+    if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
+      throw new BadInputException("take " + name + " out of the cluster file first");
+    }
+    List<String> gaps = new ArrayList<>();
+    groups.forEach(
+        group -> postToTwo(group, TraceServer.FORGET_PATH, new ForgetRequest(name), gaps));
+    if (!gaps.isEmpty()) {
+      throw new IOException("not every group has forgotten it (" + String.join("; ", gaps) + ")");
     }
   }
 
   @Override
   public List<Entry> page(String store, byte @Nullable [] afterKey) throws IOException {
-    String query = afterKey == null ? "" : "?after=" + HexFormat.of().formatHex(afterKey);
+    String query =
+        "?groups=1" + (afterKey == null ? "" : "&after=" + HexFormat.of().formatHex(afterKey));
     ByteBuffer in = ByteBuffer.wrap(call(store, "GET", TraceServer.READ_PATH + query, new byte[0]));
     List<Entry> page = new ArrayList<>();
     try {
@@ -85,18 +131,22 @@ public final class TraceClient implements Pages, AutoCloseable {
     client.close();
   }
 
-  /** Returns why each store failed, or nothing if one did not. */
-  private List<String> deleteIn(List<String> group, byte[] body) {
+  /** Returns the answers. If there are fewer than two, it tells {@code gaps} why. */
+  private List<byte[]> postToTwo(List<String> group, String path, Object body, List<String> gaps) {
+    List<byte[]> answers = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     for (String store : group) {
       try {
-        call(store, "POST", TraceServer.DELETE_PATH, body);
-        return List.of();
+        answers.add(call(store, "POST", path, Json.write(body)));
       } catch (IOException e) {
         failures.add(String.valueOf(e.getMessage()));
       }
+      if (answers.size() == 2) {
+        return answers;
+      }
     }
-    return failures;
+    gaps.addAll(failures);
+    return answers;
   }
 
   /** The client's own timeout ends at the headers, and a store can freeze in the body. */

@@ -1,9 +1,15 @@
 package com.lumendome.traces.server;
 
+import static java.text.Normalizer.normalize;
+
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import java.time.Instant;
+import java.text.Normalizer.Form;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +20,18 @@ import org.jspecify.annotations.Nullable;
 public record DeleteRequest(String viewer, @Nullable String show) {
   /** Refuses what no ticket could name. */
   public DeleteRequest {
-    var _ = new Ticket(viewer, id(show), Instant.EPOCH);
+    Ticket.checkViewer(viewer);
+    if (KnownGroups.isNote(new Tombstone(id(show), viewer))) {
+      throw new BadInputException("no show has the id " + show);
+    }
   }
 
-  Tombstone tombstone() {
-    return new Tombstone(id(show), viewer);
+  /** One keyboard writes an accented letter as one character, and another as two. */
+  List<Tombstone> tombstones() {
+    return Stream.of(viewer, normalize(viewer, Form.NFC), normalize(viewer, Form.NFD))
+        .distinct()
+        .map(name -> new Tombstone(id(show), name))
+        .toList();
   }
 
   private static Digest id(@Nullable String show) {

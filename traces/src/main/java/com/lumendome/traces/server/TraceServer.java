@@ -9,11 +9,14 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.RocksStorage;
+import com.lumendome.traces.disk.SharedMemoryWitness;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.store.TraceStore.Health;
 import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
@@ -35,14 +38,13 @@ import java.util.function.ToDoubleFunction;
 public final class TraceServer implements PeerMachine {
   public static final String READ_PATH = "/v1/traces";
   public static final String DELETE_PATH = "/v1/traces/delete";
+  public static final String FORGET_PATH = "/v1/traces/forget";
 
   private static final long TICK_US = 25_000;
   private static final long MAX_GATHER_US = 100_000;
 
   /** Reading it holds uploads back for a millisecond or two. */
   private static final int PAGE_BYTES = 1 << 20;
-
-  private static final String CATCHING_UP = "it has not yet caught up from both peers";
 
   private final Node node;
   private final TraceStore store;
@@ -60,6 +62,7 @@ public final class TraceServer implements PeerMachine {
                 new SecureRandom().nextLong(),
                 node.cluster().settings().crowdMapViewers()),
             node.own(new RocksStorage(node.dataFolder(), RocksStorage.RESERVE_BYTES)),
+            node.own(new SharedMemoryWitness(node.dataFolder())),
             node.peers(),
             node.own(
                 Executors.newSingleThreadExecutor(
@@ -74,7 +77,8 @@ public final class TraceServer implements PeerMachine {
     TraceServer server = new TraceServer(node);
     node.routes()
         .get(READ_PATH, Access.OPERATOR, server::read)
-        .post(DELETE_PATH, Access.OPERATOR, server::delete);
+        .post(DELETE_PATH, Access.OPERATOR, server::delete)
+        .post(FORGET_PATH, Access.OPERATOR, server::forget);
     node.readyUnless(server::problem);
     node.describeWith(() -> server.health);
     server.publishMetrics();
@@ -116,32 +120,53 @@ public final class TraceServer implements PeerMachine {
   }
 
   private Optional<String> problem() {
-    Health now = health;
-    if (!now.hasRoom()) {
-      return Optional.of("its disk is full");
-    }
-    return now.caughtUp() ? Optional.empty() : Optional.of(CATCHING_UP);
+    return Optional.ofNullable(health.obstacle());
   }
 
   private Response read(Request request) throws InterruptedException, ExecutionException {
     byte[] after = request.query("after").map(TraceServer::parseKey).orElse(null);
+    boolean withNotes = request.query("groups").isPresent();
     List<Entry> page =
         node.loop()
-            .call(_ -> store.read(after, PAGE_BYTES))
+            .call(_ -> store.read(after, PAGE_BYTES, withNotes))
             .get()
-            .orElseThrow(() -> new HttpError(503, CATCHING_UP));
+            .orElseThrow(() -> new HttpError(503, TraceStore.CATCHING_UP));
     ByteArrayOutputStream body = new ByteArrayOutputStream(PAGE_BYTES);
     page.forEach(entry -> body.writeBytes(entry.encode()));
     return Response.bytes("application/octet-stream", body.toByteArray());
   }
 
   private Response delete(Request request) throws InterruptedException, ExecutionException {
-    Entry tombstone = request.json(DeleteRequest.class).tombstone();
+    List<Tombstone> tombstones = request.json(DeleteRequest.class).tombstones();
+    long chunks =
+        node.loop().call(_ -> tombstones.stream().mapToLong(store::chunksUnder).sum()).get();
+    for (Tombstone tombstone : tombstones) {
+      save(tombstone);
+    }
+    return Response.json(
+        new DeleteAnswer(chunks, node.loop().call(_ -> store.knownGroups().names()).get()));
+  }
+
+  private Response forget(Request request) throws InterruptedException, ExecutionException {
+    String group = request.json(ForgetRequest.class).group();
+    if (node.cluster().traceIds().stream()
+        .map(KnownGroups::name)
+        .anyMatch(name -> name.equals(group))) {
+      throw new HttpError(409, "it still runs with a cluster file that lists " + group);
+    }
+    if (!node.loop().call(_ -> store.knownGroups().everHad(group)).get()) {
+      throw new HttpError(404, "it knows no group " + group);
+    }
+    save(node.loop().call(_ -> store.knownGroups().note(group, false)).get());
+    return Response.text("forgotten");
+  }
+
+  private void save(Tombstone tombstone) throws InterruptedException, ExecutionException {
     CompletableFuture<UploadResult> result = new CompletableFuture<>();
     node.loop().execute(nowUs -> store.save(tombstone, result::complete, nowUs));
-    return result.get() == UploadResult.SAVED
-        ? Response.text("deleted")
-        : Response.text(503, problem().orElse("no second store confirmed the delete"));
+    if (result.get() != UploadResult.SAVED) {
+      throw new HttpError(503, problem().orElse("no second store confirmed it"));
+    }
   }
 
   private static byte[] parseKey(String hex) {
@@ -155,6 +180,8 @@ public final class TraceServer implements PeerMachine {
   private void publishMetrics() {
     gauge("caught.up", h -> h.caughtUp() ? 1 : 0);
     gauge("has.room", h -> h.hasRoom() ? 1 : 0);
+    gauge("voting", h -> h.votes() ? 1 : 0);
+    gauge("unpurged.deletes", Health::unpurgedDeletes);
     gauge("linked.peers", Health::linkedPeers);
     gauge("entries", Health::entries);
     gauge("peers.behind", Health::peersBehind);
@@ -163,6 +190,7 @@ public final class TraceServer implements PeerMachine {
     counter("refused", Health::refused);
     counter("turned.away", Health::turnedAway);
     counter("failed.writes", Health::failedWrites);
+    counter("failed.purges", Health::failedPurges);
     counter("dropped.map.queries", Health::droppedMapQueries);
     counter("bad.messages", Health::badMessages);
   }

@@ -1,6 +1,7 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.node.Peers;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Position;
 import com.lumendome.traces.wire.Entry;
@@ -9,6 +10,7 @@ import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.Stamp;
 import com.lumendome.traces.wire.TraceMessage.Status;
+import com.lumendome.traces.wire.TraceMessage.Vote;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,10 +42,11 @@ final class Replica {
 
   private final String name;
   private final long ownStream;
+  private final long groupHash;
   private final Ledger ledger;
   private final Peers peers;
   private final Map<Long, Cursor> cursors = new HashMap<>();
-  private Status last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of());
+  private Status last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of(), null);
   private long echoedCommit;
   private long echoedUs;
   private long statusDueUs = Long.MIN_VALUE;
@@ -51,9 +54,10 @@ final class Replica {
   /** What the peer had at some moment after this store started. */
   private @Nullable Map<Long, Long> catchUpTarget;
 
-  Replica(String name, long ownStream, Ledger ledger, Peers peers) {
+  Replica(String name, long ownStream, String group, Ledger ledger, Peers peers) {
     this.name = name;
     this.ownStream = ownStream;
+    this.groupHash = StoreGroups.hash(group);
     this.ledger = ledger;
     this.peers = peers;
   }
@@ -78,7 +82,7 @@ final class Replica {
         echoedCommit = status.echo().commit();
         echoedUs = nowUs;
       }
-      if (catchUpTarget == null) {
+      if (catchUpTarget == null && agrees()) {
         catchUpTarget = status.heads();
       }
     }
@@ -109,6 +113,29 @@ final class Replica {
   /** Whether messages have lately passed both ways. */
   boolean linked(long nowUs) {
     return echoedCommit > 0 && nowUs - echoedUs < SILENT_US;
+  }
+
+  /** False if the peer's cluster file gives it another group, in which it may save without us. */
+  boolean agrees() {
+    Vote vote = last.vote();
+    return vote == null || vote.group() == groupHash;
+  }
+
+  /** Whether every tombstone is here that the peer had at its last status. */
+  boolean sharedItsDeletes() {
+    Vote vote = last.vote();
+    long stream = last.sent().incarnation();
+    return ledger.head(stream) >= (vote == null ? head(stream) : vote.lastTombstone())
+        && caughtUpFrom();
+  }
+
+  /**
+   * Whether the last status may confirm writes. A delete that has succeeded is on two stores, so
+   * this store then has it, or had it from that peer.
+   */
+  boolean votes() {
+    Vote vote = last.vote();
+    return (vote == null || vote.counts()) && sharedItsDeletes();
   }
 
   /** Whether the peer had the entry synced at a moment after this store's given commit. */
@@ -149,7 +176,13 @@ final class Replica {
 
   /** Call only when everything in the ledger is synced. */
   void report(
-      long commit, boolean news, boolean waiting, boolean hasRoom, Replica third, long nowUs) {
+      long commit,
+      boolean news,
+      boolean waiting,
+      boolean hasRoom,
+      boolean votes,
+      Replica third,
+      long nowUs) {
     if (news || waiting || nowUs >= statusDueUs) {
       statusDueUs = nowUs + STATUS_US;
       Status status =
@@ -159,7 +192,8 @@ final class Replica {
               waiting || catchUpTarget == null,
               third.linked(nowUs),
               hasRoom,
-              ledger.heads());
+              ledger.heads(),
+              new Vote(groupHash, votes, ledger.lastOwnTombstone()));
       peers.send(name, TraceCodec.encode(status));
     }
   }

@@ -1,7 +1,10 @@
 package com.lumendome.traces.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Utf8;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
@@ -15,6 +18,7 @@ import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import com.lumendome.traces.wire.TraceMessage.Upload;
+import com.lumendome.traces.wire.TraceMessage.Vote;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,21 +35,29 @@ import java.util.function.Function;
  * 0x20 Upload          entry
  * 0x21 Outcome         result u8 | digest 32 ...
  * 0x22 Forward         stream u64 | first number u64 | entry ...
- * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ...
+ * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ... | vote
  * 0x24 MapQuery        window | version u64
  * 0x25 MapReply        window | version u64 | (length u16 | map) ...
  * 0x26 SampleQuery     window | viewers u32
  * 0x27 SampleReply     window | entry ...
- * 0x28 TombstoneQuery  skip u32 | count u32
+ * 0x28 TombstoneQuery  skip u32 | count u32 | joining, UTF-8
  * 0x29 TombstoneReply  fingerprint u64 | skip u32 | entry ...
  * 0x2a Declined        entry ...
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
+ * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64
  * </pre>
+ *
+ * <p>A store of version 0.2.0 sends no vote. It reads one as two streams with heads below zero,
+ * which ask nothing of it.
  */
 public final class TraceCodec {
   /** Enough for the fixed fields of any message. */
   private static final int MAX_HEAD_BYTES = 64;
+
+  private static final long VOTES = -1;
+  private static final long ABSTAINS = -2;
+  private static final long LAST_TOMBSTONE = -3;
 
   private TraceCodec() {}
 
@@ -69,7 +81,7 @@ public final class TraceCodec {
                       .put(flag(m.wantsReply()))
                       .put(flag(m.linkedToThird()))
                       .put(flag(m.hasRoom())),
-              List.copyOf(m.heads().entrySet()),
+              pairs(m),
               head ->
                   ByteBuffer.allocate(16).putLong(head.getKey()).putLong(head.getValue()).array());
       case MapQuery m -> fixed(0x24, out -> put(out, m.window()).putLong(m.version()));
@@ -82,7 +94,12 @@ public final class TraceCodec {
                   ByteBuffer.allocate(2 + map.length).putChar((char) map.length).put(map).array());
       case SampleQuery m -> fixed(0x26, out -> put(out, m.window()).putInt(m.viewers()));
       case SampleReply m -> join(0x27, out -> put(out, m.window()), m.chunks(), Entry::encode);
-      case TombstoneQuery m -> fixed(0x28, out -> out.putInt(m.skip()).putInt(m.count()));
+      case TombstoneQuery m ->
+          join(
+              0x28,
+              out -> out.putInt(m.skip()).putInt(m.count()),
+              List.of(m.joining()),
+              name -> name.getBytes(UTF_8));
       case TombstoneReply m ->
           join(
               0x29,
@@ -100,14 +117,12 @@ public final class TraceCodec {
         case 0x20 -> upload(Entry.read(in));
         case 0x21 -> new Outcome(result(in.get()), rest(in, Digest::read));
         case 0x22 -> new Forward(in.getLong(), in.getLong(), rest(in, Entry::read));
-        case 0x23 ->
-            new Status(
-                stamp(in), stamp(in), in.get() != 0, in.get() != 0, in.get() != 0, heads(in));
+        case 0x23 -> status(in);
         case 0x24 -> new MapQuery(window(in), in.getLong());
         case 0x25 -> new MapReply(window(in), in.getLong(), rest(in, TraceCodec::map));
         case 0x26 -> new SampleQuery(window(in), in.getInt());
         case 0x27 -> new SampleReply(window(in), rest(in, Entry::read));
-        case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt());
+        case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt(), Utf8.decode(in));
         case 0x29 -> new TombstoneReply(in.getLong(), in.getInt(), rest(in, Entry::read));
         case 0x2a -> new Declined(rest(in, Entry::read));
         default -> throw new BadInputException("trace message type " + bytes[0] + " is not known");
@@ -188,12 +203,34 @@ public final class TraceCodec {
     return new Stamp(in.getLong(), in.getLong());
   }
 
-  private static Map<Long, Long> heads(ByteBuffer in) {
-    Map<Long, Long> heads = new LinkedHashMap<>();
-    while (in.hasRemaining()) {
-      heads.put(in.getLong(), in.getLong());
+  private static List<Map.Entry<Long, Long>> pairs(Status status) {
+    List<Map.Entry<Long, Long>> pairs = new ArrayList<>(status.heads().entrySet());
+    Vote vote = status.vote();
+    if (vote != null) {
+      pairs.add(Map.entry(vote.group(), vote.counts() ? VOTES : ABSTAINS));
+      pairs.add(Map.entry(vote.lastTombstone(), LAST_TOMBSTONE));
     }
-    return heads;
+    return pairs;
+  }
+
+  private static Status status(ByteBuffer in) {
+    Stamp sent = stamp(in);
+    Stamp echo = stamp(in);
+    boolean wantsReply = in.get() != 0;
+    boolean linkedToThird = in.get() != 0;
+    boolean hasRoom = in.get() != 0;
+    Map<Long, Long> heads = new LinkedHashMap<>();
+    Vote vote = null;
+    while (in.hasRemaining() && vote == null) {
+      long stream = in.getLong();
+      long head = in.getLong();
+      if (head >= 0) {
+        heads.put(stream, head);
+      } else {
+        vote = new Vote(stream, head == VOTES, in.getLong());
+      }
+    }
+    return new Status(sent, echo, wantsReply, linkedToThird, hasRoom, heads, vote);
   }
 
   private static byte[] map(ByteBuffer in) {

@@ -4,6 +4,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.UploadResult;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A message to or from a trace store. {@link TraceCodec} draws the bytes. */
 public sealed interface TraceMessage {
@@ -28,6 +29,7 @@ public sealed interface TraceMessage {
    * @param linkedToThird whether the sender and the group's third store hear each other
    * @param hasRoom whether the sender's disk takes writes
    * @param heads how many entries of each stream are synced at the sender
+   * @param vote null from a store of version 0.2.0
    */
   record Status(
       Stamp sent,
@@ -35,8 +37,18 @@ public sealed interface TraceMessage {
       boolean wantsReply,
       boolean linkedToThird,
       boolean hasRoom,
-      Map<Long, Long> heads)
+      Map<Long, Long> heads,
+      @Nullable Vote vote)
       implements TraceMessage {}
+
+  /**
+   * What a status is worth as a confirmation.
+   *
+   * @param group a hash of the names of the sender's group
+   * @param counts whether the sender has every delete that succeeded before it started
+   * @param lastTombstone its number in the sender's own stream, or 0
+   */
+  record Vote(long group, boolean counts, long lastTombstone) {}
 
   /** A moment in the life of one store: its start, and the commits since. */
   record Stamp(long incarnation, long commit) {
@@ -59,8 +71,12 @@ public sealed interface TraceMessage {
   /** The answer to a {@link SampleQuery}. */
   record SampleReply(MapWindow window, List<Entry> chunks) implements TraceMessage {}
 
-  /** Store to a store of the first group: send this part of your list of tombstones. */
-  record TombstoneQuery(int skip, int count) implements TraceMessage {}
+  /**
+   * Store to store: send this part of your list of tombstones.
+   *
+   * @param joining the sender's group, which the receiver must first note on its disk; or empty
+   */
+  record TombstoneQuery(int skip, int count, String joining) implements TraceMessage {}
 
   /** The answer to a {@link TombstoneQuery}; the fingerprint is that of the whole list. */
   record TombstoneReply(long fingerprint, int skip, List<Entry> tombstones)

@@ -21,7 +21,7 @@ class LedgerTest {
     assertThat(ledger.heads()).isEmpty();
     ledger.copy(new Position(9, 1), Chunks.of("ann", 0));
     ledger.copy(new Position(9, 1), Chunks.of("bob", 0));
-    assertThat(Chunks.ids(ledger.page(null, 1 << 20)))
+    assertThat(Chunks.ids(ledger.page(null, 1 << 20, false)))
         .containsExactly(Chunks.id(Chunks.of("ann", 0)));
   }
 
@@ -34,7 +34,7 @@ class LedgerTest {
     List<Entry> lacking = ledger.read(1, third.head(1), 10, 1 << 20);
     assertThat(lacking).containsExactly(DELETE_ANN);
     third.copy(new Position(1, 1), lacking.getFirst());
-    assertThat(third.page(null, 1 << 20)).containsExactly(DELETE_ANN);
+    assertThat(third.page(null, 1 << 20, false)).containsExactly(DELETE_ANN);
   }
 
   @Test

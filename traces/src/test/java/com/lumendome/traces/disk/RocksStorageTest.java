@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.Folders;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -14,11 +15,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStorageTest {
   private static final long NO_ROOM = Long.MAX_VALUE;
@@ -39,6 +43,8 @@ class RocksStorageTest {
               Chunks.id(ann.getLast()),
               Chunks.id(Chunks.of(OTHER_SHOW, "zoë", 0, 90)));
       assertThat(ledger.isDeleted(SHOW, "bob")).isTrue();
+      assertThat(ledger.unpurgedDeletes()).isOne();
+      assertThat(ledger.joined()).isTrue();
       assertThat(ledger.read(1, 1, 1, 1 << 20))
           .containsExactly(new Tombstone(Tombstone.EVERY_SHOW, "bob"));
       assertThat(Chunks.ids(ledger.index().sample(new MapWindow(SHOW, 0), 48, 1 << 20)))
@@ -114,6 +120,28 @@ class RocksStorageTest {
           .hasMessageContaining(temp + ": cannot open");
       assertThat(first.hasRoom()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".log", "LOCK"})
+  void filesThatAreRemovedUnderAStoreStopIt(String ending) throws IOException {
+    try (RocksStorage storage = new RocksStorage(temp, 0)) {
+      storage.rewrite().join();
+      assertThat(storage.hasRoom()).as("with a new log").isTrue();
+      try (Stream<Path> files = Files.list(temp)) {
+        files.filter(path -> path.toString().endsWith(ending)).forEach(Folders::delete);
+      }
+      assertThatThrownBy(storage::hasRoom).hasMessageContaining("removed while it ran");
+    }
+  }
+
+  @Test
+  void aFolderThatWasOpenIsClosedToOtherUsersAlsoThroughALink() throws IOException {
+    Path folder = Files.createDirectory(temp.resolve("disk"));
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
+    new RocksStorage(Files.createSymbolicLink(temp.resolve("link"), folder), 0).close();
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+        .isEqualTo("rwx------");
   }
 
   private void fill(int chunks) {

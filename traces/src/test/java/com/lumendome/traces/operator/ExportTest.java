@@ -18,10 +18,12 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -116,6 +118,20 @@ class ExportTest {
   }
 
   @Test
+  void nothingInItIsOpenToOtherUsers() throws IOException {
+    Files.setPosixFilePermissions(out, PosixFilePermissions.fromString("rwxr-xr-x"));
+    put("ab", Chunks.of("ann", 0));
+    pagesLeft.putAll(Map.of("d", 0, "e", 0));
+    export();
+    try (Stream<Path> paths = Files.walk(out)) {
+      assertThat(paths)
+          .extracting(path -> PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .hasSize(5)
+          .containsOnly("rwx------", "rw-------");
+    }
+  }
+
+  @Test
   void aFolderInUseIsRefusedAndLeftAlone() throws IOException {
     Files.writeString(out.resolve(Export.LISTING), "mine");
     assertThatThrownBy(this::export)
@@ -142,7 +158,7 @@ class ExportTest {
           if (pagesLeft.containsKey(store) && pagesLeft.merge(store, -1, Integer::sum) < 0) {
             throw new IOException(store + " is down");
           }
-          return ledger(store).page(afterKey, 1_000);
+          return ledger(store).page(afterKey, 1_000, true);
         };
     return Export.write(new MergedRead(GROUPS, pages), out);
   }

@@ -10,6 +10,7 @@ import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.disk.Witness;
 import com.lumendome.traces.wire.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 
 /** Trace stores and one site in virtual time, on a network that misbehaves when told to. */
 final class Group {
@@ -40,6 +42,7 @@ final class Group {
 
   final Map<String, Long> bytesTo = new HashMap<>();
   TraceRelay relay;
+  BiPredicate<String, byte[]> lose = (_, _) -> false;
   double lossShare;
   int jitterUs;
   long nowUs = -77_000_000;
@@ -47,7 +50,11 @@ final class Group {
   private final PriorityQueue<Packet> network =
       new PriorityQueue<>(Comparator.comparingLong(Packet::atUs).thenComparingLong(Packet::order));
   private final String mapViewerPrefix;
-  private List<List<String>> groups;
+  private final Map<String, Witness> witnesses = new HashMap<>();
+
+  /** The groups in each store's cluster file. */
+  private final Map<String, List<List<String>>> files = new HashMap<>();
+
   private long packets;
 
   Group() {
@@ -62,10 +69,9 @@ final class Group {
 
   /** Restarts every node with a new list of groups. */
   void regroup(List<List<String>> groups) {
-    this.groups = groups;
-    groups.forEach(group -> group.forEach(this::restart));
+    groups.forEach(group -> group.forEach(store -> restart(store, groups)));
     relay = new TraceRelay(groups, peersOf("site"));
-    run(0.3);
+    run(1);
   }
 
   void crash(String store) {
@@ -74,9 +80,21 @@ final class Group {
   }
 
   void restart(String store) {
+    restart(store, files.get(store));
+  }
+
+  void restart(String store, List<List<String>> groups) {
     crash(store);
+    files.put(store, groups);
     var config = new TraceStore.Config(store, groups, random.nextLong(), mapViewerPrefix);
-    stores.put(store, new TraceStore(config, disks.get(store), peersOf(store), Runnable::run));
+    Witness witness = witnesses.computeIfAbsent(store, _ -> new Witness.InMemory());
+    stores.put(
+        store, new TraceStore(config, disks.get(store), witness, peersOf(store), Runnable::run));
+  }
+
+  void reboot(String store) {
+    witnesses.remove(store);
+    restart(store);
   }
 
   void restartWith(String store, MemoryStorage disk) {
@@ -161,7 +179,7 @@ final class Group {
       assertThat(bytes.length).isLessThanOrEqualTo(1 << 20);
       bytesTo.merge(to, (long) bytes.length, Long::sum);
       int copies = random.nextDouble() < lossShare ? 2 * random.nextInt(2) : 1;
-      for (int i = 0; i < copies && !cut.contains(from + ">" + to); i++) {
+      for (int i = 0; i < copies && !cut.contains(from + ">" + to) && !lose.test(to, bytes); i++) {
         long atUs = nowUs + 1_000 + random.nextInt(jitterUs + 1);
         network.add(new Packet(atUs, packets++, from, to, bytes));
       }

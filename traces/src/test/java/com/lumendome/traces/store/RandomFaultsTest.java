@@ -2,7 +2,6 @@ package com.lumendome.traces.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -30,14 +29,9 @@ class RandomFaultsTest {
   private final Set<String> maybeDeleted = new HashSet<>();
   private final Set<String> deleted = new HashSet<>();
   private final Map<String, MemoryStorage> backups = new HashMap<>();
-  private final Set<Digest> uploaded = new HashSet<>();
-
-  /** Those deleted since the last loss of a disk, whose tombstones are surely on two stores. */
-  private final Set<String> deletedTwice = new HashSet<>();
 
   private Group group;
   private String lostDisk;
-  private int disksLost;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("traces.schedules", 100));
@@ -70,15 +64,14 @@ class RandomFaultsTest {
   }
 
   private void upload(Entry.Chunk chunk) {
-    boolean afterDelete = uploaded.add(Chunks.id(chunk)) && deletedTwice.contains(chunk.viewer());
-    int lostBefore = disksLost;
+    boolean afterDelete = deleted.contains(chunk.viewer());
     group
         .upload(chunk)
         .thenAccept(
             result -> {
               if (result == UploadResult.SAVED) {
                 saved.add(chunk);
-                if (afterDelete && disksLost == lostBefore) {
+                if (afterDelete) {
                   savedAfterDelete.add(chunk);
                 }
               }
@@ -94,6 +87,7 @@ class RandomFaultsTest {
     switch (group.random.nextInt(14)) {
       case 0 -> group.crash(store);
       case 1 -> group.restart(store);
+      case 10 -> group.reboot(store);
       case 2 -> group.paused.add(store);
       case 3 -> group.cut.add(store + ">" + STORES.get(group.random.nextInt(3)));
       case 4 -> group.disks.get(store).setFull(true);
@@ -109,8 +103,6 @@ class RandomFaultsTest {
   private void loseDisk(String store) {
     if (lostDisk == null) {
       lostDisk = store;
-      disksLost++;
-      deletedTwice.clear();
       group.restartWith(store, backups.getOrDefault(store, new MemoryStorage()).backup());
     }
   }
@@ -124,9 +116,6 @@ class RandomFaultsTest {
               result -> {
                 if (result == UploadResult.SAVED) {
                   deleted.add(viewer);
-                  if (lostDisk == null) {
-                    deletedTwice.add(viewer);
-                  }
                 }
               });
     }
@@ -147,7 +136,7 @@ class RandomFaultsTest {
       List<List<Entry>> reads =
           group.stores.entrySet().stream()
               .filter(store -> !store.getKey().equals(leftOut))
-              .flatMap(store -> store.getValue().read(null, Integer.MAX_VALUE).stream())
+              .flatMap(store -> store.getValue().read(null, Integer.MAX_VALUE, false).stream())
               .toList();
       if (reads.size() == 2) {
         var merged = new HashSet<>(Chunks.ids(reads.stream().flatMap(List::stream).toList()));

@@ -34,13 +34,14 @@ class ReplicationTest {
 
   @Test
   void aRepeatedUploadIsStoredOnce() {
+    long entries = group.health("a").entries();
     var first = group.upload(CHUNK);
     var second = group.upload(CHUNK);
     assertThat(List.of(group.await(first), group.await(second), group.result(CHUNK)))
         .containsOnly(SAVED);
     assertThat(group.await(group.saveAt("a", CHUNK))).isEqualTo(SAVED);
     assertThat(group.held("a")).containsExactly(id(CHUNK));
-    assertThat(group.health("a").entries()).isEqualTo(1);
+    assertThat(group.health("a").entries()).isEqualTo(entries + 1);
   }
 
   @ParameterizedTest
@@ -87,13 +88,13 @@ class ReplicationTest {
   void aStartedStoreTakesWritesAtOnceButReadsOnlyWhenCaughtUpFromBothPeers() {
     group.result(CHUNK);
     group.crash("c");
-    group.restartWith("a", new MemoryStorage());
+    group.restart("a");
     assertThat(group.await(group.saveAt("a", Chunks.of("bob", 0)))).isEqualTo(SAVED);
     group.run(5);
-    assertThat(group.stores.get("a").read(null, 1 << 20)).isEmpty();
+    assertThat(group.stores.get("a").read(null, 1 << 20, false)).isEmpty();
     group.restart("c");
     group.run(1);
-    assertThat(group.stores.get("a").read(null, 1 << 20).orElseThrow()).hasSize(2);
+    assertThat(group.stores.get("a").read(null, 1 << 20, false).orElseThrow()).hasSize(2);
   }
 
   @Test
@@ -115,6 +116,8 @@ class ReplicationTest {
     group.await(group.saveAt("a", Chunks.of("bob", 0)));
     assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
     group.restartWith("a", old);
+    assertThat(group.saveAt("a", Chunks.of("cat", 0))).isCompletedWithValue(RETRY);
+    group.run(0.3);
     group.saveAt("a", Chunks.of("cat", 0));
     group.run(1);
     for (String store : List.of("a", "b", "c")) {

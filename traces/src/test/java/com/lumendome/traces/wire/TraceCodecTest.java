@@ -25,12 +25,29 @@ class TraceCodecTest {
         new TraceMessage.Forward(-5, 6, entries),
         new TraceMessage.Declined(entries),
         new TraceMessage.Status(
-            new Stamp(1, 2), new Stamp(3, 4), true, false, true, Map.of(-5L, 9L)),
+            new Stamp(1, 2), new Stamp(3, 4), true, false, true, Map.of(-5L, 9L), null),
+        new TraceMessage.Status(
+            new Stamp(1, 2),
+            new Stamp(3, 4),
+            true,
+            false,
+            true,
+            Map.of(-5L, 9L),
+            new TraceMessage.Vote(-5, true, 9)),
+        new TraceMessage.Status(
+            new Stamp(1, 2),
+            Stamp.NONE,
+            false,
+            true,
+            false,
+            Map.of(),
+            new TraceMessage.Vote(6, false, 0)),
         new TraceMessage.MapQuery(window, -1),
         new TraceMessage.MapReply(window, 8, List.of(new byte[0], new byte[] {1, 2})),
         new TraceMessage.SampleQuery(window, 48),
         new TraceMessage.SampleReply(window, entries),
-        new TraceMessage.TombstoneQuery(512, 3),
+        new TraceMessage.TombstoneQuery(512, 3, ""),
+        new TraceMessage.TombstoneQuery(0, 0, "d,e,f"),
         new TraceMessage.TombstoneReply(77, 512, entries));
   }
 

@@ -1,0 +1,11 @@
+package com.lumendome.traces.server;
+
+import java.util.List;
+
+/**
+ * What a store says when two of its group have synced a delete.
+ *
+ * @param chunks how many of them the store held just before
+ * @param groups those that may hold traces, as the store knew them just after
+ */
+public record DeleteAnswer(long chunks, List<String> groups) {}

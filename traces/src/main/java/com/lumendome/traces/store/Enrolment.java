@@ -1,0 +1,80 @@
+package com.lumendome.traces.store;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.Witness;
+import com.lumendome.traces.disk.Witness.Mark;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Ties a store's disk to its group, and puts the group among the {@link KnownGroups}. A store
+ * enrols once after each start, when it has caught up from two peers that name the same group. If
+ * its {@link Witness} shows that the disk is as it left it, the last enrolment still stands.
+ */
+final class Enrolment {
+  private final String group;
+  private final Ledger ledger;
+  private final Witness witness;
+  private boolean done;
+
+  /**
+   * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
+   * or a delete, and they could go on saving by themselves.
+   */
+  Enrolment(String store, List<String> stores, Ledger ledger, Witness witness) {
+    this.group = KnownGroups.name(stores);
+    this.ledger = ledger;
+    this.witness = witness;
+    String before = ledger.group();
+    if (before != null && Stream.of(before.split(",")).filter(stores::contains).count() < 2) {
+      throw new BadInputException(
+          ("the folder of %s holds the traces of the group %s, but the cluster file puts it in %s."
+                  + " Replace one store of a group at a time, and wait until all three are ready")
+              .formatted(store, before, group));
+    }
+    Mark last = witness.recall();
+    done =
+        last != null
+            && last.fingerprint() == mark().fingerprint()
+            && last.entries() <= ledger.entries();
+  }
+
+  /** Call after each sync, before the peers hear anything. */
+  void synced() {
+    witness.keep(stands() ? mark() : null);
+  }
+
+  String group() {
+    return group;
+  }
+
+  /** Whether the store may vote. It stops if it learns that its group was replaced or forgotten. */
+  boolean stands() {
+    return done && ledger.knownGroups().has(group);
+  }
+
+  boolean done() {
+    return done;
+  }
+
+  /** Takes two calls if there is something to write, so that a sync comes between them. */
+  void advance(boolean hasRoom) {
+    String before = ledger.group();
+    if (group.equals(before) && ledger.knownGroups().has(group)) {
+      done = true;
+    } else if (hasRoom) {
+      ledger.add(ledger.knownGroups().note(group, true));
+      if (before != null && !before.equals(group)) {
+        ledger.add(ledger.knownGroups().note(before, false));
+      }
+      ledger.recordGroup(group);
+    }
+  }
+
+  private Mark mark() {
+    return new Mark(ledger.tombstoneFingerprint() ^ StoreGroups.hash(group), ledger.entries());
+  }
+}

@@ -1,0 +1,122 @@
+package com.lumendome.traces.disk;
+
+import static com.lumendome.traces.Chunks.SHOW;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Looks for the bytes in the real engine's files. They are random, so compression keeps them. */
+@Timeout(60)
+class PurgeTest {
+  private static final Tombstone DELETE_ANN = new Tombstone(SHOW, "ann");
+
+  private final Random random = new Random(1);
+  @TempDir Path folder;
+
+  @Test
+  void nothingOfAChunkStaysInATableALogOrTheManifest() throws Exception {
+    Entry.Chunk inTable = chunk("ann");
+    Entry.Chunk inLog = chunk("ann");
+    Entry.Chunk kept = chunk("bob");
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      Ledger ledger = new Ledger(storage, 1, "");
+      ledger.add(inTable);
+      ledger.copy(new Position(9, 1), inTable);
+      ledger.sync();
+    }
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      Ledger ledger = new Ledger(storage, 2, "");
+      IntStream.range(0, Purge.ROWS_A_TICK).forEach(n -> ledger.add(Chunks.of("cat", n)));
+      List.of(inLog, kept, DELETE_ANN).forEach(ledger::add);
+      ledger.sync();
+      assertThat(filesWith(inTable)).anyMatch(name -> name.endsWith(".sst"));
+      assertThat(filesWith(inTable)).anyMatch(name -> name.startsWith("MANIFEST"));
+      assertThat(filesWith(inLog)).anyMatch(name -> name.endsWith(".log"));
+
+      purge(ledger, storage);
+
+      assertThat(filesWith(inTable)).isEmpty();
+      assertThat(filesWith(inLog)).isEmpty();
+      assertThat(filesWith(kept)).isNotEmpty();
+      assertThat(ledger.read(9, 0, 9, 1 << 20)).containsExactly(DELETE_ANN);
+    }
+  }
+
+  @Test
+  void aPurgeThatARestartCutShortIsDoneAgain() throws Exception {
+    Entry.Chunk chunk = chunk("ann");
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      Ledger ledger = new Ledger(storage, 1, "");
+      List.of(chunk, DELETE_ANN).forEach(ledger::add);
+      ledger.sync();
+      Purge purge = new Purge(ledger, storage);
+      purge.tick(0);
+      purge.tick(0);
+    }
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      purge(new Ledger(storage, 2, ""), storage);
+      assertThat(filesWith(chunk)).isEmpty();
+      assertThat(new Ledger(storage, 3, "").unpurgedDeletes()).isZero();
+    }
+  }
+
+  private static void purge(Ledger ledger, Storage storage) throws InterruptedException {
+    assertThat(ledger.unpurgedDeletes()).isOne();
+    Purge purge = new Purge(ledger, storage);
+    for (long nowUs = 0; ledger.unpurgedDeletes() > 0; nowUs += 25_000) {
+      purge.tick(nowUs);
+      ledger.sync();
+      Thread.sleep(1);
+    }
+    assertThat(purge.failures()).isZero();
+  }
+
+  /** Those that hold its samples, or the hash from its key. */
+  private List<String> filesWith(Entry.Chunk chunk) throws IOException {
+    String samples = new String(Arrays.copyOfRange(chunk.bytes(), 32, 64), ISO_8859_1);
+    String hash = new String(Digest.of(chunk.bytes()).toBytes(), ISO_8859_1);
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .filter(file -> text(file).contains(samples) || text(file).contains(hash))
+          .map(file -> file.getFileName().toString())
+          .toList();
+    }
+  }
+
+  private static String text(Path file) {
+    try {
+      return Files.readString(file, ISO_8859_1);
+    } catch (IOException justDeleted) {
+      return "";
+    }
+  }
+
+  private Entry.Chunk chunk(String viewer) {
+    var samples =
+        IntStream.range(0, 12)
+            .mapToObj(
+                _ ->
+                    new TraceChunk.Sample(
+                        random.nextInt(1 << 30),
+                        new Pose(random.nextDouble(-180, 180), random.nextDouble(-90, 90))))
+            .toList();
+    return new Entry.Chunk(SHOW, viewer, new TraceChunk(random.nextLong(), 0, samples).encode());
+  }
+}

@@ -1,0 +1,101 @@
+package com.lumendome.traces.store;
+
+import static com.lumendome.traces.UploadResult.REFUSED;
+import static com.lumendome.traces.UploadResult.RETRY;
+import static com.lumendome.traces.UploadResult.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After a delete has succeeded, no chunk of its viewer is called saved. */
+class FinalDeleteTest {
+  private static final Entry.Chunk CHUNK = Chunks.of("ann", 0);
+  private static final Tombstone DELETE_ANN = new Tombstone(Tombstone.EVERY_SHOW, "ann");
+
+  private final Group group = new Group();
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aStoreThatLostADeleteDoesNotSaveWithOneThatMissedIt(boolean empty, boolean restarts) {
+    MemoryStorage disk = empty ? new MemoryStorage() : group.disks.get("a").backup();
+    group.cut.addAll(List.of("a>c", "b>c"));
+    assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
+    group.crash("b");
+    group.restartWith("a", disk);
+    if (restarts) {
+      group.restart("c");
+    }
+    group.cut.clear();
+    group.run(1);
+
+    assertThat(group.await(group.saveAt("a", CHUNK))).isEqualTo(RETRY);
+    assertThat(group.await(group.saveAt("c", CHUNK))).isEqualTo(RETRY);
+    group.restart("b");
+    group.run(1);
+    assertThat(group.result(CHUNK)).isEqualTo(REFUSED);
+    assertThat(group.result(Chunks.of("bob", 0))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aChunkThatWasCopiedBeforeTheDeleteIsNotCalledSavedAfterIt() {
+    group.saveAt("c", CHUNK);
+    group.run(0.5);
+    group.lose = (to, message) -> to.equals("c") && !(TraceCodec.decode(message) instanceof Status);
+    assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
+
+    assertThat(group.await(group.saveAt("c", CHUNK))).isEqualTo(RETRY);
+  }
+
+  @Test
+  void aStoreWhoseMachineRestartedNeedsBothPeersAndOneWhoseProcessDidNeedsOne() {
+    group.crash("c");
+    group.restart("a");
+    assertThat(group.result(CHUNK)).isEqualTo(SAVED);
+    group.reboot("a");
+    assertThat(group.result(Chunks.of("ann", 1))).isEqualTo(RETRY);
+    assertThat(group.health("a").obstacle()).contains("both peers");
+  }
+
+  @Test
+  void aStoreWithNoRoomStillErasesAndPurges() {
+    group.result(CHUNK);
+    group.run(0.5);
+    group.disks.get("c").setNearlyFull(true);
+    group.run(0.5);
+    assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
+    group.run(1.5);
+    assertThat(group.held("c")).isEmpty();
+    assertThat(group.health("c").unpurgedDeletes()).isOne();
+    group.run(2.5);
+    assertThat(group.health("c").unpurgedDeletes()).isZero();
+  }
+
+  @Test
+  void aStoreThatIsCutOffFromItsPeersStopsServingMaps() {
+    for (int i = 0; i < 5; i++) {
+      group.result(Chunks.of(i == 0 ? "ann" : "v" + i, 0));
+    }
+    assertThat(mapAfter(3)).isNotNull();
+    for (String alone : Group.ONE.getFirst()) {
+      Group.ONE.getFirst().forEach(other -> group.cut.add(other + ">" + alone));
+    }
+    assertThat(mapAfter(123)).isNull();
+  }
+
+  private byte[] mapAfter(int seconds) {
+    for (int i = 0; i < seconds * 4; i++) {
+      group.relay.crowdMap(Chunks.SHOW, 2, group.nowUs);
+      group.run(0.25);
+    }
+    return group.relay.crowdMap(Chunks.SHOW, 2, group.nowUs);
+  }
+}

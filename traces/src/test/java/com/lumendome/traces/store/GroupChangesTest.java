@@ -1,0 +1,215 @@
+package com.lumendome.traces.store;
+
+import static com.lumendome.traces.UploadResult.REFUSED;
+import static com.lumendome.traces.UploadResult.RETRY;
+import static com.lumendome.traces.UploadResult.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.operator.MergedRead;
+import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The list of groups is edited, and the stores restart in any order, each with its own file. */
+class GroupChangesTest {
+  private static final List<String> ABC = List.of("a", "b", "c");
+  private static final List<String> ABG = List.of("a", "b", "g");
+  private static final List<String> DEF = List.of("d", "e", "f");
+  private static final List<List<String>> NEW_ON_TOP = List.of(DEF, ABC);
+  private static final Entry.Chunk ANN = Chunks.of("ann", 0);
+  private static final Entry.Chunk BOB = Chunks.of("bob", 0);
+
+  private Group group = new Group();
+
+  @Test
+  void aNewGroupSavesNothingUntilItHasTheDeletesOfTwoOldStores() {
+    group.cut.addAll(List.of("a>c", "b>c"));
+    assertThat(group.await(group.saveAt("a", delete("ann")))).isEqualTo(SAVED);
+    restart(NEW_ON_TOP, "d", "e", "f", "c");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(RETRY);
+    assertThat(group.health("d").obstacle()).contains("the deletes of a,b,c");
+
+    group.cut.clear();
+    restart(NEW_ON_TOP, "a");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void theOldGroupGoesOnSavingBeforeTheNewOneHasStarted() {
+    restart(NEW_ON_TOP, "a", "b", "c");
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+    assertThat(gaps(Group.ONE)).as("a group that never ran may be dropped again").isEmpty();
+  }
+
+  @Test
+  void aFileThatLacksAGroupIsNoticedEvenByStoresThatRunWithIt() {
+    group.regroup(NEW_ON_TOP);
+    restart(Group.ONE, "a", "b", "c");
+    group.restartWith("a", new MemoryStorage());
+    group.run(1);
+
+    assertThat(gaps(Group.ONE)).singleElement().asString().contains("lacks the trace group d,e,f");
+    assertThat(gaps(List.of(DEF))).singleElement().asString().contains("group a,b,c");
+    assertThat(gaps(List.of(ABC.reversed(), DEF))).isEmpty();
+  }
+
+  @Test
+  void deletesOutlastTheGroupThatTookThem() {
+    group.await(group.saveAt("a", delete("ann")));
+    group.regroup(Group.TWO);
+    ABC.forEach(group::crash);
+    group.regroup(List.of(DEF));
+    assertThat(group.result(ANN)).isEqualTo(REFUSED);
+    assertThat(gaps(List.of(DEF))).hasSize(1);
+    group.await(group.saveAt("d", group.stores.get("d").knownGroups().note("a,b,c", false)));
+    assertThat(gaps(List.of(DEF))).isEmpty();
+  }
+
+  @Test
+  void whileAStoreIsBeingReplacedOnlyOnePairSaves() {
+    restart(List.of(ABG), "a", "g");
+    assertThat(group.await(group.saveAt("c", BOB))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("a", delete("ann")))).isEqualTo(RETRY);
+    assertThat(group.health("a").obstacle()).contains("b runs with a cluster file");
+
+    restart(List.of(ABG), "b");
+    assertThat(group.await(group.saveAt("a", delete("ann")))).isEqualTo(SAVED);
+    assertThat(group.held("g")).containsExactly(Chunks.id(BOB));
+    restart(Group.ONE, "b");
+    assertThat(group.await(group.saveAt("c", Chunks.of("cat", 0)))).isEqualTo(RETRY);
+    assertThat(gaps(List.of(ABG))).isEmpty();
+  }
+
+  @Test
+  void replacingTwoStoresAtOnceIsRefusedAndOneAfterTheOtherIsNot() {
+    group.result(BOB);
+    List<List<String>> twoNew = List.of(List.of("a", "g", "h"));
+    assertThatThrownBy(() -> restart(twoNew, "a"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("holds the traces of the group a,b,c");
+
+    restart(List.of(ABG), "a", "b", "g");
+    restart(twoNew, "a", "g", "h");
+    assertThat(group.held("h")).containsExactly(Chunks.id(BOB));
+    assertThat(gaps(twoNew)).isEmpty();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("traces.schedules", 100));
+  }
+
+  /** Commands and sites use any of the files too. What they call done must hold. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void anyOrderOfEditsAndRestartsIsSafe(long seed) {
+    List<List<List<String>>> files =
+        List.of(Group.ONE, Group.TWO, NEW_ON_TOP, List.of(ABG), List.of(DEF, ABG));
+    List<String> all = List.of("a", "b", "c", "d", "e", "f", "g");
+    group = new Group(Group.ONE, "", seed);
+    group.lossShare = group.random.nextDouble(0.05);
+    List<Entry.Chunk> saved = new ArrayList<>();
+    Set<String> tried = new HashSet<>();
+    Set<String> deleted = new HashSet<>();
+    List<List<String>> newest = Group.ONE;
+    for (int step = 0; step < 120; step++) {
+      newest = step % 30 == 10 ? any(files) : newest;
+      List<List<String>> file = group.random.nextInt(8) == 0 ? any(files) : newest;
+      String store = any(any(file));
+      String viewer = "v" + group.random.nextInt(30);
+      group.cut.clear();
+      group.cut.add(any(all) + ">" + any(all));
+      switch (group.random.nextInt(6)) {
+        case 0, 1 -> group.restart(store, file);
+        case 2 -> {
+          tried.add(viewer);
+          if (deleteAsTheCommandDoes(file, viewer)) {
+            deleted.add(viewer);
+          }
+        }
+        case 3 -> {
+          Set<Digest> read = new HashSet<>();
+          if (export(file, read).isEmpty()) {
+            assertThat(saved)
+                .allMatch(c -> read.contains(Chunks.id(c)) || tried.contains(c.viewer()));
+          }
+        }
+        default -> {
+          Entry.Chunk chunk = Chunks.of(viewer, step);
+          if (group.stores.containsKey(store) && group.await(group.saveAt(store, chunk)) == SAVED) {
+            assertThat(deleted).doesNotContain(viewer);
+            saved.add(chunk);
+          }
+        }
+      }
+      group.run(0.005 * group.random.nextInt(40));
+    }
+    assertThat(saved.size() + deleted.size()).isPositive();
+  }
+
+  private boolean deleteAsTheCommandDoes(List<List<String>> file, String viewer) {
+    List<String> listed = file.stream().map(KnownGroups::name).toList();
+    boolean done = true;
+    for (List<String> stores : file) {
+      int answers = 0;
+      for (String store : stores) {
+        if (answers < 2
+            && group.stores.containsKey(store)
+            && group.await(group.saveAt(store, delete(viewer))) == SAVED) {
+          answers++;
+          done &= listed.containsAll(group.stores.get(store).knownGroups().names());
+        }
+      }
+      done &= answers == 2;
+    }
+    return done;
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(group.random.nextInt(choices.size()));
+  }
+
+  private void restart(List<List<String>> file, String... stores) {
+    for (String store : stores) {
+      group.restart(store, file);
+      group.run(1);
+    }
+  }
+
+  private List<String> gaps(List<List<String>> file) {
+    return export(file, new HashSet<>());
+  }
+
+  private List<String> export(List<List<String>> file, Set<Digest> chunks) {
+    MergedRead read =
+        new MergedRead(
+            file,
+            (store, afterKey) ->
+                Optional.ofNullable(group.stores.get(store))
+                    .flatMap(running -> running.read(afterKey, 1 << 20, true))
+                    .orElseThrow(() -> new IOException(store + " does not answer")));
+    for (Entry chunk; (chunk = read.next()) != null; ) {
+      chunks.add(Chunks.id(chunk));
+    }
+    return read.gaps();
+  }
+
+  private static Tombstone delete(String viewer) {
+    return new Tombstone(Tombstone.EVERY_SHOW, viewer);
+  }
+}
