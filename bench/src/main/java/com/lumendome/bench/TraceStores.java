@@ -1,9 +1,12 @@
 package com.lumendome.bench;
 
 import com.lumendome.lab.stores.StoreRig;
+import com.lumendome.node.NodeStatus;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** Trace stores as real processes with TLS. It fails unless every chunk is read back twice. */
 @Command(
@@ -39,6 +43,11 @@ final class TraceStores implements Callable<Integer> {
   @Option(names = "--wipe", description = "Then time a store's restart, with its disk and without.")
   boolean wipe;
 
+  @Option(
+      names = "--delete",
+      description = "Last, time a delete until its bytes are off the disks.")
+  boolean delete;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("lumen-trace-stores");
@@ -60,6 +69,9 @@ final class TraceStores implements Callable<Integer> {
         restart(rig, false);
         restart(rig, true);
         right &= readBack(rig, client, load, 3);
+      }
+      if (delete) {
+        purge(rig, client);
       }
       return right ? 0 : 1;
     } finally {
@@ -98,6 +110,29 @@ final class TraceStores implements Callable<Integer> {
     long lacking = IntStream.range(0, chunks).filter(index -> copies.get(index) < wanted).count();
     System.out.printf("read back: %d of %d chunks lack %d true copies%n", lacking, chunks, wanted);
     return lacking == 0;
+  }
+
+  private static void purge(StoreRig rig, TraceClient client)
+      throws IOException, InterruptedException {
+    long startNs = System.nanoTime();
+    long erased = client.delete(new DeleteRequest("v0", null)).orElseThrow();
+    double deleteS = secondsSince(startNs);
+    // The third store of a group has the tombstone a moment later.
+    Thread.sleep(1_000);
+    try (OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(10))) {
+      for (String store : rig.stores()) {
+        while (operator
+                .get(store, NodeStatus.PATH, JsonNode.class)
+                .findValue("unpurged_deletes")
+                .asInt()
+            > 0) {
+          Thread.sleep(100);
+        }
+      }
+    }
+    System.out.printf(
+        "delete: %d chunks in %.2f s; off every disk after %.1f s%n",
+        erased, deleteS, secondsSince(startNs));
   }
 
   private static void restart(StoreRig rig, boolean empty)

@@ -78,8 +78,19 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  /** Left to itself, the engine leaves 17 MB in the temporary folder each time it is killed. */
+  /** The launcher has the library beside the jar, so that the temporary folder is not needed. */
+  @SuppressWarnings("restricted")
   private static void loadEngine() {
+    try {
+      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
+      RocksDB.loadLibrary();
+    } catch (UnsatisfiedLinkError startedWithoutTheLauncher) {
+      unpackEngine();
+    }
+  }
+
+  /** Left to itself, the engine leaves 17 MB in the temporary folder each time it is killed. */
+  private static void unpackEngine() {
     try {
       Path unpacked = Files.createTempDirectory("lumen-rocksdb");
       NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
