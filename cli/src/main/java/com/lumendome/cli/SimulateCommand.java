@@ -55,6 +55,12 @@ final class SimulateCommand implements Callable<Integer> {
   double linkScale = 1;
 
   @Option(
+      names = "--packets",
+      description =
+          "Plays clean paths packet by packet too, as 'run --network packet' does. Slower.")
+  boolean packets;
+
+  @Option(
       names = "--no-check",
       description = "Keeps no record, so the promises are not judged. Faster.")
   boolean noCheck;
@@ -85,12 +91,12 @@ final class SimulateCommand implements Callable<Integer> {
       throw new BadInputException("--out " + out + " is not a folder");
     }
     if (schedules != null && scenarioFile == null) {
-      refuse("with --random", "--link-scale", "--no-check", "--threads", "--steering");
+      refuse("with --random", "--link-scale", "--no-check", "--packets", "--threads", "--steering");
       return explore(policy, schedules);
     }
     if (schedules == null && scenarioFile != null) {
       refuse("with a scenario, which has its own seed", "--seed");
-      Settings settings = new Settings(policy, linkScale, threads);
+      Settings settings = new Settings(policy, linkScale, threads).withPackets(packets);
       Scenario scenario =
           TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering.mode);
       return noCheck ? measure(scenario, settings) : check(scenario, settings);

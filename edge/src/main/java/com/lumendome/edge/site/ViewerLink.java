@@ -2,6 +2,7 @@ package com.lumendome.edge.site;
 
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The way to one viewer. No call blocks or calls back into the site. */
 public interface ViewerLink {
@@ -12,6 +13,11 @@ public interface ViewerLink {
 
   /** False while earlier bursts are still queued above the socket. The site then adds no media. */
   boolean writable();
+
+  /** What TCP knew of the connection a moment ago, or null if that cannot be had. */
+  default @Nullable TcpState tcp() {
+    return null;
+  }
 
   /** Closes after what has been sent, or soon if that does not drain. */
   void close();

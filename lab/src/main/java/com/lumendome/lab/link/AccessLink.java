@@ -30,6 +30,11 @@ public final class AccessLink {
     this.random = new SplittableRandom(seed);
   }
 
+  /** A link like this one, with an empty queue and losses of its own. */
+  public AccessLink copy(long seed) {
+    return new AccessLink(trace, joinUs, byteScale, loss * 100, seed);
+  }
+
   /** When a packet that reaches the queue at this time has crossed, or {@link #LOST}. */
   public synchronized long down(double wireBytes, long atUs) {
     double carried = trace.bytesBy(atUs - joinUs);

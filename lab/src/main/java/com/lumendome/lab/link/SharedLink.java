@@ -27,11 +27,17 @@ public final class SharedLink {
 
   /** When a packet has left the link, or {@link AccessLink#LOST}. */
   public synchronized long offer(double bytes, long atUs) {
-    count(bytes, Math.floorDiv(atUs, 1_000));
-    if (freeAtUs - atUs > queueUs) {
-      drops++;
-      return AccessLink.LOST;
+    if (freeAtUs - atUs <= queueUs) {
+      return carry(bytes, atUs);
     }
+    count(bytes, Math.floorDiv(atUs, 1_000));
+    drops++;
+    return AccessLink.LOST;
+  }
+
+  /** The same for bytes that are never dropped, however long they wait. */
+  public synchronized long carry(double bytes, long atUs) {
+    count(bytes, Math.floorDiv(atUs, 1_000));
     wireBytes += bytes;
     packets++;
     freeAtUs = Math.max(freeAtUs, (double) atUs) + bytes / bytesPerUs;

@@ -12,6 +12,7 @@ import com.lumendome.media.Trace;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The viewers of one lane. Each exists only from when it joins until it has left. */
@@ -19,10 +20,14 @@ final class Audience {
   private final World world;
   private final Lane lane;
   private final Stage stage;
+  private final boolean queuesSet;
 
   Audience(World world, Lane lane, @Nullable RecordFile record) {
     this.world = world;
     this.lane = lane;
+    queuesSet =
+        world.scenario().sites().stream()
+            .anyMatch(site -> site.queueUs() != Scenario.Site.USUAL_QUEUE_US);
     stage =
         new Stage(
             world.scenario(),
@@ -50,16 +55,20 @@ final class Audience {
     private final Pipe.Caller caller;
     private final SimulatedViewer viewer;
     private final Cheat cheat;
+    private final Scenario.Viewer row;
+    private final SplittableRandom linkSeeds;
     private long alarmUs = SimulatedViewer.NEVER;
 
     Guest(Scenario.Viewer row, String player, Cheat cheat) {
       this.cheat = cheat;
+      this.row = row;
+      linkSeeds =
+          new SplittableRandom(world.scenario().seed() << Integer.SIZE ^ player.hashCode()).split();
       Settings settings = world.settings();
       PhantomShow show = world.show(row.show());
       Trace trace = world.assets().trace(row.trace());
-      double linkMbps = world.scenario().scaledMbps(row);
       List<Antic> deafness = antics(row, Antic.Kind.STOPS_READING);
-      caller = new Pipe.Caller(row.id(), show.id(), lane, linkMbps, deafness, this::setAlarm);
+      caller = new Pipe.Caller(row.id(), show.id(), lane, deafness, this::setAlarm);
       var predictor =
           settings.policy() instanceof Clairvoyant oracle
               ? oracle.predictor(trace)
@@ -76,9 +85,39 @@ final class Audience {
     public Dialer.Connection dial(String address, String ticket, Hello hello, Receiver receiver) {
       String site = World.siteAt(address);
       Dialer.Connection line =
-          new Pipe(caller, receiver, world.edge(site), world.host(site), world.delayUs())
+          new Pipe(
+                  caller,
+                  receiver,
+                  world.edge(site),
+                  world.host(site),
+                  world.delayUs(),
+                  delivery -> carrier(site, delivery))
               .dial(hello);
       return new CheatingLine(line, cheat, () -> lane.at(lane.nowUs(), () -> hangUp(receiver)));
+    }
+
+    @Override
+    public boolean includeOwnLink() {
+      return world.settings().packets() || !row.conditions().clean() || queuesSet;
+    }
+
+    private Carrier carrier(String site, Carrier.Delivery delivery) {
+      Scenario scenario = world.scenario();
+      if (!includeOwnLink()) {
+        return new FluidCarrier(
+            world.edge(site),
+            world.host(site),
+            scenario.scaledMbps(row),
+            world.delayUs(),
+            delivery);
+      }
+      long oneWayUs = Math.max(world.delayUs(), scenario.roundTripUs(row, site) / 2);
+      return new PacketCarrier(
+          world.edge(site),
+          world.host(site),
+          () -> scenario.accessLink(row).copy(linkSeeds.nextLong()),
+          oneWayUs,
+          delivery);
     }
 
     private void hangUp(Receiver receiver) {

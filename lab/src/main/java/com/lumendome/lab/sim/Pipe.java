@@ -2,30 +2,30 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.edge.site.Session;
 import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.TcpState;
 import com.lumendome.edge.site.ViewerLink;
 import com.lumendome.lab.sim.Outages.Way;
-import com.lumendome.lab.viewer.Line;
-import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.Digest;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
-import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection between a viewer and a site. It loses and reorders nothing: what meets a cut
- * arrives with the first retransmission after it. Each end belongs to its own lane.
+ * One TCP connection between a viewer and a site. Its {@link Carrier} says when things arrive. Each
+ * end belongs to its own lane.
  */
 final class Pipe {
   /** Linux sends an unanswered SYN again after this long, which then doubles. */
-  private static final long SYN_TIMEOUT_US = 1_000_000;
+  static final long SYN_TIMEOUT_US = 1_000_000;
 
   /** From a site's decision until its first byte leaves: a clearing, and a change of thread. */
-  private static final long SEND_DELAY_US = 3_000;
+  static final long SEND_DELAY_US = 3_000;
 
   private final Caller caller;
   private final Sockets.Receiver receiver;
@@ -33,35 +33,37 @@ final class Pipe {
   private final Host host;
   private final long delayUs;
   private final SiteEnd siteEnd;
+  private final Carrier carrier;
 
   /**
    * The viewer, as the network sees it.
    *
-   * @param linkMbps its own link, with the byte scale applied
    * @param deafness when it does not read its sockets
    * @param wake tells it that its sockets had news
    */
-  record Caller(
-      String viewer,
-      Digest show,
-      Lane lane,
-      double linkMbps,
-      List<Antic> deafness,
-      Runnable wake) {}
+  record Caller(String viewer, Digest show, Lane lane, List<Antic> deafness, Runnable wake) {}
 
-  Pipe(Caller caller, Sockets.Receiver receiver, SiteProgram edge, Host host, long delayUs) {
+  Pipe(
+      Caller caller,
+      Sockets.Receiver receiver,
+      SiteProgram edge,
+      Host host,
+      long delayUs,
+      Function<Carrier.Delivery, Carrier> carriers) {
     this.caller = caller;
     this.receiver = receiver;
     this.edge = edge;
     this.host = host;
     this.delayUs = delayUs;
     siteEnd = new SiteEnd();
+    carrier = carriers.apply(siteEnd);
   }
 
   /** On the viewer's lane. */
   Dialer.Connection dial(Hello hello) {
     Lane lane = caller.lane();
-    lane.post(host.lane(), lane.nowUs() + delayUs, () -> siteEnd.accept(hello, SYN_TIMEOUT_US));
+    lane.post(
+        host.lane(), carrier.connectUs(lane.nowUs()), () -> siteEnd.accept(hello, SYN_TIMEOUT_US));
     return new ViewerEnd();
   }
 
@@ -79,16 +81,13 @@ final class Pipe {
     }
 
     private void up(Runnable arrival) {
-      long atUs = host.outages().through(Way.FROM_VIEWERS, caller.lane().nowUs() + delayUs);
+      long atUs = host.outages().through(Way.FROM_VIEWERS, carrier.upUs(caller.lane().nowUs()));
       lastArrivalUs = Math.max(lastArrivalUs, atUs);
       caller.lane().post(host.lane(), lastArrivalUs, arrival);
     }
   }
 
-  private final class SiteEnd implements ViewerLink {
-    /** The viewer's link as TCP's acknowledgements show it. */
-    private final Line acknowledged = new Line(caller.linkMbps());
-
+  private final class SiteEnd implements ViewerLink, Carrier.Delivery {
     private @Nullable Site site;
     private @Nullable Session session;
     private int life;
@@ -131,6 +130,7 @@ final class Pipe {
     }
 
     void hungUp() {
+      carrier.reset();
       if (site == null || life != host.life()) {
         closed = true;
         return;
@@ -147,53 +147,51 @@ final class Pipe {
 
     @Override
     public boolean writable() {
-      return acknowledged.backlogUs(host.lane().nowUs()) <= SimulatedViewer.MAX_BACKLOG_US;
+      return carrier.writable();
+    }
+
+    @Override
+    public @Nullable TcpState tcp() {
+      return carrier.tcp();
     }
 
     @Override
     public void send(List<SiteMessage> burst) {
-      if (closed || burst.isEmpty()) {
-        return;
+      if (!closed && !burst.isEmpty()) {
+        carrier.send(burst);
       }
-      long[] arrivalsUs = new long[burst.size()];
-      for (int i = 0; i < arrivalsUs.length; i++) {
-        double wireBytes = Line.wireBytes(SiteCodec.size(burst.get(i)));
-        arrivalsUs[i] = arrival(edge.carry(wireBytes, host.lane().nowUs() + SEND_DELAY_US));
-        acknowledged.carry(wireBytes, arrivalsUs[i]);
-      }
-      // One event hands over messages that are close in time. A cut can part them by seconds.
-      int first = 0;
-      for (int next = 1; next <= arrivalsUs.length; next++) {
-        if (next == arrivalsUs.length || arrivalsUs[next] - arrivalsUs[first] > Site.TICK_US) {
-          deliver(burst, arrivalsUs, first, next);
-          first = next;
-        }
-      }
-    }
-
-    private void deliver(List<SiteMessage> burst, long[] arrivalsUs, int from, int to) {
-      down(
-          arrivalsUs[from],
-          () -> {
-            for (int i = from; i < to; i++) {
-              receiver.received(burst.get(i), arrivalsUs[i]);
-            }
-          });
     }
 
     @Override
     public void close() {
       if (!closed) {
         closed = true;
-        long atUs = arrival(host.lane().nowUs() + SEND_DELAY_US);
-        down(atUs, () -> receiver.closed(atUs));
-        host.later(atUs, this::hungUp);
+        carrier.close();
       }
     }
 
-    /** When what leaves the site's link at this time is read from the viewer's socket. */
-    private long arrival(long leftUs) {
-      long atUs = host.outages().through(Way.TO_VIEWERS, leftUs) + delayUs;
+    @Override
+    public void messages(List<SiteMessage> messages, long[] arrivalsUs) {
+      long[] readUs = Arrays.stream(arrivalsUs).map(this::readUs).toArray();
+      down(
+          readUs[0],
+          () -> {
+            for (int i = 0; i < readUs.length; i++) {
+              receiver.received(messages.get(i), readUs[i]);
+            }
+          });
+    }
+
+    @Override
+    public void end(long arrivalUs) {
+      long atUs = readUs(arrivalUs);
+      down(atUs, () -> receiver.closed(atUs));
+      host.later(atUs, this::hungUp);
+    }
+
+    /** When what arrives at this time is read from the viewer's socket. */
+    private long readUs(long arrivalUs) {
+      long atUs = arrivalUs;
       for (Antic deaf : caller.deafness()) {
         atUs = atUs >= deaf.atUs() ? Math.max(atUs, deaf.untilUs()) : atUs;
       }

@@ -9,15 +9,30 @@ import java.util.List;
  *
  * @param linkScale multiplies each site's link, but not how many viewers it admits
  * @param threads changes how long a simulation takes, and never its result
+ * @param packets whether clean paths too are played packet by packet, as all others are
  */
 public record Settings(
-    Policy policy, double linkScale, int threads, Weather weather, List<Antic> antics) {
+    Policy policy,
+    double linkScale,
+    int threads,
+    Weather weather,
+    List<Antic> antics,
+    boolean packets) {
   public Settings {
     checkLinkScale(linkScale);
     if (threads < 1) {
       throw new BadInputException("a simulation needs at least one thread, not " + threads);
     }
     antics = List.copyOf(antics);
+  }
+
+  public Settings(
+      Policy policy, double linkScale, int threads, Weather weather, List<Antic> antics) {
+    this(policy, linkScale, threads, weather, antics, false);
+  }
+
+  public Settings withPackets(boolean all) {
+    return new Settings(policy, linkScale, threads, weather, antics, all);
   }
 
   /** For real runs too. */

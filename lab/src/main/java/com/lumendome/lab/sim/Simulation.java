@@ -55,8 +55,6 @@ public final class Simulation {
 
   public Simulation(Scenario scenario, Settings settings, Assets assets) {
     scenario.refuseCores("a simulation");
-    scenario.refuseLinkConditions("a simulation");
-    scenario.refuseQueues("a simulation");
     Footprint.require(scenario, Runtime.getRuntime().maxMemory());
     this.scenario = scenario;
     this.settings = settings;

@@ -4,6 +4,7 @@ import com.lumendome.edge.server.RecordFile;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Scenario;
@@ -25,11 +26,12 @@ final class SiteProgram implements Program, SiteLog {
   private final Scenario.Site spec;
   private final @Nullable Path runFolder;
   private final double linkMbps;
-  private final Line link;
+  private final SharedLink link;
+  private final Line writes;
   private final List<GrantTimes> starts = new ArrayList<>();
   private @Nullable Site site;
   private @Nullable RecordFile log;
-  private double sentWireBytes;
+  private boolean sawPackets;
   private int peakViewers;
   private long overload;
 
@@ -38,7 +40,8 @@ final class SiteProgram implements Program, SiteLog {
     this.spec = spec;
     this.runFolder = runFolder;
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
-    link = new Line(linkMbps);
+    link = new SharedLink(linkMbps * 1e6, spec.queueUs());
+    writes = new Line(linkMbps);
   }
 
   /** The running site. */
@@ -53,8 +56,20 @@ final class SiteProgram implements Program, SiteLog {
 
   /** Queues bytes on the link, and says when the last of them has left. */
   long carry(double wireBytes, long atUs) {
-    sentWireBytes += wireBytes;
     return link.carry(wireBytes, atUs);
+  }
+
+  /** The same for one packet, which a full queue drops. */
+  long offer(int wireBytes, long atUs) {
+    sawPackets = true;
+    return link.offer(wireBytes, atUs);
+  }
+
+  /** An edge writes its bursts one after another, at the rate of its link. */
+  long turnToWrite(int messageBytes, long readyUs) {
+    long turnUs = readyUs + writes.backlogUs(readyUs);
+    writes.carry(Line.wireBytes(messageBytes), readyUs);
+    return turnUs;
   }
 
   @Override
@@ -129,8 +144,15 @@ final class SiteProgram implements Program, SiteLog {
   /** Stops the site. Virtual time has no figure for CPU, memory or the length of a clearing. */
   RunFacts.Site finish() {
     stop();
-    double gbps = sentWireBytes * 8 / 1e3 / world.scenario().durationUs();
-    return new RunFacts.Site(peakViewers, Json.rounded(gbps, 6), null, null, null, overload, null);
+    double gbps = link.wireBytes() * 8 / 1e3 / world.scenario().durationUs();
+    return new RunFacts.Site(
+        peakViewers,
+        Json.rounded(gbps, 6),
+        null,
+        null,
+        null,
+        overload,
+        sawPackets ? link.wire() : null);
   }
 
   private static RecordFile openLog(Path runFolder, SiteConfig config) {

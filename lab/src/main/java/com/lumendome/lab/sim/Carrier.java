@@ -1,0 +1,35 @@
+package com.lumendome.lab.sim;
+
+import com.lumendome.edge.site.TcpState;
+import com.lumendome.protocol.SiteMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when what is sent on one {@link Pipe} arrives. */
+interface Carrier {
+  /** Takes what the site has sent, on the site's lane, ahead of its arrival. */
+  interface Delivery {
+    /** Messages that are close in time, each with the time at which it can be read. */
+    void messages(List<SiteMessage> messages, long[] arrivalsUs);
+
+    void end(long atUs);
+  }
+
+  /** On the viewer's lane: when a connection that is dialed now reaches the edge's process. */
+  long connectUs(long nowUs);
+
+  /** On the viewer's lane: when a message that is sent now arrives, if the site is not cut off. */
+  long upUs(long nowUs);
+
+  /** This and the rest are on the site's lane. */
+  void send(List<SiteMessage> burst);
+
+  void close();
+
+  /** The site has heard that the viewer is gone. */
+  void reset();
+
+  boolean writable();
+
+  @Nullable TcpState tcp();
+}

@@ -1,0 +1,136 @@
+package com.lumendome.lab.sim;
+
+import static com.lumendome.lab.link.AccessLink.LOST;
+
+import com.lumendome.edge.site.TcpState;
+import com.lumendome.lab.link.AccessLink;
+import com.lumendome.lab.sim.Outages.Way;
+import com.lumendome.protocol.SiteCodec;
+import com.lumendome.protocol.SiteMessage;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A path on which each packet meets the site's queue, the round trip and the viewer's own link. */
+final class PacketCarrier implements Carrier, TcpSender.Route {
+  private static final int WEBSOCKET_HEAD_BYTES = 4;
+  private static final int TLS_RECORD_BYTES = 22;
+
+  /** As an edge sets TCP_NOTSENT_LOWAT. */
+  private static final int UNSENT_BYTES = 128 * 1_024;
+
+  /** The viewer's side gives up after as many. */
+  private static final int MAX_TRIES = 8;
+
+  private final SiteProgram edge;
+  private final Host host;
+  private final long oneWayUs;
+  private final Delivery delivery;
+  private final TcpSender sender;
+
+  // Two copies of the viewer's link, since each lane needs its own.
+  private final AccessLink atSite;
+  private final AccessLink atViewer;
+
+  private long messageBytes;
+
+  PacketCarrier(
+      SiteProgram edge, Host host, Supplier<AccessLink> links, long oneWayUs, Delivery delivery) {
+    this.edge = edge;
+    this.host = host;
+    this.oneWayUs = oneWayUs;
+    this.delivery = delivery;
+    atSite = links.get();
+    atViewer = links.get();
+    sender = new TcpSender(host, this, 2 * oneWayUs);
+  }
+
+  /** TCP's handshake and that of TLS 1.3 come before the WebSocket request. */
+  @Override
+  public long connectUs(long nowUs) {
+    long synUs = nowUs;
+    for (int tries = 1; tries < MAX_TRIES && !answered(synUs); tries++) {
+      synUs += Pipe.SYN_TIMEOUT_US;
+    }
+    long helloUs = synUs + 2 * oneWayUs;
+    for (int tries = 0; tries < MAX_TRIES && !answered(helloUs); tries++) {
+      helloUs += timeoutUs() << tries;
+    }
+    return upUs(helloUs + 2 * oneWayUs);
+  }
+
+  @Override
+  public long upUs(long nowUs) {
+    long tryUs = nowUs;
+    for (int tries = 0; tries < MAX_TRIES && !atViewer.up(tryUs); tries++) {
+      // The first is a probe, which does not double the timeout.
+      tryUs += timeoutUs() << Math.max(0, tries - 1);
+    }
+    return tryUs + oneWayUs;
+  }
+
+  @Override
+  public void send(List<SiteMessage> burst) {
+    int bytes = burst.stream().mapToInt(SiteCodec::size).sum();
+    host.later(
+        edge.turnToWrite(bytes, host.lane().nowUs() + Pipe.SEND_DELAY_US),
+        () -> {
+          int overhead = TLS_RECORD_BYTES;
+          for (SiteMessage message : burst) {
+            sender.write(
+                SiteCodec.size(message) + WEBSOCKET_HEAD_BYTES + overhead,
+                atUs -> delivery.messages(List.of(message), new long[] {atUs}));
+            overhead = 0;
+          }
+          messageBytes += bytes;
+          sender.push();
+        });
+  }
+
+  @Override
+  public void close() {
+    host.later(
+        edge.turnToWrite(0, host.lane().nowUs() + Pipe.SEND_DELAY_US),
+        () -> {
+          sender.write(TLS_RECORD_BYTES, delivery::end);
+          sender.push();
+        });
+  }
+
+  @Override
+  public void reset() {
+    sender.abort();
+  }
+
+  @Override
+  public boolean writable() {
+    return sender.unsentBytes() <= UNSENT_BYTES;
+  }
+
+  @Override
+  public TcpState tcp() {
+    return sender.state(messageBytes);
+  }
+
+  @Override
+  public long down(int wireBytes, long nowUs) {
+    long leftUs = edge.offer(wireBytes, nowUs);
+    if (leftUs == LOST || host.outages().cut(Way.TO_VIEWERS, leftUs)) {
+      return LOST;
+    }
+    return atSite.down(wireBytes, leftUs + oneWayUs);
+  }
+
+  @Override
+  public long back(long atUs) {
+    boolean crosses = atSite.up(atUs) && !host.outages().cut(Way.FROM_VIEWERS, atUs + oneWayUs);
+    return crosses ? atUs + oneWayUs : LOST;
+  }
+
+  private boolean answered(long sentUs) {
+    return atViewer.up(sentUs) && atViewer.up(sentUs + 2 * oneWayUs);
+  }
+
+  private long timeoutUs() {
+    return TcpSender.LEAST_TIMEOUT_US + 2 * oneWayUs;
+  }
+}
