@@ -3,11 +3,17 @@ package com.lumendome.cli;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.tickets.AccessClient;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +68,7 @@ final class KeysCommand {
                   "When origins begin to sign with it, so that it reaches every edge first; default ${DEFAULT-VALUE}.")
           int afterS)
       throws IOException {
-    String id = maker(clusterFile.read()).addTicketKey(seconds("--after-s", afterS));
+    String id = ticketKeys(clusterFile.read()).add(seconds("--after-s", afterS));
     spec.commandLine()
         .getOut()
         .println("Origins sign with ticket key " + id + " in " + afterS + " s.");
@@ -70,21 +76,42 @@ final class KeysCommand {
 
   @Command(
       name = "retire-tickets",
-      description = "Drops ticket keys that no longer sign. Their tickets stop working.")
+      description = "Retires the ticket keys that no longer sign, once their tickets have expired.")
   void retireTickets(
       @Mixin ClusterArgument clusterFile,
       @Option(
               names = "--idle-s",
               paramLabel = "SECONDS",
               description =
-                  "Only keys that have not signed for this long; by default, ticket_life_s.")
+                  "Only keys that have not signed for this long; by default, ticket_life_s. 0 is for a leaked key: it ends their tickets and viewings at once.")
           @Nullable Integer idleS)
       throws IOException {
     ClusterFile cluster = clusterFile.read();
     Duration idle = seconds("--idle-s", idleS != null ? idleS : cluster.settings().ticketLifeS());
-    spec.commandLine()
-        .getOut()
-        .println("Retired ticket keys: " + list(maker(cluster).retireTicketKeys(idle)));
+    PrintWriter out = spec.commandLine().getOut();
+    if (idle.isZero()) {
+      out.println("Retired ticket keys: " + list(ticketKeys(cluster).dropIdle()));
+      return;
+    }
+    AccessClient.Survey survey;
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
+      survey = new AccessClient(cluster, client).survey();
+    }
+    TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
+    out.println("Retired ticket keys: " + list(done.retired()));
+    for (String key : done.keptForTickets()) {
+      out.println("Kept " + key + ": " + whyKept(key, survey) + ".");
+    }
+  }
+
+  private static String whyKept(String key, AccessClient.Survey survey) {
+    if (survey.originTime().isEmpty()) {
+      return "not every origin has answered how long its tickets last";
+    }
+    return survey.mayHaveTickets(key)
+        ? "its tickets last until "
+            + Instant.ofEpochSecond(survey.rules().keyUse(key).lastExpiryS())
+        : "version 0.2 may have sold tickets with it, which last up to 7 days";
   }
 
   @Command(name = "rotate-operator", description = "Replaces the operator credential.")
@@ -125,12 +152,18 @@ final class KeysCommand {
       throws IOException {
     ClusterFile cluster = clusterFile.read();
     List<Member> members = only.stream().map(cluster::member).toList();
-    maker(cluster).export(members, out);
+    for (Path file : maker(cluster).export(members, out)) {
+      spec.commandLine().getOut().println("Deleted " + file + ", which these nodes do not need.");
+    }
     spec.commandLine().getOut().println(out + " now holds the keys of " + ids(members));
   }
 
   private static KeyMaker maker(ClusterFile cluster) {
     return new KeyMaker(cluster, InstantSource.system());
+  }
+
+  private static TicketKeys ticketKeys(ClusterFile cluster) {
+    return new TicketKeys(new Keys(cluster.settings().keys()), InstantSource.system());
   }
 
   private static Duration seconds(String option, int value) {

@@ -33,6 +33,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PublishCommand.class,
       ShowsCommand.class,
       TicketCommand.class,
+      RevokeCommand.class,
+      UnpublishCommand.class,
       WarmCommand.class,
       DrainCommand.class,
       KeysCommand.class,

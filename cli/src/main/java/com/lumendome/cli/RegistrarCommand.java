@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.seats.RegistrarServer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -15,6 +16,7 @@ final class RegistrarCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Node node = arguments.open(Role.REGISTRAR)) {
+      SharedAccess.installIfSpare(node);
       RegistrarServer.start(node);
       node.awaitStop();
     }

@@ -7,6 +7,7 @@ import com.lumendome.origin.OriginClient;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
@@ -35,6 +36,12 @@ final class TicketCommand implements Callable<Integer> {
   private @Nullable Integer lifeS;
 
   @Option(
+      names = "--opens",
+      paramLabel = "TIME",
+      description = "When their life begins, such as 2027-03-01T19:30:00+01:00; by default, now.")
+  private @Nullable OffsetDateTime opens;
+
+  @Option(
       names = "--link",
       paramLabel = "DASHBOARD",
       description =
@@ -55,7 +62,7 @@ final class TicketCommand implements Callable<Integer> {
     UnaryOperator<String> form = form(cluster);
     try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
       new OriginClient(cluster, client)
-          .tickets(show, viewers, lifeS)
+          .tickets(show, viewers, lifeS, opens == null ? null : opens.toInstant())
           .forEach(ticket -> spec.commandLine().getOut().println(form.apply(ticket)));
     }
     return Lumen.OK;

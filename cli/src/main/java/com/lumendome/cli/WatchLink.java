@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Links that open the browser viewer. The ticket is in the fragment, which a browser sends nowhere.
  *
- * @param dashboard any address on the dashboard, which serves the page
+ * @param dashboard the dashboard's address, with any path that a proxy serves it under
  * @param home the id of the site to watch from
  */
 record WatchLink(ClusterFile cluster, URI dashboard, String home) {
@@ -35,7 +35,12 @@ record WatchLink(ClusterFile cluster, URI dashboard, String home) {
     String scheme = cluster.settings().tls() ? "wss://" : "ws://";
     return Stream.concat(Stream.of(home), cluster.site(home).neighbors().stream())
         .map(id -> "&site=" + URLEncoder.encode(scheme + cluster.site(id).viewerAddress(), UTF_8))
-        .collect(joining("", dashboard.resolve("/viewer/") + "#ticket=" + ticket, ""));
+        .collect(joining("", page() + "#ticket=" + ticket, ""));
+  }
+
+  private String page() {
+    String path = dashboard.getRawPath().replaceFirst("(/viewer)?(/index\\.html|/*)$", "");
+    return dashboard.getScheme() + "://" + dashboard.getRawAuthority() + path + "/viewer/";
   }
 
   /** Whether home shows viewers a certificate from the cluster's own authority. */

@@ -6,6 +6,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.ops.Fleet;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -57,6 +58,12 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
   /** A ticket for each viewer, all for one version of the show. */
   public List<String> tickets(String idOrTitle, List<String> viewers, @Nullable Integer lifeS)
       throws IOException {
+    return tickets(idOrTitle, viewers, lifeS, null);
+  }
+
+  public List<String> tickets(
+      String idOrTitle, List<String> viewers, @Nullable Integer lifeS, @Nullable Instant opens)
+      throws IOException {
     viewers.forEach(Ticket::checkViewer);
     if (lifeS != null) {
       TicketOffice.checkLife(lifeS);
@@ -67,7 +74,10 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
       int end = Math.min(viewers.size(), tickets.size() + TicketOffice.MAX_BATCH);
       TicketOffice.Order order =
           new TicketOffice.Order(
-              holding.show().id(), new ArrayList<>(viewers.subList(tickets.size(), end)), lifeS);
+              holding.show().id(),
+              new ArrayList<>(viewers.subList(tickets.size(), end)),
+              lifeS,
+              opens);
       tickets.addAll(
           client
               .post(

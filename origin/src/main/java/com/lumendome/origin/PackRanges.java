@@ -3,9 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import com.lumendome.origin.ShowStorage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -23,9 +21,9 @@ final class PackRanges {
   private record Range(int level, int offset, int length) {}
 
   private final List<Range> ranges = new ArrayList<>();
-  private int bytes;
 
   PackRanges(String text) {
+    int bytes = 0;
     for (String part : text.split(",", MAX_RANGES)) {
       Matcher range = RANGE.matcher(part);
       if (!range.matches()) {
@@ -40,27 +38,10 @@ final class PackRanges {
     }
   }
 
-  /** The ranges' bytes, end to end. */
-  byte[] read(ShowFolder show, int segment) throws IOException {
-    ByteBuffer out = ByteBuffer.allocate(bytes).limit(0);
-    for (int i = 0; i < ranges.size(); ) {
-      int level = ranges.get(i).level();
-      try (FileChannel pack = FileChannel.open(show.pack(segment, level))) {
-        for (; i < ranges.size() && ranges.get(i).level() == level; i++) {
-          read(pack, ranges.get(i), out);
-        }
-      }
-    }
-    return out.array();
-  }
-
-  private static void read(FileChannel pack, Range range, ByteBuffer out) throws IOException {
-    out.limit(out.limit() + range.length());
-    while (out.hasRemaining()) {
-      if (pack.read(out, (long) range.offset() + range.length() - out.remaining()) < 0) {
-        throw new BadInputException("a range is outside its pack");
-      }
-    }
+  List<Span> in(String segmentFolder) {
+    return ranges.stream()
+        .map(r -> new Span(segmentFolder + "/" + r.level() + ".pack", r.offset(), r.length()))
+        .toList();
   }
 
   private static int number(Matcher range, int group) {

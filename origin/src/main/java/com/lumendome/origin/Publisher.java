@@ -130,11 +130,13 @@ public final class Publisher {
             "the show needs %.1f GB, and %s has %.1f GB free"
                 .formatted(needed / 1e9, shelf.path(), free / 1e9));
       }
-      Catalog catalog = Catalog.of(asked.title(), asked.byteScale(), eachSegment(this::write));
+      Catalog catalog =
+          Catalog.of(
+              asked.title(), asked.byteScale(), eachSegment(segment -> write(draft, segment)));
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
-      stamp(draft);
+      stamp(draft, catalog.manifest().id());
       Path place = shelf.folder(catalog.manifest().id()).path();
       Folders.delete(place);
       Files.move(draft.path(), place, StandardCopyOption.ATOMIC_MOVE);
@@ -144,21 +146,24 @@ public final class Publisher {
 
     private Manifest repair(Catalog catalog) throws IOException {
       ShowFolder show = shelf.folder(catalog.manifest().id());
+      // Inside the show, which may be a link to another disk.
+      ShowFolder mended = new ShowFolder(show.path().resolve(".draft"));
       eachSegment(
           segment -> {
             if (!new SegmentFiles(show, segment).isIntact(catalog.indexDigest(segment))) {
-              write(segment);
+              write(mended, segment);
               Folders.delete(show.segment(segment));
-              Files.move(draft.segment(segment), show.segment(segment));
+              Files.move(mended.segment(segment), show.segment(segment));
             }
             return segment;
           });
-      stamp(show);
+      Folders.delete(mended.path());
+      stamp(show, catalog.manifest().id());
       return catalog.manifest();
     }
 
-    private Digest write(int segment) throws Exception {
-      SegmentFiles files = new SegmentFiles(draft, segment);
+    private Digest write(ShowFolder folder, int segment) throws Exception {
+      SegmentFiles files = new SegmentFiles(folder, segment);
       Digest indexDigest = files.write(synthesizer, recipe);
       files.sync();
       return indexDigest;
@@ -191,7 +196,9 @@ public final class Publisher {
     }
   }
 
-  private static void stamp(ShowFolder show) throws IOException {
+  private void stamp(ShowFolder show, Digest id) throws IOException {
+    AtomicFiles.write(
+        show.path().resolve(UnpublishMarks.SEEN_FILE), new UnpublishMarks(shelf).latest(id));
     AtomicFiles.write(show.published(), (Instant.now() + "\n").getBytes(UTF_8));
   }
 }

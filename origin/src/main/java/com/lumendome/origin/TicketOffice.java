@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
@@ -12,15 +13,25 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.AccessRules.KeyUse;
+import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.TicketJudge;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Issues tickets to the operator's storefront, and renews them for edges. */
+/** Issues tickets to the operator's storefront, and renews them for sites of version 0.2. */
 public final class TicketOffice {
   public static final String ISSUE_PATH = "/v1/tickets";
   public static final String RENEW_PATH = "/v1/tickets/renew";
@@ -28,38 +39,60 @@ public final class TicketOffice {
   /** About six seconds of signing on one core. */
   public static final int MAX_BATCH = 5_000;
 
+  private static final Duration LONGEST_ADVANCE = Duration.ofDays(366);
+  private static final int SAVE_WAIT_MS = 500;
+
   /**
    * A request for tickets, as it was sent.
    *
    * @param show an id, or a title, which stands for its newest version
    * @param lifeS the cluster's {@code ticket_life_s} if absent
+   * @param opens when the tickets' life begins; at once if absent
    */
   public record Order(
-      @Nullable String show, @Nullable List<@Nullable String> viewers, @Nullable Integer lifeS) {}
+      @Nullable String show,
+      @Nullable List<@Nullable String> viewers,
+      @Nullable Integer lifeS,
+      // An origin of version 0.2 refuses a name that it does not know.
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant opens) {
+    public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
+      this(show, viewers, lifeS, null);
+    }
+  }
 
   /** The show's id, and a ticket for each viewer in the order's order. */
   public record Issued(String show, List<String> tickets) {}
 
   private final Node node;
-  private final Shelf shelf;
+  private final ShowList shows;
+  private final SharedAccess access;
   private final Counter issued;
   private final Counter renewed;
   private volatile TicketIssuer issuer;
 
-  private TicketOffice(Node node, Shelf shelf) {
+  private TicketOffice(Node node, ShowList shows, SharedAccess access) {
     this.node = node;
-    this.shelf = shelf;
+    this.shows = shows;
+    this.access = access;
     issued = node.metrics().counter("lumen.tickets.issued");
     renewed = node.metrics().counter("lumen.tickets.renewed");
-    issuer = new TicketIssuer(node.keys(), InstantSource.system());
+    issuer = readKeys(node, access);
   }
 
-  static void install(Node node, Shelf shelf) {
-    TicketOffice office = new TicketOffice(node, shelf);
-    node.onChange(_ -> office.issuer = new TicketIssuer(node.keys(), InstantSource.system()));
+  static void install(Node node, ShowList shows, SharedAccess access) {
+    TicketOffice office = new TicketOffice(node, shows, access);
+    node.onChange(_ -> office.issuer = readKeys(node, access));
     node.routes()
         .post(ISSUE_PATH, Access.OPERATOR, request -> office.issue(request.json(Order.class)))
         .post(RENEW_PATH, Access.NODE, office::renew);
+  }
+
+  private static TicketIssuer readKeys(Node node, SharedAccess access) {
+    TicketIssuer issuer = new TicketIssuer(node.keys(), InstantSource.system());
+    Map<String, KeyUse> uses = new HashMap<>();
+    issuer.passSecrets().forEach((id, secret) -> uses.put(id, new KeyUse(secret.toString(), 0)));
+    access.merge(AccessRules.ofKeys(uses));
+    return issuer;
   }
 
   static void checkLife(int lifeS) {
@@ -81,27 +114,76 @@ public final class TicketOffice {
     int lifeS = Objects.requireNonNullElse(order.lifeS(), node.cluster().settings().ticketLifeS());
     checkLife(lifeS);
     Digest show =
-        Shelf.find(shelf.list(), order.show())
+        Shelf.find(shows.list(), order.show())
             .map(found -> Digest.parse(found.id()))
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
-    List<String> names =
-        viewers.stream()
-            .map(name -> Ticket.checkViewer(Objects.requireNonNullElse(name, "")))
-            .toList();
-    List<String> tickets =
-        names.parallelStream()
-            .map(name -> issuer.issue(name, show, Duration.ofSeconds(lifeS)))
-            .toList();
-    issued.increment(tickets.size());
-    return Response.json(new Issued(show.toString(), tickets));
+    Instant now = Instant.now();
+    Instant opens = Objects.requireNonNullElse(order.opens(), Ticket.OPEN);
+    if (opens.isAfter(now.plus(LONGEST_ADVANCE))) {
+      throw new BadInputException("a ticket opens within " + LONGEST_ADVANCE.toDays() + " days");
+    }
+    Instant expires = (order.opens() == null ? now : opens).plusSeconds(lifeS);
+    if (expires.isBefore(now)) {
+      throw new BadInputException("those tickets would have expired at " + expires);
+    }
+    TicketIssuer signer = issuer;
+    String keyId = signer.keyId();
+    AccessRules rules = access.caughtUpRules();
+    long showSerial = rules.listing(show.toString()).serial();
+    List<Ticket> tickets = new ArrayList<>();
+    for (String name : viewers) {
+      String viewer = Objects.requireNonNullElse(name, "");
+      long serial = rules.viewerSerial(AccessRules.viewerKey(viewer));
+      tickets.add(new Ticket(viewer, show, keyId, node.id(), opens, expires, serial, showSerial));
+    }
+    recordUse(keyId, expires, lifeS);
+    List<String> signed = tickets.parallelStream().map(signer::sign).toList();
+    issued.increment(signed.size());
+    return Response.json(new Issued(show.toString(), signed));
   }
 
-  /** Asks nothing of the shelf, so an origin that has lost its disk still keeps viewers playing. */
+  /**
+   * Takes a ticket or a pass, and asks nothing of the storage. The new ticket has the old one's key
+   * and serials, so that it escapes neither a retirement nor a revocation.
+   */
   private Response renew(Request request) {
-    Ticket old = node.tickets().verify(new String(request.body(), UTF_8));
-    Duration life = Duration.ofSeconds(node.cluster().settings().ticketLifeS());
+    Ticket old;
+    try {
+      old =
+          TicketJudge.of(node.tickets(), access).admit(new String(request.body(), UTF_8)).ticket();
+    } catch (Denial denial) {
+      throw new BadInputException(String.valueOf(denial.getMessage()), denial);
+    }
+    int lifeS = node.cluster().settings().ticketLifeS();
+    Instant expires = Instant.now().plusSeconds(lifeS);
+    String fresh =
+        issuer.sign(
+            new Ticket(
+                old.viewer(),
+                old.show(),
+                old.keyId(),
+                node.id(),
+                Ticket.OPEN,
+                expires,
+                old.viewerSerial(),
+                old.showSerial()));
+    recordUse(old.keyId(), expires, lifeS);
     renewed.increment();
-    return Response.bytes(
-        "application/jwt", issuer.issue(old.viewer(), old.show(), life).getBytes(UTF_8));
+    return Response.bytes("application/jwt", fresh.getBytes(UTF_8));
+  }
+
+  /**
+   * Keeps the key from being retired under these tickets. The record runs a little ahead, so that
+   * it seldom changes. Other nodes copy it, so a disk that fails here stops no sale.
+   */
+  private void recordUse(String keyId, Instant expires, int lifeS) {
+    if (access.rules().keyUse(keyId).lastExpiryS() < expires.getEpochSecond()) {
+      KeyUse use = new KeyUse("", expires.getEpochSecond() + lifeS / 8);
+      access
+          .merge(AccessRules.ofKeys(Map.of(keyId, use)))
+          .orTimeout(SAVE_WAIT_MS, TimeUnit.MILLISECONDS)
+          .exceptionally(_ -> null)
+          .join();
+    }
   }
 }

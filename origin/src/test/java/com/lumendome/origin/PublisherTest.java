@@ -77,7 +77,8 @@ class PublisherTest {
     assertThat(Files.getAttribute(folder.pack(2, 5), "unix:ctime")).isEqualTo(untouched);
 
     Files.write(folder.manifest(), new byte[3]);
-    assertThat(new Shelf(shows).list()).isEmpty();
+    assertThatThrownBy(() -> Shelf.describe(new Shelf(shows), manifest.id()))
+        .isInstanceOf(BadInputException.class);
     assertThat(checkedTiles(publish("encore", 1))).isEqualTo(tiles);
   }
 
@@ -122,7 +123,12 @@ class PublisherTest {
   }
 
   private String idOf(String idOrTitle) throws IOException {
-    return Shelf.find(new Shelf(shows).list(), idOrTitle).orElseThrow().id();
+    List<Shelf.Show> all = new ArrayList<>();
+    for (Digest id : Shelf.ids(new Shelf(shows))) {
+      all.add(Shelf.describe(new Shelf(shows), id));
+    }
+    all.sort(Shelf.NEWEST_FIRST);
+    return Shelf.find(all, idOrTitle).orElseThrow().id();
   }
 
   private ShowFolder folder(Manifest manifest) {

@@ -14,6 +14,7 @@ import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.FirstRegistrars;
+import com.lumendome.node.tickets.SharedAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -70,6 +71,7 @@ public final class EdgeServer {
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
     new NeighborRoutes(cache, config.wireBytesPerSecond()).addTo(node.routes());
+    NodeTickets tickets = node.own(new NodeTickets(node, SharedAccess.install(node)));
     new Warmer(cache).addTo(node.routes());
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
@@ -83,7 +85,7 @@ public final class EdgeServer {
             () -> node.membership().viewerTls(),
             plan.threads(),
             driver,
-            new NodeTickets(node),
+            tickets,
             ViewerLimits.standard(config.byteScale()),
             meters));
     node.start();

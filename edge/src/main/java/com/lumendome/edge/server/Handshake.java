@@ -6,11 +6,13 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.edge.server.TicketOffice.Pass;
+import com.lumendome.edge.server.TicketCheck.Holder;
 import com.lumendome.edge.server.ViewerMeters.Cut;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerCodec;
@@ -48,7 +50,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** What every handshake of a port needs. */
   record Shared(
       Lobby lobby,
-      TicketOffice office,
+      TicketCheck tickets,
       ViewerLimits limits,
       ViewerMeters meters,
       Doorway doorway,
@@ -99,10 +101,17 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
     SocketLink link =
         new SocketLink(channel, port.lobby.outbox(), port.limits.queuedBytes(), port.meters);
-    Pass pass;
+    Holder holder;
     Hello hello;
     try {
-      pass = port.office.check(parameter(target, "ticket"));
+      holder = port.tickets.check(parameter(target, "ticket"));
+    } catch (Denial denial) {
+      if (denial.kind() == Denial.Kind.SITE) {
+        List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
+        channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
+      }
+      link.cut(Cut.BAD_TICKET, TicketWatch.goodbye(denial));
+      return;
     } catch (BadInputException e) {
       link.cut(Cut.BAD_TICKET, Goodbye.of(Reason.BAD_TICKET, String.valueOf(e.getMessage())));
       return;
@@ -124,19 +133,19 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                 port.serving
                     .register(channel)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                    .addListener(_ -> enter(channel, link, pass, hello)));
+                    .addListener(_ -> enter(channel, link, holder, hello)));
   }
 
-  private void enter(Channel channel, SocketLink link, Pass pass, Hello hello) {
+  private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
     if (channel.isActive()) {
-      Lobby.Visit visit = port.lobby.enter(link, pass.viewer(), pass.show(), hello);
+      Lobby.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
       channel
           .pipeline()
           .remove(this)
           .addFirst(new ReadLimit(link, port.meters))
           .addLast(new FrameLimit(link, port.limits.framesPerSecond(), port.meters))
           .addLast(new WebSocketFrameAggregator(ViewerCodec.MAX_MESSAGE_BYTES))
-          .addLast(new ViewerHandler(channel, link, visit, pass, port.office));
+          .addLast(new ViewerHandler(channel, link, visit, holder.watcher()));
       channel.config().setAutoRead(true);
     }
   }

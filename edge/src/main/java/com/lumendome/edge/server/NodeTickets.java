@@ -1,68 +1,82 @@
 package com.lumendome.edge.server;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.TicketJudge;
+import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.protocol.SiteMessage.Neighbor;
+import com.lumendome.protocol.SiteMessage.Neighbors;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Checks tickets with the node's keys, and renews them at the origins. */
-final class NodeTickets implements TicketOffice {
-  private static final String RENEW_PATH = "/v1/tickets/renew";
-  private static final int STALL_MS = 1_000;
-
-  /** Each request under way has its own connection. At most one for each viewer waits. */
-  private final Semaphore turns = new Semaphore(16, true);
+/** Checks tickets by the node's keys and access rules, and goes on checking those it let in. */
+final class NodeTickets implements TicketCheck, AutoCloseable {
+  /** An eighth of the shortest ticket. A review of a full site takes well under a millisecond. */
+  private static final Duration REVIEW_PERIOD = Duration.ofMillis(250);
 
   private final Node node;
+  private final SharedAccess access;
+  private final OriginRenewals renewals;
 
-  NodeTickets(Node node) {
+  /** One for each connection. */
+  private final Set<TicketWatch> watches = ConcurrentHashMap.newKeySet();
+
+  private final Thread reviewer =
+      Thread.ofPlatform().name("tickets").daemon().unstarted(this::keepReviewing);
+
+  NodeTickets(Node node, SharedAccess access) {
     this.node = node;
+    this.access = access;
+    renewals = new OriginRenewals(node);
+    access.countConnectionsWith(
+        change -> (int) watches.stream().filter(watch -> watch.isEndedBy(change)).count());
+    reviewer.start();
   }
 
   @Override
-  public Pass check(String jwt) {
-    Ticket ticket = node.tickets().verify(jwt);
-    Duration life = Duration.between(Instant.now(), ticket.expires());
-    return new Pass(jwt, ticket.viewer(), ticket.show(), life);
+  public Holder check(String text) {
+    Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
+    return new Holder(
+        admitted.ticket().viewer(),
+        admitted.ticket().show(),
+        (renewed, ended) -> {
+          TicketWatch watch =
+              new TicketWatch(admitted, text, renewals::renew, renewed, ended, nowUs());
+          watches.add(watch);
+          return () -> watches.remove(watch);
+        });
+  }
+
+  /** Their room is not known on this thread. */
+  @Override
+  public List<Neighbor> neighbors() {
+    return new SitePlan(node.cluster(), node.id())
+        .neighborUrls().values().stream()
+            .limit(Neighbors.MAX)
+            .map(url -> new Neighbor(url, 1))
+            .toList();
   }
 
   @Override
-  public CompletableFuture<Pass> renew(Pass pass) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          turns.acquireUninterruptibly();
-          try {
-            return fresh(new String(askOrigins(pass.ticket()).join(), US_ASCII).strip());
-          } finally {
-            turns.release();
-          }
-        },
-        Thread::startVirtualThread);
+  public void close() {
+    reviewer.interrupt();
   }
 
-  /** An origin has just issued it, so its life is known whatever the two wall clocks say. */
-  private Pass fresh(String jwt) {
-    Ticket ticket = node.tickets().verifySignature(jwt);
-    Duration life = Duration.ofSeconds(node.cluster().settings().ticketLifeS());
-    return new Pass(jwt, ticket.viewer(), ticket.show(), life);
-  }
-
-  /** A random origin, and then the one after it. */
-  private CompletableFuture<byte[]> askOrigins(String jwt) {
-    List<Member> origins = node.cluster().origins();
-    int first = ThreadLocalRandom.current().nextInt(origins.size());
-    return ask(origins.get(first), jwt)
-        .exceptionallyCompose(_ -> ask(origins.get((first + 1) % origins.size()), jwt));
-  }
-
-  private CompletableFuture<byte[]> ask(Member origin, String jwt) {
-    return node.client().post(origin.id(), RENEW_PATH, jwt.getBytes(US_ASCII), STALL_MS);
+  private void keepReviewing() {
+    try {
+      while (true) {
+        TicketJudge judge = TicketJudge.of(node.tickets(), access);
+        boolean oldSites = access.hasOldSite();
+        long nowUs = nowUs();
+        watches.removeIf(watch -> !watch.review(judge, oldSites, nowUs));
+        Thread.sleep(REVIEW_PERIOD);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -43,7 +43,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -64,16 +63,11 @@ final class Rehearsal {
   private static final double WIRE_BYTES_PER_SECOND =
       VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
 
-  private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketOffice {
+  private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketCheck {
     @Override
-    public Pass check(String ticket) {
+    public Holder check(String ticket) {
       ticketCheck.run();
-      return new Pass(ticket, ticket, show, Duration.ofHours(1));
-    }
-
-    @Override
-    public CompletableFuture<Pass> renew(Pass pass) {
-      return CompletableFuture.completedFuture(pass);
+      return new Holder(ticket, show, (_, _) -> () -> {});
     }
   }
 
@@ -107,7 +101,7 @@ final class Rehearsal {
       SiteDriver driver = driver(cache, outbox, allocator, loop, meters);
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       ViewerLimits limits = ViewerLimits.standard(BYTE_SCALE);
-      TicketOffice office = new OpenDoor(show.id(), ticketCheck);
+      TicketCheck office = new OpenDoor(show.id(), ticketCheck);
       // The loop stops first, since it writes to the port's threads.
       try (ViewerPort port =
               new ViewerPort(

@@ -1,76 +1,131 @@
 package com.lumendome.edge.server;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import com.lumendome.edge.server.TicketOffice.Pass;
-import io.netty.channel.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.Future;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.TicketJudge;
+import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Renews one connection's ticket from half its life on, and reports if it runs out all the same.
- * The wall clock is read only when a viewer connects; the timers are monotonic. Its event loop
- * only.
+ * One connection's ticket: hands the viewer its pass, and says when the viewing must end. Its times
+ * are monotonic. One thread at a time.
+ *
+ * <p>A site of version 0.2 refuses a pass, so while the cluster has one, the ticket is renewed at
+ * an origin as that version does. The viewer then gets a pass only if that fails.
  */
 final class TicketWatch {
+  /** The first seconds of a viewing need all of the viewer's link. */
+  private static final long PASS_DELAY_US = 3_000_000;
+
   /** Viewers who joined together renew over this share of a life, and not all at once. */
   private static final double SPREAD = 0.1;
 
-  private static final long MIN_RETRY_MS = 200;
-  private static final long MAX_RETRY_MS = 10_000;
+  private static final long MIN_RETRY_US = 200_000;
+  private static final long MAX_RETRY_US = 10_000_000;
 
-  private final TicketOffice office;
-  private final EventLoop loop;
+  private final Function<String, CompletableFuture<Admitted>> origins;
   private final Consumer<String> renewed;
-  private final Runnable expired;
-  private final List<Future<?>> timers = new ArrayList<>();
-  private boolean stopped;
+  private final Consumer<Goodbye> ended;
+  private volatile Admitted held;
 
-  TicketWatch(TicketOffice office, EventLoop loop, Consumer<String> renewed, Runnable expired) {
-    this.office = office;
-    this.loop = loop;
+  /** The pass, once the viewer has it. */
+  private Optional<String> pass;
+
+  private long lifeUs;
+  private long passAtUs;
+  private long renewAtUs;
+  private long endAtUs;
+  private @Nullable CompletableFuture<Admitted> renewal;
+
+  /** {@code origins} turns a ticket or a pass into a fresh ticket. */
+  TicketWatch(
+      Admitted admitted,
+      String shown,
+      Function<String, CompletableFuture<Admitted>> origins,
+      Consumer<String> renewed,
+      Consumer<Goodbye> ended,
+      long nowUs) {
+    this.origins = origins;
     this.renewed = renewed;
-    this.expired = expired;
+    this.ended = ended;
+    held = admitted;
+    pass = admitted.passed() ? Optional.of(shown) : Optional.empty();
+    schedule(nowUs);
   }
 
-  void watch(Pass pass) {
-    cancelTimers();
-    long lifeMs = pass.life().toMillis();
+  static Goodbye goodbye(Denial denial) {
+    Reason reason =
+        switch (denial.kind()) {
+          case TICKET -> Reason.BAD_TICKET;
+          case SHOW -> Reason.UNKNOWN_SHOW;
+          // The one refusal after which every client tries another site.
+          case SITE -> Reason.FULL;
+        };
+    return Goodbye.of(reason, String.valueOf(denial.getMessage()));
+  }
+
+  /** Any thread. */
+  boolean isEndedBy(AccessRules change) {
+    return held.deniedBy(change).isPresent();
+  }
+
+  /** Returns whether the viewing goes on. */
+  boolean review(TicketJudge judge, boolean oldSites, long nowUs) {
+    Optional<Denial> objection = judge.objection(held);
+    if (objection.isPresent()) {
+      ended.accept(goodbye(objection.get()));
+      return false;
+    }
+    if (nowUs >= endAtUs) {
+      ended.accept(Goodbye.of(Reason.BAD_TICKET, "the ticket's viewing has ended"));
+      return false;
+    }
+    if (renewal != null && renewal.isDone()) {
+      finish(renewal, judge, nowUs);
+      renewal = null;
+    }
+    if (!oldSites && nowUs >= passAtUs) {
+      handPass(judge);
+    }
+    // With no secret for passes, the origins are of version 0.2.
+    if ((oldSites || pass.isEmpty()) && renewal == null && nowUs >= renewAtUs) {
+      renewal = origins.apply(pass.orElse(held.signed()));
+    }
+    return true;
+  }
+
+  private void finish(CompletableFuture<Admitted> done, TicketJudge judge, long nowUs) {
+    if (done.isCompletedExceptionally()) {
+      handPass(judge);
+      renewAtUs = nowUs + Math.clamp(Math.abs(lifeUs) / 10, MIN_RETRY_US, MAX_RETRY_US);
+    } else {
+      held = done.join();
+      pass = Optional.empty();
+      renewed.accept(held.signed());
+      schedule(nowUs);
+    }
+  }
+
+  private void handPass(TicketJudge judge) {
+    if (pass.isEmpty()) {
+      pass = judge.pass(held);
+      pass.ifPresent(renewed);
+    }
+  }
+
+  private void schedule(long nowUs) {
+    lifeUs = held.toExpiry().toSeconds() * 1_000_000 + held.toExpiry().toNanosPart() / 1_000;
     double share = 0.5 + ThreadLocalRandom.current().nextDouble(SPREAD);
-    timers.add(loop.schedule(expired, lifeMs, MILLISECONDS));
-    timers.add(loop.schedule(() -> renew(pass), (long) (lifeMs * share), MILLISECONDS));
-  }
-
-  void stop() {
-    stopped = true;
-    cancelTimers();
-  }
-
-  private void renew(Pass pass) {
-    office
-        .renew(pass)
-        .whenCompleteAsync(
-            (fresh, failure) -> {
-              if (stopped) {
-                return;
-              }
-              if (failure == null) {
-                watch(fresh);
-                renewed.accept(fresh.ticket());
-              } else {
-                long waitMs = Math.clamp(pass.life().toMillis() / 20, MIN_RETRY_MS, MAX_RETRY_MS);
-                timers.removeIf(Future::isDone);
-                timers.add(loop.schedule(() -> renew(pass), waitMs, MILLISECONDS));
-              }
-            },
-            loop);
-  }
-
-  private void cancelTimers() {
-    timers.forEach(timer -> timer.cancel(false));
-    timers.clear();
+    passAtUs = nowUs + Math.min(PASS_DELAY_US, lifeUs / 4);
+    renewAtUs = pass.isPresent() ? nowUs : nowUs + (long) (lifeUs * share);
+    endAtUs = nowUs + lifeUs + Ticket.VIEWING.toSeconds() * 1_000_000;
   }
 }

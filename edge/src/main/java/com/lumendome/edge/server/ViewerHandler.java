@@ -1,7 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.server.Lobby.Visit;
-import com.lumendome.edge.server.TicketOffice.Pass;
+import com.lumendome.edge.server.TicketCheck.Watcher;
 import com.lumendome.edge.server.ViewerMeters.Cut;
 import com.lumendome.media.BadInputException;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -28,22 +28,18 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Visit visit;
   private byte @Nullable [] ping;
 
-  ViewerHandler(Channel channel, SocketLink link, Visit visit, Pass pass, TicketOffice office) {
+  ViewerHandler(Channel channel, SocketLink link, Visit visit, Watcher watcher) {
     this.link = link;
     this.visit = visit;
-    Goodbye expired = Goodbye.of(Reason.BAD_TICKET, "the ticket expired, and no origin renewed it");
-    TicketWatch watch =
-        new TicketWatch(
-            office,
-            channel.eventLoop(),
+    Runnable stopWatching =
+        watcher.start(
             ticket -> visit.send(new Renewed(ticket)),
-            () -> link.cut(Cut.EXPIRED_TICKET, expired));
-    watch.watch(pass);
+            goodbye -> channel.eventLoop().execute(() -> link.cut(Cut.EXPIRED_TICKET, goodbye)));
     channel
         .closeFuture()
         .addListener(
             _ -> {
-              watch.stop();
+              stopWatching.run();
               visit.leave();
             });
   }

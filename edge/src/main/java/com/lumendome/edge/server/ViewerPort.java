@@ -36,14 +36,14 @@ final class ViewerPort implements AutoCloseable {
       Supplier<Optional<SslContext>> tls,
       int threads,
       Lobby lobby,
-      TicketOffice office,
+      TicketCheck tickets,
       ViewerLimits limits,
       ViewerMeters meters)
       throws IOException {
     handshaking = group("handshake", threads, EpollIoHandler.newFactory());
     serving = group("viewers", threads, EpollIoHandler.newFactory(0, lobby.outbox().naps));
     Handshake.Shared shared =
-        new Handshake.Shared(lobby, office, limits, meters, new Doorway(limits, meters), serving);
+        new Handshake.Shared(lobby, tickets, limits, meters, new Doorway(limits, meters), serving);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(handshaking)

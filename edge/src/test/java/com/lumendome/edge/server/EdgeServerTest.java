@@ -28,7 +28,6 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
-import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.ViewerCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -149,13 +148,6 @@ class EdgeServerTest {
               System.gc();
               return answer.refersTo(null);
             });
-  }
-
-  @Test
-  void anOriginRenewsAConnectedViewersTicket() throws Exception {
-    Renewed renewed = first(Renewed.class, connect("s1", show, Duration.ofSeconds(5)));
-
-    assertThat(origin.tickets().verify(renewed.ticket()).viewer()).isEqualTo("v1");
   }
 
   @Test

@@ -1,18 +1,16 @@
 package com.lumendome.edge.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.edge.site.ViewerLink;
-import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
@@ -20,7 +18,6 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
-import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -43,7 +40,6 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,7 +65,7 @@ class ViewerPortTest {
   private final HttpClient http = HttpClient.newHttpClient();
   private final Outbox outbox = new Outbox();
   private final BlockingQueue<Guest> guests = new LinkedBlockingQueue<>();
-  private final AtomicInteger failingRenewals = new AtomicInteger();
+  private final BlockingQueue<Consumer<Goodbye>> enders = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> slowCheckStarted = new CompletableFuture<>();
   private final CompletableFuture<Void> slowCheckEnds = new CompletableFuture<>();
   private ViewerPort port;
@@ -238,26 +234,15 @@ class ViewerPortTest {
   }
 
   @Test
-  void aTicketIsRenewedAgainAndAgainThoughARenewalFails() throws Exception {
-    failingRenewals.set(1);
-    TestViewer viewer = connect("short");
-
-    assertThat(take(viewer.received)).isEqualTo(new Renewed("short+"));
-    assertThat(take(viewer.received)).isEqualTo(new Renewed("short++"));
-    assertThat(failingRenewals).hasValueLessThan(0);
-  }
-
-  @Test
-  void aTicketThatNoOriginRenewsEndsTheConnectionAndItsUploads() throws Exception {
-    failingRenewals.set(Integer.MAX_VALUE);
-
-    TestViewer viewer = connect("short");
+  void aTicketThatEndsEndsTheConnectionAndItsUploads() throws Exception {
+    TestViewer viewer = connect("good");
     Guest guest = take(guests);
     TraceChunk chunk = new TraceChunk(1, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT)));
     byte[] upload = ViewerCodec.encode(new ViewerMessage.Upload(chunk.encode()));
     viewer.socket.sendBinary(ByteBuffer.wrap(upload), true).join();
     assertThat(take(guest.received)).isInstanceOf(ViewerMessage.Upload.class);
 
+    take(enders).accept(Goodbye.of(Reason.BAD_TICKET, "revoked"));
     assertThat(((Goodbye) take(viewer.received)).reason()).isEqualTo(Reason.BAD_TICKET);
     viewer.socket.sendBinary(ByteBuffer.wrap(upload), true).join();
 
@@ -364,25 +349,23 @@ class ViewerPortTest {
     }
   }
 
-  private final class Office implements TicketOffice {
+  private final class Office implements TicketCheck {
     @Override
-    public Pass check(String ticket) {
+    public Holder check(String ticket) {
       if (ticket.equals("forged")) {
-        throw new BadInputException("the signature is wrong");
+        throw new Denial(Denial.Kind.TICKET, "the signature is wrong");
       }
       if (ticket.equals("slow")) {
         slowCheckStarted.complete(null);
         slowCheckEnds.join();
       }
-      Duration life = ticket.startsWith("short") ? Duration.ofSeconds(2) : LONG;
-      return new Pass(ticket, "v1", Digest.ZERO, life);
-    }
-
-    @Override
-    public CompletableFuture<Pass> renew(Pass pass) {
-      return failingRenewals.getAndDecrement() > 0
-          ? failedFuture(new IOException("no origin answers"))
-          : completedFuture(check(pass.ticket() + "+"));
+      return new Holder(
+          "v1",
+          Digest.ZERO,
+          (_, ended) -> {
+            enders.add(ended);
+            return () -> enders.remove(ended);
+          });
     }
   }
 }

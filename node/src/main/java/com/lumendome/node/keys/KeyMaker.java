@@ -8,24 +8,18 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
-import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Makes and replaces the files of a {@link Keys} folder. Running nodes pick the changes up. */
 public final class KeyMaker {
@@ -74,27 +68,6 @@ public final class KeyMaker {
   }
 
   /**
-   * Adds a ticket key, which origins sign with after {@code delay}: the time that it takes to reach
-   * every edge. Returns its id.
-   */
-  public String addTicketKey(Duration delay) throws IOException {
-    List<JWK> all = new ArrayList<>(keys.ticketSigningKeys().getKeys());
-    all.add(newTicketKey(clock.instant().plus(delay)));
-    writeTicketKeys(all);
-    return all.getLast().getKeyID();
-  }
-
-  /** Drops the ticket keys that stopped signing at least this long ago. Returns their ids. */
-  public List<String> retireTicketKeys(Duration idleFor) throws IOException {
-    List<JWK> all = keys.ticketSigningKeys().getKeys();
-    int oldestNeeded = all.indexOf(TicketIssuer.keyAt(all, clock.instant().minus(idleFor)));
-    if (oldestNeeded > 0) {
-      writeTicketKeys(all.subList(oldestNeeded, all.size()));
-    }
-    return all.subList(0, oldestNeeded).stream().map(JWK::getKeyID).toList();
-  }
-
-  /**
    * Makes a new operator credential, and returns its file. The old one stops working wherever the
    * new digest arrives.
    */
@@ -107,18 +80,42 @@ public final class KeyMaker {
     return keys.folder().resolve(Keys.OPERATOR_TOKEN);
   }
 
-  /** Copies what these nodes need, and nothing else, to the keys folder of their machine. */
-  public void export(List<Member> members, Path target) throws IOException {
+  /**
+   * Makes {@code target} hold what these nodes need, and no other key: those that an earlier export
+   * left there are deleted, and returned.
+   */
+  public List<Path> export(List<Member> members, Path target) throws IOException {
+    Set<Path> needed = new TreeSet<>();
     for (Member member : members) {
       // Fails, with advice, if the node has no certificate yet.
       keys.identity(member.id());
-      for (Path file : keys.filesOf(member)) {
-        if (Files.exists(file)) {
-          AtomicFiles.writePrivate(
-              target.resolve(keys.folder().relativize(file)), Files.readAllBytes(file));
+      keys.filesOf(member).forEach(file -> needed.add(keys.folder().relativize(file)));
+    }
+    if (Files.exists(target.resolve("operator"))
+        || (Files.exists(target) && Files.isSameFile(target, keys.folder()))) {
+      throw new BadInputException(target + " holds an operator's keys; export to another folder");
+    }
+    List<Path> deleted = new ArrayList<>();
+    for (String part : List.of("nodes", "viewers", "origin")) {
+      if (Files.isSymbolicLink(target.resolve(part))) {
+        throw new BadInputException(target.resolve(part) + " is a link; export to another folder");
+      }
+      if (Files.isDirectory(target.resolve(part))) {
+        try (Stream<Path> files = Files.list(target.resolve(part))) {
+          files.filter(file -> !needed.contains(target.relativize(file))).forEach(deleted::add);
         }
       }
     }
+    for (Path file : deleted) {
+      Files.delete(file);
+    }
+    for (Path name : needed) {
+      Path file = keys.folder().resolve(name);
+      if (Files.exists(file)) {
+        AtomicFiles.writePrivate(target.resolve(name), Files.readAllBytes(file));
+      }
+    }
+    return deleted;
   }
 
   private void create() throws IOException {
@@ -129,7 +126,7 @@ public final class KeyMaker {
     }
     try {
       writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
-      writeTicketKeys(List.of(newTicketKey(clock.instant())));
+      new TicketKeys(keys, clock).create();
       replaceOperatorToken();
       FirstRegistrars.adopt(cluster);
       // Last, because it marks the folder as complete.
@@ -139,22 +136,6 @@ public final class KeyMaker {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
     }
-  }
-
-  private static JWK newTicketKey(Instant signsFrom) throws IOException {
-    try {
-      return new RSAKeyGenerator(2048)
-          .keyID(HexFormat.of().toHexDigits(new SecureRandom().nextInt()))
-          .notBeforeTime(Date.from(signsFrom))
-          .generate();
-    } catch (JOSEException e) {
-      throw new IOException("cannot make a ticket key: " + e.getMessage(), e);
-    }
-  }
-
-  private void writeTicketKeys(List<JWK> all) throws IOException {
-    writePublic(Keys.TICKET_KEYS, new JWKSet(all).toString(true));
-    writePrivate(Keys.TICKET_SIGNING_KEYS, new JWKSet(all).toString(false));
   }
 
   private void writePublic(String name, String text) throws IOException {

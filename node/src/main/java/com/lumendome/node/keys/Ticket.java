@@ -4,14 +4,54 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import java.time.Duration;
 import java.time.Instant;
 
-/** One viewer's right to watch one show. */
-public record Ticket(String viewer, Digest show, Instant expires) {
+/**
+ * One viewer's right to watch one show. A viewing may begin from {@code opens} until {@code
+ * expires}, and go on until {@link #ends}.
+ *
+ * @param issuer the origin on whose wall clock these times are; empty if the ticket does not say
+ * @param viewerSerial of the viewer's latest revocation that the issuer knew of, or 0
+ * @param showSerial of the show's latest return after an unpublishing, or 0
+ */
+public record Ticket(
+    String viewer,
+    Digest show,
+    String keyId,
+    String issuer,
+    Instant opens,
+    Instant expires,
+    long viewerSerial,
+    long showSerial) {
   public static final int MAX_VIEWER_BYTES = 128;
+
+  /** The longest show, begun at the last moment, and half a day of pauses. */
+  public static final Duration VIEWING = Duration.ofHours(36);
+
+  /** What {@code opens} is for a ticket that is good from its sale, on any clock. */
+  public static final Instant OPEN = Instant.EPOCH;
 
   public Ticket {
     checkViewer(viewer);
+  }
+
+  public Ticket(String viewer, Digest show, Instant expires) {
+    this(viewer, show, "", "", OPEN, expires, 0, 0);
+  }
+
+  public Instant ends() {
+    return expires.plus(VIEWING);
+  }
+
+  /** Throws {@link BadInputException} unless a viewing may begin at this time. */
+  public void checkWindow(Instant now) {
+    if (now.isBefore(opens)) {
+      throw new BadInputException("the ticket opens at " + opens);
+    }
+    if (!now.isBefore(expires)) {
+      throw new BadInputException("the ticket expired at " + expires);
+    }
   }
 
   public static String checkViewer(String viewer) {

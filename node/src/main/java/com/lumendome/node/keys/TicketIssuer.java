@@ -1,5 +1,7 @@
 package com.lumendome.node.keys;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.nimbusds.jose.JOSEException;
@@ -17,6 +19,7 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Signs tickets. Needs the private ticket keys, which origins hold. Any thread may use it. */
 public final class TicketIssuer {
@@ -40,24 +43,63 @@ public final class TicketIssuer {
     }
   }
 
-  public String issue(String viewer, Digest show, Duration life) {
+  /** The key that new tickets are signed with. */
+  public String keyId() {
+    // A key was made before it came here, whatever this clock says. So one with no delay signs.
     Instant now = wallClock.instant();
-    Ticket ticket = new Ticket(viewer, show, now.plus(life));
-    String keyId = keyAt(keys, now).getKeyID();
+    Date made = keys.getLast().getIssueTime();
+    return keyAt(keys, made != null && now.isBefore(made.toInstant()) ? made.toInstant() : now)
+        .getKeyID();
+  }
+
+  /** A ticket that is open at once, for a viewer who has never been revoked. */
+  public String issue(String viewer, Digest show, Duration life) {
+    return sign(
+        new Ticket(viewer, show, keyId(), "", Ticket.OPEN, wallClock.instant().plus(life), 0, 0));
+  }
+
+  public String sign(Ticket ticket) {
+    JWSSigner signer = signers.get(ticket.keyId());
+    if (signer == null) {
+      throw new BadInputException("the ticket's key is retired");
+    }
+    // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(keyId).build(),
+            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(ticket.keyId()).build(),
             new JWTClaimsSet.Builder()
                 .subject(ticket.viewer())
                 .claim(Tickets.SHOW_CLAIM, ticket.show().toString())
+                .issuer(ticket.issuer().isEmpty() ? null : ticket.issuer())
+                .notBeforeTime(
+                    ticket.opens().equals(Ticket.OPEN) ? null : Date.from(ticket.opens()))
                 .expirationTime(Date.from(ticket.expires()))
+                .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
+                .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .build());
     try {
-      jwt.sign(signers.get(keyId));
+      jwt.sign(signer);
     } catch (JOSEException e) {
       throw new IllegalStateException("cannot sign a ticket", e);
     }
     return jwt.serialize();
+  }
+
+  /**
+   * For each key, the secret with which sites seal passes to its tickets. It is a digest of the
+   * private key, so all origins arrive at the same one, and it tells nothing of that key.
+   */
+  public Map<String, Digest> passSecrets() {
+    Map<String, Digest> secrets = new HashMap<>();
+    for (JWK key : keys) {
+      String text = "lumen pass " + key.toRSAKey().getPrivateExponent();
+      secrets.put(key.getKeyID(), Digest.of(text.getBytes(UTF_8)));
+    }
+    return secrets;
+  }
+
+  private static @Nullable Long unlessZero(long serial) {
+    return serial == 0 ? null : serial;
   }
 
   /** The last key added whose time has come, or else the first. */

@@ -12,19 +12,26 @@ import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import java.text.ParseException;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** Verifies tickets, with public keys only. Any thread may use it. */
 public final class Tickets {
   public static final int MAX_LENGTH = 2_048;
 
-  static final String SHOW_CLAIM = "show";
+  public static final String SHOW_CLAIM = "show";
+  static final String VIEWER_SERIAL_CLAIM = "rev";
+  static final String SHOW_SERIAL_CLAIM = "pub";
 
   private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
+  private final Set<String> passesOnly = new HashSet<>();
   private final InstantSource wallClock;
 
   public Tickets(Keys keys, InstantSource wallClock) {
@@ -32,6 +39,9 @@ public final class Tickets {
     try {
       for (JWK key : keys.ticketKeys().getKeys()) {
         verifiers.put(key.getKeyID(), new RSASSAVerifier(key.toRSAKey()));
+        if (TicketKeys.isPassesOnly(key)) {
+          passesOnly.add(key.getKeyID());
+        }
       }
     } catch (JOSEException e) {
       throw new BadInputException(
@@ -39,13 +49,32 @@ public final class Tickets {
     }
   }
 
-  /** Throws {@link BadInputException}, with the cause, unless the ticket is genuine and in date. */
+  /**
+   * Throws {@link BadInputException}, with the cause, unless the ticket is genuine and, by this
+   * machine's clock, may begin a viewing.
+   */
   public Ticket verify(String jwt) {
     Ticket ticket = verifySignature(jwt);
-    if (!wallClock.instant().isBefore(ticket.expires())) {
-      throw new BadInputException("the ticket expired at " + ticket.expires());
-    }
+    checkBeginning(ticket, now());
     return ticket;
+  }
+
+  /** This machine's wall clock. */
+  public Instant now() {
+    return wallClock.instant();
+  }
+
+  /** Throws {@link BadInputException} unless a genuine ticket may begin a viewing at this time. */
+  public void checkBeginning(Ticket ticket, Instant now) {
+    ticket.checkWindow(now);
+    if (passesOnly.contains(ticket.keyId())) {
+      throw new BadInputException("the ticket's key is retired");
+    }
+  }
+
+  /** Whether viewings that began under this key may go on. */
+  public boolean hasKey(String keyId) {
+    return verifiers.containsKey(keyId);
   }
 
   /** Does the work of a check on a forged ticket, so that the JVM compiles it before a crowd. */
@@ -79,8 +108,13 @@ public final class Tickets {
     }
     try {
       SignedJWT signed = SignedJWT.parse(jwt);
-      JWSVerifier verifier = verifiers.get(signed.getHeader().getKeyID());
+      String keyId = Objects.requireNonNullElse(signed.getHeader().getKeyID(), "");
+      JWSVerifier verifier = verifiers.get(keyId);
       if (verifier == null) {
+        int number = TicketKeys.number(keyId);
+        if (verifiers.keySet().stream().allMatch(held -> TicketKeys.number(held) < number)) {
+          throw new NewerKeyException(keyId);
+        }
         throw new BadInputException("the ticket's key is unknown or retired");
       }
       if (!JWSAlgorithm.RS256.equals(signed.getHeader().getAlgorithm())
@@ -94,7 +128,16 @@ public final class Tickets {
       if (viewer == null || show == null || expires == null) {
         throw new BadInputException("a ticket needs the claims sub, show and exp");
       }
-      return new Ticket(viewer, Digest.parse(show), expires.toInstant());
+      Date opens = claims.getNotBeforeTime();
+      return new Ticket(
+          viewer,
+          Digest.parse(show),
+          keyId,
+          Objects.requireNonNullElse(claims.getIssuer(), ""),
+          opens == null ? Ticket.OPEN : opens.toInstant(),
+          expires.toInstant(),
+          Objects.requireNonNullElse(claims.getLongClaim(VIEWER_SERIAL_CLAIM), 0L),
+          Objects.requireNonNullElse(claims.getLongClaim(SHOW_SERIAL_CLAIM), 0L));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);

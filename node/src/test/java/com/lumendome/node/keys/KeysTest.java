@@ -50,7 +50,9 @@ class KeysTest {
     String jwt = issue("Zoë <b>/..");
     Instant expires = now.plus(HOUR);
     now = expires.minusMillis(1);
-    assertThat(verify(jwt)).isEqualTo(new Ticket("Zoë <b>/..", SHOW, expires));
+    assertThat(verify(jwt))
+        .extracting(Ticket::viewer, Ticket::show, Ticket::expires)
+        .containsExactly("Zoë <b>/..", SHOW, expires);
     now = expires;
     assertThatThrownBy(() -> verify(jwt)).hasMessageContaining("expired");
   }
@@ -103,19 +105,21 @@ class KeysTest {
   @Test
   void aNewTicketKeySignsOnlyAfterItsDelayAndTheOldOneOutlivesItsTickets() throws IOException {
     Tickets notYetTold = new Tickets(keys, () -> now);
-    maker.addTicketKey(Duration.ofMinutes(5));
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> now);
+    ticketKeys.add(Duration.ofMinutes(5));
     now = now.plusSeconds(299);
     String last = issue("ann");
     assertThat(notYetTold.verify(last).viewer()).isEqualTo("ann");
     now = now.plusSeconds(1);
-    assertThatThrownBy(() -> notYetTold.verify(issue("bob")))
-        .hasMessageContaining("key is unknown");
+    assertThatThrownBy(() -> notYetTold.verify(issue("bob"))).isInstanceOf(NewerKeyException.class);
 
     now = now.plusSeconds(3_598);
-    assertThat(maker.retireTicketKeys(HOUR)).isEmpty();
+    assertThat(ticketKeys.retire(HOUR, _ -> false).retired()).isEmpty();
     assertThat(verify(last).viewer()).isEqualTo("ann");
     now = now.plusSeconds(2);
-    assertThat(maker.retireTicketKeys(HOUR)).hasSize(1);
+    assertThat(ticketKeys.retire(HOUR, _ -> false).retired()).hasSize(1);
+    now = now.plus(Ticket.VIEWING).plusSeconds(1);
+    ticketKeys.retire(HOUR, _ -> false);
     assertThatThrownBy(() -> verify(last)).hasMessageContaining("retired");
     assertThat(verify(issue("bob")).viewer()).isEqualTo("bob");
   }
@@ -148,6 +152,34 @@ class KeysTest {
     try (Node there = new Node(file, "s1", Role.EDGE)) {
       assertThat(there.membership().isOperator(keys.operatorToken())).isTrue();
     }
+  }
+
+  @Test
+  void anExportToAUsedFolderLeavesNoKeyOfTheEarlierNodes(@TempDir Path machine) throws IOException {
+    maker.export(List.of(cluster.member("origin1")), machine);
+    assertThat(maker.export(List.of(cluster.member("s1")), machine))
+        .containsExactlyInAnyOrder(
+            machine.resolve("nodes/origin1.pem"), machine.resolve(Keys.TICKET_SIGNING_KEYS));
+    assertThat(files(machine))
+        .filteredOn(name -> !name.startsWith("public/"))
+        .containsExactly("nodes/s1.pem");
+    assertThatThrownBy(() -> maker.export(List.of(cluster.member("s1")), keys.folder()))
+        .hasMessageContaining("an operator's keys");
+    assertThat(keys.identityFile("origin1")).exists();
+  }
+
+  @Test
+  void aKeyOfTheFirstReleaseIsKeptForTheLongestTicket() throws IOException {
+    for (String name : List.of(Keys.TICKET_KEYS, Keys.TICKET_SIGNING_KEYS)) {
+      Path file = keys.folder().resolve(name);
+      Files.writeString(file, Files.readString(file).replace("\"kid\":\"1-", "\"kid\":\""));
+    }
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> now);
+    ticketKeys.add(Duration.ZERO);
+    now = now.plus(Duration.ofDays(7)).minusSeconds(1);
+    assertThat(ticketKeys.retire(HOUR, _ -> false).keptForTickets()).hasSize(1);
+    now = now.plusSeconds(1);
+    assertThat(ticketKeys.retire(HOUR, _ -> false).retired()).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,38 @@
+package com.lumendome.cli;
+
+import com.lumendome.node.tickets.AccessClient.Delivery;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine;
+
+/** Tells the operator how far a revocation or an unpublishing got. */
+final class AccessReport {
+  /** A node takes up to 3 s for its disk. */
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private AccessReport() {}
+
+  /** Returns the exit status: success only if no running origin or site may have missed it. */
+  static int print(Delivery delivery, String done, CommandLine command) throws IOException {
+    PrintWriter err = command.getErr();
+    delivery.inDoubt().forEach(cause -> err.println("lumen: not confirmed by " + cause));
+    if (delivery.saved() == 0) {
+      throw new IOException("no node has saved this; run the command again once one is up");
+    }
+    command.getOut().println(done);
+    if (!delivery.down().isEmpty()) {
+      command
+          .getOut()
+          .println(
+              "Not running, and so not reached: "
+                  + String.join(", ", delivery.down())
+                  + ". A node catches up as it starts.");
+    }
+    if (!delivery.inDoubt().isEmpty()) {
+      err.println("lumen: those nodes may go on as before, until they hear of it from another");
+      return Lumen.FAILED;
+    }
+    return Lumen.OK;
+  }
+}

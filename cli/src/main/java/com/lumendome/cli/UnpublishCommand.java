@@ -1,0 +1,99 @@
+package com.lumendome.cli;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.AccessRules.Listing;
+import com.lumendome.origin.OriginClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "unpublish",
+    description = "Takes a show down everywhere: ends its viewings, and deletes its files.")
+final class UnpublishCommand implements Callable<Integer> {
+  @Mixin private ClusterArgument clusterFile;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "SHOW",
+      description = "The id of one version, or a title, which stands for all its versions.")
+  private String show;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = clusterFile.read();
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
+      AccessClient access = new AccessClient(cluster, client);
+      Map<String, String> titles = versions(new OriginClient(cluster, client), access);
+      AccessClient.Delivery delivery =
+          access.send(serial -> unpublishing(titles, serial), System.currentTimeMillis());
+      String done =
+          titles.entrySet().stream()
+              .map(version -> "Unpublished " + version.getKey() + named(version.getValue()) + "\n")
+              .collect(Collectors.joining());
+      return AccessReport.print(
+          delivery,
+          done + "Connections ended: " + delivery.connectionsEnded() + ".",
+          spec.commandLine());
+    }
+  }
+
+  /** Titles by id. An id needs no origin, since sites may hold a show that origins have lost. */
+  private Map<String, String> versions(OriginClient origins, AccessClient access)
+      throws IOException {
+    String id = show.toLowerCase(Locale.ROOT);
+    boolean isId = id.matches("[0-9a-f]{64}");
+    Map<String, String> known = new TreeMap<>();
+    // So that the command can be repeated until every node has confirmed it.
+    access.survey().rules().shows().forEach((each, listing) -> known.put(each, listing.title()));
+    for (OriginClient.Holding holding : listed(origins, isId || known.containsValue(show))) {
+      known.put(holding.show().id(), holding.show().title());
+    }
+    if (known.containsKey(id) || (isId && !known.containsValue(show))) {
+      return Map.of(id, known.getOrDefault(id, ""));
+    }
+    known.values().removeIf(title -> title.isEmpty() || !title.equals(show));
+    if (known.isEmpty()) {
+      throw new BadInputException(
+          "no origin that answers has the show '" + show + "'; see 'lumen shows'");
+    }
+    return known;
+  }
+
+  private static List<OriginClient.Holding> listed(OriginClient origins, boolean canDoWithout)
+      throws IOException {
+    try {
+      return origins.shows();
+    } catch (IOException e) {
+      if (canDoWithout) {
+        return List.of();
+      }
+      throw new IOException(e.getMessage() + "; give the show's id, which needs no origin", e);
+    }
+  }
+
+  private static AccessRules unpublishing(Map<String, String> titles, long serial) {
+    Map<String, Listing> listings = new TreeMap<>();
+    titles.forEach((id, title) -> listings.put(id, new Listing(serial, true, title)));
+    return AccessRules.ofShows(listings);
+  }
+
+  private static String named(String title) {
+    return title.isEmpty() ? ", which no origin lists." : " (" + title + ").";
+  }
+}

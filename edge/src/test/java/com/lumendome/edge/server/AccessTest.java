@@ -1,0 +1,302 @@
+package com.lumendome.edge.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.keys.Tls;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.AccessClient.Delivery;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.Publisher;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.Renewed;
+import com.lumendome.protocol.SiteMessage.Welcome;
+import com.lumendome.protocol.ViewerCodec;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Passes, revocations and unpublishing, among whole nodes over TLS on loopback. */
+class AccessTest {
+  private static final Duration WAIT = Duration.ofSeconds(30);
+  private static final Playhead PLAYHEAD = new Playhead(0, 0, 0, 0);
+  private static final LinkReport LINK = new LinkReport(1_000_000, 20, 0);
+
+  @TempDir Path folder;
+
+  private final Map<String, Node> nodes = new HashMap<>();
+  private ClusterFile cluster;
+  private Keys keys;
+  private Digest show;
+  private OperatorClient operator;
+  private HttpClient http;
+  private int counter;
+
+  @BeforeEach
+  void publish() throws IOException {
+    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 2);
+    keys = new Keys(cluster.settings().keys());
+    show = publishEncore();
+    operator = new OperatorClient(cluster, WAIT);
+    http = HttpClient.newBuilder().sslContext(Tls.jdkClient(keys)).build();
+  }
+
+  @AfterEach
+  void stopAll() {
+    http.shutdownNow();
+    operator.close();
+    nodes.values().forEach(Node::close);
+  }
+
+  @Test
+  void aPassOutlivesItsTicketTheOriginsAndItsSite() throws Exception {
+    start("origin1", "s1");
+    String ticket = ticket("ann", 4);
+    String pass = next(Renewed.class, connect("s1", ticket)).ticket();
+    stop("origin1");
+    start("s2");
+    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Goodbye);
+
+    assertRefused("s2", ticket, Reason.BAD_TICKET, "expired");
+    assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
+    stop("s1", "s2");
+    start("s2");
+    assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  void aRevocationEndsAViewingAndSurvivesOnAnyOneNode() throws Exception {
+    start("origin1", "registrar1", "s1");
+    String before = ticket("ann", 600);
+    TestViewer watching = connect("s1", before);
+    next(Welcome.class, watching);
+
+    assertThat(revoke("ann", 1_000))
+        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of()));
+    assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
+    String between = ticket("ann", 600);
+    assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
+    revoke("ann", 5); // from a machine whose clock is behind
+
+    stop("origin1", "s1");
+    start("s2");
+    assertRefused("s2", between, Reason.BAD_TICKET, "revoked");
+    stop("registrar1");
+    Folders.delete(folder.resolve("data/origin1"));
+    Files.writeString(folder.resolve("data/s1/access.json"), "{\"viewers\": {");
+    start("s1", "origin1");
+    assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
+    assertThat(answer("s1", ticket("ann", 600))).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  void aSiteThatTheOperatorCannotReachHearsFromItsNeighbor() throws Exception {
+    start("origin1", "s1", "s2");
+    TestViewer watching = connect("s2", ticket("ann", 600));
+    next(Welcome.class, watching);
+    stop("origin1");
+
+    operator.post("s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", 1), Object.class);
+
+    assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
+  }
+
+  @Test
+  void anUnpublishedShowGoesFromAnOriginThatWasDownAndCanComeBack() throws Exception {
+    start("origin1", "s1");
+    String ticket = ticket("ann", 600);
+    TestViewer watching = connect("s1", ticket);
+    next(Welcome.class, watching);
+    stop("origin1");
+
+    new AccessClient(cluster, operator)
+        .send(
+            serial ->
+                AccessRules.ofShows(
+                    Map.of(show.toString(), new AccessRules.Listing(serial, true, "encore"))),
+            1);
+    assertThat(next(Goodbye.class, watching).reason()).isEqualTo(Reason.UNKNOWN_SHOW);
+    start("origin1");
+    assertThat(new OriginClient(cluster, operator).shows()).isEmpty();
+    await().ignoreExceptions().atMost(WAIT).until(() -> packsIn("shows") == 0);
+    assertRefused("s1", ticket, Reason.UNKNOWN_SHOW, "unpublished");
+
+    await()
+        .atMost(WAIT)
+        .until(() -> Files.exists(folder.resolve("shows/.unpublished/" + show + ".1")));
+    publishEncore();
+    String fresh = ticket("bob", 600);
+    await().atMost(WAIT).until(() -> answer("s1", fresh) instanceof Welcome);
+    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Welcome);
+    assertThat(packsIn("shows")).isEqualTo(6 * 6);
+  }
+
+  @Test
+  void aSiteThatLacksANewKeySendsViewersOnAndALeakedKeyEndsThem(@TempDir Path machine)
+      throws Exception {
+    new KeyMaker(cluster, InstantSource.system())
+        .export(List.of(cluster.member("s2")), machine.resolve("keys"));
+    Files.copy(folder.resolve("cluster.yaml"), machine.resolve("cluster.yaml"));
+    start("origin1", "s1");
+    nodes.put("s2", new Node(machine.resolve("cluster.yaml"), "s2", Role.EDGE));
+    new EdgeServer(nodes.get("s2"), new Auction(), null);
+    TestViewer watching = connect("s1", ticket("ann", 600));
+    next(Welcome.class, watching);
+    TicketKeys ticketKeys = new TicketKeys(keys, InstantSource.system());
+
+    ticketKeys.add(Duration.ZERO);
+    ticketKeys.dropIdle();
+
+    assertThat(next(Goodbye.class, watching).cause()).contains("retired");
+    await().atMost(WAIT).until(() -> answer("s1", ticket("bob", 600)) instanceof Welcome);
+    TestViewer sentOn = connect("s2", ticket("bob", 600));
+    assertThat(next(Neighbors.class, sentOn).sites().getFirst().address())
+        .endsWith(cluster.site("s1").viewerAddress().toString());
+    assertThat(next(Goodbye.class, sentOn).reason()).isEqualTo(Reason.FULL);
+  }
+
+  /** A bare node has no route for the access rules, just as a site of version 0.2 has none. */
+  @Test
+  void besideAnOldSiteViewersGetTicketsThatItTakesAndAPassOnlyIfOriginsFail() throws Exception {
+    Node old = new Node(folder.resolve("cluster.yaml"), "s2", Role.EDGE);
+    nodes.put("s2", old);
+    old.start();
+    start("origin1", "s1");
+    String renewed = next(Renewed.class, connect("s1", ticket("ann", 4))).ticket();
+    assertThat(old.tickets().verify(renewed).viewer()).isEqualTo("ann");
+
+    TestViewer bob = connect("s1", ticket("bob", 8));
+    next(Welcome.class, bob);
+    stop("origin1");
+    String pass = next(Renewed.class, bob).ticket();
+    start("origin1");
+    assertThat(old.tickets().verify(next(Renewed.class, bob).ticket()).viewer()).isEqualTo("bob");
+
+    assertThat(revoke("bob", 1).inDoubt()).containsExactly("s2: its version is too old for this");
+    assertThat(old.client().post("origin1", "/v1/tickets/renew", pass.getBytes(UTF_8), 9_000))
+        .failsWithin(WAIT)
+        .withThrowableThat()
+        .withMessageContaining("revoked");
+  }
+
+  private Digest publishEncore() throws IOException {
+    return new Publisher(cluster.settings().shows()).publish("encore", 1, 6, 0.01, _ -> {}).id();
+  }
+
+  private long packsIn(String name) throws IOException {
+    try (var files = Files.walk(folder.resolve(name))) {
+      return files.filter(file -> file.toString().endsWith(".pack")).count();
+    }
+  }
+
+  private void start(String... ids) throws IOException {
+    for (String id : ids) {
+      Role role = cluster.member(id).role();
+      Node node = new Node(folder.resolve("cluster.yaml"), id, role);
+      nodes.put(id, node);
+      switch (role) {
+        case EDGE -> new EdgeServer(node, new Auction(), null);
+        case ORIGIN -> OriginServer.install(node);
+        case REGISTRAR, TRACES -> SharedAccess.installIfSpare(node);
+      }
+      if (role != Role.EDGE) {
+        node.start();
+      }
+    }
+  }
+
+  private void stop(String... ids) {
+    List.of(ids).forEach(id -> nodes.remove(id).close());
+  }
+
+  private Delivery revoke(String viewer, long clockMs) {
+    return new AccessClient(cluster, operator)
+        .send(serial -> AccessRules.ofViewer(viewer, serial), clockMs);
+  }
+
+  private String ticket(String viewer, int lifeS) throws IOException {
+    return new OriginClient(cluster, operator).tickets("encore", List.of(viewer), lifeS).getFirst();
+  }
+
+  private TestViewer connect(String site, String ticket) {
+    Hello hello = new Hello(++counter, 2, Hello.Need.NEWCOMER, 5, PLAYHEAD, LINK);
+    String url = "wss://" + cluster.site(site).viewerAddress() + ViewerCodec.target(ticket, hello);
+    return new TestViewer(http, URI.create(url));
+  }
+
+  private void assertRefused(String site, String ticket, Reason reason, String cause) {
+    assertThat(answer(site, ticket))
+        .isInstanceOfSatisfying(
+            Goodbye.class,
+            goodbye -> {
+              assertThat(goodbye.cause()).contains(cause);
+              assertThat(goodbye.reason()).isEqualTo(reason);
+            });
+  }
+
+  private SiteMessage answer(String site, String ticket) {
+    TestViewer viewer = connect(site, ticket);
+    await()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(WAIT)
+        .until(() -> !viewer.received.isEmpty());
+    viewer.socket.abort();
+    return viewer.received.remove();
+  }
+
+  /** Bids while it waits, so that the site does not close the connection as idle. */
+  private <T extends SiteMessage> T next(Class<T> type, TestViewer viewer) {
+    return await()
+        .pollInSameThread()
+        .atMost(WAIT)
+        .until(
+            () -> {
+              for (SiteMessage message; (message = viewer.received.poll()) != null; ) {
+                if (type.isInstance(message)) {
+                  return Optional.of(type.cast(message));
+                }
+              }
+              Bid bid = new Bid(++counter, false, PLAYHEAD, LINK, 5, Pose.FRONT, List.of());
+              viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(bid)), true);
+              return Optional.<T>empty();
+            },
+            Optional::isPresent)
+        .orElseThrow();
+  }
+}

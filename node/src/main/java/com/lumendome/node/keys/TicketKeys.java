@@ -1,0 +1,140 @@
+package com.lumendome.node.keys;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.AtomicFiles;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Adds and retires the ticket keys of a {@link Keys} folder.
+ *
+ * <p>A key's id begins with its number in the order of making, so a site can tell a key that it has
+ * not been given yet from one that is retired. A retired key stays in the public file, with an
+ * {@code exp}, for as long as viewings that began under it may last.
+ */
+public record TicketKeys(Keys keys, InstantSource clock) {
+  private static final Pattern NUMBERED = Pattern.compile("([0-9]{1,9})-[0-9a-f]{8}");
+  private static final Duration LONGEST_LIFE = Duration.ofSeconds(Settings.MAX_TICKET_LIFE_S);
+
+  /** Key ids. */
+  public record Retirement(List<String> retired, List<String> keptForTickets) {}
+
+  /** 0 for a key made by version 0.2. */
+  static int number(String keyId) {
+    Matcher id = NUMBERED.matcher(keyId);
+    return id.matches() ? Integer.parseInt(id.group(1)) : 0;
+  }
+
+  static boolean isPassesOnly(JWK key) {
+    return key.getExpirationTime() != null;
+  }
+
+  void create() throws IOException {
+    write(List.of(), List.of(newKey(1, Duration.ZERO)));
+  }
+
+  /**
+   * Adds a key, which origins sign with after {@code delay}: the time that it takes to reach every
+   * edge. Returns its id.
+   */
+  public String add(Duration delay) throws IOException {
+    List<JWK> signing = new ArrayList<>(keys.ticketSigningKeys().getKeys());
+    signing.add(newKey(number(signing.getLast().getKeyID()) + 1, delay));
+    write(passesOnly(), signing);
+    return signing.getLast().getKeyID();
+  }
+
+  /**
+   * Retires the keys that stopped signing at least this long ago, and whose tickets have all
+   * expired. Viewings under way go on.
+   *
+   * @param mayHaveTickets by key id. Version 0.2 kept no record of its sales, so one of its keys is
+   *     also kept for the longest life of a ticket
+   */
+  public Retirement retire(Duration idleFor, Predicate<String> mayHaveTickets) throws IOException {
+    List<JWK> signing = new ArrayList<>(keys.ticketSigningKeys().getKeys());
+    List<JWK> longIdle = idle(signing, LONGEST_LIFE);
+    List<JWK> passesOnly = new ArrayList<>(passesOnly());
+    Instant now = clock.instant();
+    boolean dropped = passesOnly.removeIf(key -> key.getExpirationTime().toInstant().isBefore(now));
+    List<String> retired = new ArrayList<>();
+    List<String> kept = new ArrayList<>();
+    for (JWK key : idle(signing, idleFor)) {
+      String id = key.getKeyID();
+      if ((number(id) == 0 && !longIdle.contains(key)) || mayHaveTickets.test(id)) {
+        kept.add(id);
+      } else {
+        retired.add(id);
+        signing.remove(key);
+        passesOnly.add(
+            new RSAKey.Builder(key.toRSAKey())
+                .expirationTime(Date.from(now.plus(Ticket.VIEWING)))
+                .build());
+      }
+    }
+    if (dropped || !retired.isEmpty()) {
+      write(passesOnly, signing);
+    }
+    return new Retirement(retired, kept);
+  }
+
+  /** Drops every key that no longer signs, which ends its tickets and viewings. Returns the ids. */
+  public List<String> dropIdle() throws IOException {
+    List<JWK> signing = keys.ticketSigningKeys().getKeys();
+    List<JWK> idle = idle(signing, Duration.ZERO);
+    List<String> ids =
+        Stream.concat(passesOnly().stream(), idle.stream()).map(JWK::getKeyID).toList();
+    if (!ids.isEmpty()) {
+      write(List.of(), signing.subList(idle.size(), signing.size()));
+    }
+    return ids;
+  }
+
+  private List<JWK> idle(List<JWK> signing, Duration idleFor) {
+    JWK oldestNeeded = TicketIssuer.keyAt(signing, clock.instant().minus(idleFor));
+    return List.copyOf(signing.subList(0, signing.indexOf(oldestNeeded)));
+  }
+
+  private List<JWK> passesOnly() {
+    return keys.ticketKeys().getKeys().stream().filter(TicketKeys::isPassesOnly).toList();
+  }
+
+  private JWK newKey(int number, Duration delay) throws IOException {
+    Instant now = clock.instant();
+    try {
+      return new RSAKeyGenerator(2048)
+          .keyID(number + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt()))
+          .issueTime(Date.from(now))
+          .notBeforeTime(Date.from(now.plus(delay)))
+          .generate();
+    } catch (JOSEException e) {
+      throw new IOException("cannot make a ticket key: " + e.getMessage(), e);
+    }
+  }
+
+  private void write(List<JWK> passesOnly, List<JWK> signing) throws IOException {
+    JWKSet all = new JWKSet(Stream.concat(passesOnly.stream(), signing.stream()).toList());
+    AtomicFiles.write(keys.folder().resolve(Keys.TICKET_KEYS), all.toString(true).getBytes(UTF_8));
+    AtomicFiles.writePrivate(
+        keys.folder().resolve(Keys.TICKET_SIGNING_KEYS),
+        new JWKSet(signing).toString(false).getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,151 @@
+package com.lumendome.node.tickets;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * What a ticket's signature cannot tell. Merging takes the larger of each entry, so nodes that
+ * merge the same changes agree, in any order and however often.
+ *
+ * @param viewers the serial of each revoked viewer's latest revocation, by {@link #viewerKey}. A
+ *     ticket that carries a lower one was issued before it
+ * @param shows each show that has ever been unpublished, by id
+ * @param keys by the id of a ticket key
+ */
+public record AccessRules(
+    Map<String, Long> viewers, Map<String, Listing> shows, Map<String, KeyUse> keys) {
+  public static final AccessRules NONE = new AccessRules(Map.of(), Map.of(), Map.of());
+
+  /** Each change sends all entries to every node. These would take 9 MB. */
+  static final int MAX_ENTRIES = 100_000;
+
+  /** The latest unpublishing of a show, or its return. */
+  public record Listing(long serial, boolean unpublished, String title) {
+    private static final Comparator<Listing> ORDER =
+        Comparator.comparingLong(Listing::serial)
+            .thenComparing(Listing::unpublished)
+            .thenComparing(Listing::title);
+
+    public Listing {
+      require(title != null);
+    }
+  }
+
+  /**
+   * What origins know of a ticket key.
+   *
+   * @param passSecret hex; empty in what the operator is shown
+   * @param lastExpiryS no ticket of this key expires later, in seconds since 1970
+   */
+  public record KeyUse(String passSecret, long lastExpiryS) {
+    public KeyUse {
+      require(passSecret != null);
+    }
+
+    private KeyUse merge(KeyUse other) {
+      return new KeyUse(
+          passSecret.compareTo(other.passSecret) > 0 ? passSecret : other.passSecret,
+          Math.max(lastExpiryS, other.lastExpiryS));
+    }
+  }
+
+  public AccessRules {
+    viewers = sorted(viewers);
+    shows = sorted(shows);
+    keys = sorted(keys);
+    shows.keySet().forEach(Digest::parse);
+  }
+
+  /** The rules are kept for good, on many disks, so they hold no viewer's name. */
+  public static String viewerKey(String viewer) {
+    return Digest.of(viewer.getBytes(UTF_8)).toString();
+  }
+
+  public static AccessRules ofViewer(String viewer, long serial) {
+    return new AccessRules(Map.of(viewerKey(viewer), serial), Map.of(), Map.of());
+  }
+
+  public static AccessRules ofShows(Map<String, Listing> shows) {
+    return new AccessRules(Map.of(), shows, Map.of());
+  }
+
+  public static AccessRules ofKeys(Map<String, KeyUse> keys) {
+    return new AccessRules(Map.of(), Map.of(), keys);
+  }
+
+  public long viewerSerial(String viewerKey) {
+    return viewers.getOrDefault(viewerKey, 0L);
+  }
+
+  /** Serial 0, and published, for a show that has never been unpublished. */
+  public Listing listing(String showId) {
+    return shows.getOrDefault(showId, new Listing(0, false, ""));
+  }
+
+  public KeyUse keyUse(String keyId) {
+    return keys.getOrDefault(keyId, new KeyUse("", 0));
+  }
+
+  /** This very object, if the other adds nothing. */
+  public AccessRules merge(AccessRules other) {
+    Map<String, Long> allViewers = merge(viewers, other.viewers, Math::max);
+    Map<String, Listing> allShows = merge(shows, other.shows, BinaryOperator.maxBy(Listing.ORDER));
+    Map<String, KeyUse> allKeys = merge(keys, other.keys, KeyUse::merge);
+    boolean same = allViewers.equals(viewers) && allShows.equals(shows) && allKeys.equals(keys);
+    return same ? this : new AccessRules(allViewers, allShows, allKeys);
+  }
+
+  int entries() {
+    return viewers.size() + shows.size();
+  }
+
+  /** Equal for equal rules. */
+  String tag() {
+    return Digest.of(toString().getBytes(UTF_8)).toString();
+  }
+
+  /** The entries of these rules that {@code change} names. */
+  AccessRules partOf(AccessRules change) {
+    Map<String, Long> someViewers = new TreeMap<>();
+    change.viewers.keySet().forEach(key -> someViewers.put(key, viewerSerial(key)));
+    Map<String, Listing> someShows = new TreeMap<>();
+    change.shows.keySet().forEach(id -> someShows.put(id, listing(id)));
+    return new AccessRules(someViewers, someShows, Map.of());
+  }
+
+  /** For the operator, who has no use for the viewers' digests or the secrets. */
+  AccessRules summary() {
+    Map<String, KeyUse> uses = new TreeMap<>(keys);
+    uses.replaceAll((_, use) -> new KeyUse("", use.lastExpiryS));
+    return new AccessRules(Map.of(), shows, uses);
+  }
+
+  private static <T> Map<String, T> merge(
+      Map<String, T> ours, Map<String, T> theirs, BinaryOperator<T> larger) {
+    if (theirs.isEmpty()) {
+      return ours;
+    }
+    Map<String, T> all = new TreeMap<>(ours);
+    theirs.forEach((key, value) -> all.merge(key, value, larger));
+    return all;
+  }
+
+  private static <T> Map<String, T> sorted(Map<String, T> map) {
+    require(map != null && map.values().stream().allMatch(value -> value != null));
+    return Collections.unmodifiableSortedMap(new TreeMap<>(map));
+  }
+
+  /** JSON may leave anything out. */
+  private static void require(boolean present) {
+    if (!present) {
+      throw new BadInputException("a field of the access rules is missing");
+    }
+  }
+}

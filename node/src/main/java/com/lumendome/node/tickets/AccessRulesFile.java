@@ -1,0 +1,91 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.http.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the rules on disk. A thread of its own writes it, so nothing else can hang. */
+final class AccessRulesFile implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessRulesFile.class);
+
+  private final Path path;
+  private final Supplier<AccessRules> current;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("access-file").daemon().factory());
+
+  /** All who ask before a write begins share it, so at most one waits. Guarded by this. */
+  private @Nullable CompletableFuture<Void> waiting;
+
+  // The writer's thread only.
+  private AccessRules written = AccessRules.NONE;
+  private boolean failing;
+
+  AccessRulesFile(Path path, Supplier<AccessRules> current) {
+    this.path = path;
+    this.current = current;
+  }
+
+  /** A file that is missing or damaged counts as empty: other nodes have the rules too. */
+  AccessRules read() {
+    try {
+      return Json.read(Files.readAllBytes(path), AccessRules.class);
+    } catch (NoSuchFileException e) {
+      return AccessRules.NONE;
+    } catch (IOException | BadInputException e) {
+      LOG.warn("{} cannot be read, and is taken from other nodes: {}", path, e.toString());
+      return AccessRules.NONE;
+    }
+  }
+
+  /** Completes once the rules as they are now are on disk. */
+  synchronized CompletableFuture<Void> save() {
+    if (waiting == null) {
+      waiting = CompletableFuture.runAsync(this::write, writer);
+    }
+    return waiting.copy();
+  }
+
+  private void write() {
+    synchronized (this) {
+      waiting = null;
+    }
+    AccessRules rules = current.get();
+    if (rules.equals(AccessRules.NONE) || (rules.equals(written) && Files.exists(path))) {
+      return;
+    }
+    try {
+      AtomicFiles.writePrivate(path, Json.write(rules));
+      written = rules;
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.warn("{} cannot be written: {}", path, e.toString());
+      }
+      failing = true;
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.shutdown();
+    try {
+      writer.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

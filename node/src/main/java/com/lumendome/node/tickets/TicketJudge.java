@@ -1,0 +1,130 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.keys.NewerKeyException;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.Denial.Kind;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Decides who may watch, from what a node knows at one moment. It asks no other node.
+ *
+ * @param timeAt an origin's wall clock, if it has been heard
+ * @param slowestTime the earliest of those clocks, for a ticket that names none of them
+ */
+public record TicketJudge(
+    Tickets tickets,
+    AccessRules rules,
+    Function<String, Optional<Instant>> timeAt,
+    Optional<Instant> slowestTime) {
+  /**
+   * A ticket that was let in.
+   *
+   * @param signed the ticket as an origin signed it
+   * @param passed whether it came in a pass
+   * @param toExpiry from when it was checked; below 0 for a pass whose ticket has expired
+   */
+  public record Admitted(
+      Ticket ticket,
+      String signed,
+      boolean passed,
+      Duration toExpiry,
+      String viewerKey,
+      String showId) {
+    public Admitted(Ticket ticket, String signed, boolean passed, Duration toExpiry) {
+      this(
+          ticket,
+          signed,
+          passed,
+          toExpiry,
+          AccessRules.viewerKey(ticket.viewer()),
+          ticket.show().toString());
+    }
+
+    /** Whether the viewer is revoked, or the show unpublished, by these rules. */
+    public Optional<Denial> deniedBy(AccessRules rules) {
+      if (ticket.viewerSerial() < rules.viewerSerial(viewerKey)) {
+        return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked"));
+      }
+      // A ticket that was sold after the show's return may come before the word of it.
+      AccessRules.Listing listing = rules.listing(showId);
+      if (listing.unpublished() && ticket.showSerial() <= listing.serial()) {
+        return Optional.of(new Denial(Kind.SHOW, "the show has been unpublished"));
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Waits, just after the node has started, until it has caught up. */
+  public static TicketJudge of(Tickets tickets, SharedAccess access) {
+    return new TicketJudge(
+        tickets, access.caughtUpRules(), access::timeAt, access.slowestOriginTime());
+  }
+
+  /** Takes a ticket or a pass. Throws {@link Denial}. */
+  public Admitted admit(String text) {
+    Admitted admitted;
+    try {
+      admitted = check(text);
+    } catch (BadInputException e) {
+      throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));
+    } catch (NewerKeyException e) {
+      throw new Denial(Kind.SITE, String.valueOf(e.getMessage()));
+    }
+    Optional<Denial> objection = objection(admitted);
+    if (objection.isPresent()) {
+      throw objection.get();
+    }
+    return admitted;
+  }
+
+  /** Why a viewing must end, other than its time. */
+  public Optional<Denial> objection(Admitted admitted) {
+    return tickets.hasKey(admitted.ticket.keyId())
+        ? admitted.deniedBy(rules)
+        : Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired"));
+  }
+
+  /** Empty if the secret has not come yet. */
+  public Optional<String> pass(Admitted admitted) {
+    return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.ticket, key));
+  }
+
+  private Admitted check(String text) {
+    Optional<Pass> pass = Pass.parse(text);
+    String signed = pass.map(Pass::ticket).orElse(text);
+    Ticket ticket = tickets.verifySignature(signed);
+    if (pass.isPresent()) {
+      String secret =
+          secret(ticket)
+              .orElseThrow(() -> new Denial(Kind.SITE, "this site cannot check passes yet"));
+      if (!pass.get().isSealedWith(secret)) {
+        throw new BadInputException("the pass's signature is wrong");
+      }
+    }
+    Optional<Instant> issuersTime = timeAt.apply(ticket.issuer());
+    Instant now = issuersTime.or(() -> slowestTime).orElseGet(tickets::now);
+    try {
+      if (pass.isEmpty()) {
+        tickets.checkBeginning(ticket, now);
+      } else if (!now.isBefore(ticket.ends())) {
+        throw new BadInputException("the ticket's viewing ended at " + ticket.ends());
+      }
+    } catch (BadInputException e) {
+      if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
+        throw new Denial(
+            Kind.SITE, e.getMessage() + ", but this site has not heard its origin's clock");
+      }
+      throw e;
+    }
+    return new Admitted(ticket, signed, pass.isPresent(), Duration.between(now, ticket.expires()));
+  }
+
+  private Optional<String> secret(Ticket ticket) {
+    return Optional.of(rules.keyUse(ticket.keyId()).passSecret()).filter(key -> !key.isEmpty());
+  }
+}

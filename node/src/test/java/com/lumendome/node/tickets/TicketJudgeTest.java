@@ -1,0 +1,238 @@
+package com.lumendome.node.tickets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.media.Digest;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.AccessRules.KeyUse;
+import com.lumendome.node.tickets.AccessRules.Listing;
+import com.lumendome.node.tickets.Denial.Kind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TicketJudgeTest {
+  private static final Digest SHOW = new Digest(1, 2, 3, 4);
+  private static final Duration HOUR = Duration.ofHours(1);
+
+  private final Map<String, Instant> otherOrigins = new HashMap<>();
+  private Keys keys;
+  private Instant atOrigin;
+  private Duration siteAhead = Duration.ZERO;
+  private boolean originHeard = true;
+  private AccessRules rules = AccessRules.NONE;
+
+  @BeforeEach
+  void makeKeys(@TempDir Path folder) throws IOException {
+    keys = new Keys(LocalCluster.create(folder.resolve("cluster.yaml"), 1).settings().keys());
+    atOrigin = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    shareSecrets();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, -5, 24 * 400, -24 * 400})
+  void aTicketBeginsAViewingInItsWindowAndItsPassGoesOnToTheEndOnAnySitesClock(int hoursAhead) {
+    siteAhead = Duration.ofHours(hoursAhead);
+    otherOrigins.put("origin2", atOrigin.minus(siteAhead));
+    Instant opens = atOrigin.plus(Duration.ofDays(30));
+    String ticket = issue("ann", opens);
+
+    atOrigin = opens.minusMillis(1);
+    assertDenied(ticket, Kind.TICKET, "opens at " + opens);
+    atOrigin = opens;
+    String pass = pass(ticket);
+    atOrigin = opens.plus(HOUR).minusMillis(1);
+    assertThat(judge().admit(ticket).toExpiry()).hasMillis(1);
+    atOrigin = opens.plus(HOUR);
+    assertDenied(ticket, Kind.TICKET, "expired");
+    atOrigin = atOrigin.plus(Ticket.VIEWING).minusMillis(1);
+    assertThat(judge().admit(pass).ticket().viewer()).isEqualTo("ann");
+    atOrigin = atOrigin.plusMillis(1);
+    assertDenied(pass, Kind.TICKET, "viewing ended");
+  }
+
+  @Test
+  void aSiteThatHasOnlyItsOwnClockSendsTheViewerOn() {
+    String ticket = issue("ann", Ticket.OPEN);
+    originHeard = false;
+    assertThat(judge().admit(ticket).passed()).isFalse();
+    siteAhead = HOUR;
+    assertDenied(ticket, Kind.SITE, "has not heard its origin's clock");
+  }
+
+  @Test
+  void aTicketOfTheFirstReleaseGoesByTheSlowestOriginAndGetsAPass() {
+    String ticket = issuer().issue("ann", SHOW, HOUR);
+    siteAhead = HOUR.multipliedBy(5);
+    otherOrigins.put("origin2", atOrigin.plus(siteAhead));
+    assertThat(judge().admit(pass(ticket)).passed()).isTrue();
+    rules = rules.merge(AccessRules.ofViewer("ann", 1));
+    assertDenied(ticket, Kind.TICKET, "revoked");
+  }
+
+  @Test
+  void aPassIsWorthNothingWithoutTheSecretOrWithoutATicket() {
+    String signed = issue("\"".repeat(Ticket.MAX_VIEWER_BYTES), Ticket.OPEN);
+    Ticket ticket = judge().admit(pass(signed)).ticket();
+    String secret = rules.keyUse(ticket.keyId()).passSecret();
+    String altered = signed.substring(0, signed.length() - 8) + "AAAAAAAA";
+
+    assertDenied(Pass.seal(signed, ticket, "0".repeat(64)), Kind.TICKET, "pass's signature");
+    assertDenied(Pass.seal(altered, ticket, secret), Kind.TICKET, "ticket's signature");
+    assertDenied(Pass.seal(pass(signed), ticket, secret), Kind.TICKET, "");
+    String pass = pass(signed);
+    rules = AccessRules.NONE;
+    assertDenied(pass, Kind.SITE, "cannot check passes yet");
+  }
+
+  @Test
+  void eachRevocationEndsWhatCameBeforeItAndNothingAfterItInTheSameInstant() {
+    String bob = issue("bob", Ticket.OPEN);
+    for (long serial = 1; serial <= 2; serial++) {
+      String ticket = issue("ann", Ticket.OPEN);
+      String pass = pass(ticket);
+      rules = rules.merge(AccessRules.ofViewer("ann", serial));
+      assertDenied(ticket, Kind.TICKET, "revoked");
+      assertDenied(pass, Kind.TICKET, "revoked");
+    }
+    assertThat(judge().objection(judge().admit(bob))).isEmpty();
+    assertThat(rules.toString()).doesNotContain("ann");
+  }
+
+  @Test
+  void aTicketSoldAfterAShowsReturnWorksAtASiteThatHasNotHeardOfIt() {
+    String before = issue("ann", Ticket.OPEN);
+    AccessRules down = rules.merge(listing(7, true));
+    rules = down.merge(listing(8, false));
+    String after = issue("bob", Ticket.OPEN);
+    assertThat(judge().admit(before).passed()).isFalse();
+
+    rules = down;
+    assertDenied(before, Kind.SHOW, "unpublished");
+    assertThat(judge().admit(after).passed()).isFalse();
+    rules = rules.merge(listing(9, true));
+    assertDenied(after, Kind.SHOW, "unpublished");
+  }
+
+  @Test
+  void aKeyRetiredInDueCourseSparesViewingsAndALeakedOneDoesNot() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
+    TicketJudge stale = judge();
+    String ticket = issue("ann", Ticket.OPEN);
+    String pass = pass(ticket);
+    ticketKeys.add(Duration.ZERO);
+    String newer = issue("bob", Ticket.OPEN);
+    assertThatThrownBy(() -> stale.admit(newer))
+        .isInstanceOfSatisfying(Denial.class, e -> assertThat(e.kind()).isEqualTo(Kind.SITE));
+    atOrigin = atOrigin.plusSeconds(1);
+
+    assertThat(ticketKeys.retire(Duration.ofSeconds(1), _ -> true).keptForTickets()).hasSize(1);
+    assertThat(ticketKeys.retire(Duration.ofSeconds(1), _ -> false).retired()).hasSize(1);
+    assertDenied(ticket, Kind.TICKET, "retired");
+    TicketJudge.Admitted watching = judge().admit(pass);
+
+    assertThat(ticketKeys.dropIdle()).hasSize(1);
+    assertThat(judge().objection(watching))
+        .get()
+        .hasToString(Denial.class.getName() + ": the ticket's key is retired");
+    assertDenied(pass, Kind.TICKET, "retired");
+    assertThat(judge().admit(newer).passed()).isFalse();
+  }
+
+  @Test
+  void aKeyWithNoDelaySignsAtAnOriginWhoseClockIsBehind() throws IOException {
+    String id = new TicketKeys(keys, () -> atOrigin.plus(HOUR)).add(Duration.ZERO);
+    assertThat(issuer().keyId()).isEqualTo(id);
+  }
+
+  @Test
+  void aClockReadingThatGoesRoundTheSitesNeitherDriftsNorBeatsAFreshOne() {
+    OriginClocks first = new OriginClocks();
+    OriginClocks second = new OriginClocks();
+    first.hear("o", new OriginClocks.Reading(1_000_000, 0), 0, 0);
+    for (long nowMs = 1_000; nowMs < 100_000; nowMs += 1_000) {
+      second.hear("o", first.readings(nowMs).get("o"), nowMs - 50, nowMs + 50);
+      first.hear("o", second.readings(nowMs + 200).get("o"), nowMs + 150, nowMs + 250);
+    }
+    assertThat(first.of("o", 100_000)).contains(Instant.ofEpochMilli(1_100_000));
+    assertThat(second.of("o", 100_000)).contains(Instant.ofEpochMilli(1_099_950));
+
+    first.hear("o", new OriginClocks.Reading(5, 0), 100_000, 100_000);
+    first.hear("o", second.readings(100_001).get("o"), 100_001, 100_001);
+    assertThat(first.of("o", 100_002)).contains(Instant.ofEpochMilli(7));
+  }
+
+  @Test
+  void rulesMergeAlikeInAnyOrder() {
+    AccessRules a = AccessRules.ofViewer("ann", 5).merge(listing(3, false));
+    AccessRules b = AccessRules.ofViewer("ann", 4).merge(listing(3, true)).merge(rules);
+    assertThat(a.merge(b).tag()).isEqualTo(b.merge(a).merge(b).tag()).isNotEqualTo(b.tag());
+    assertThat(b.merge(a).viewerSerial(AccessRules.viewerKey("ann"))).isEqualTo(5);
+    assertThat(b.merge(a).listing(SHOW.toString()).unpublished()).isTrue();
+  }
+
+  private static AccessRules listing(long serial, boolean unpublished) {
+    return AccessRules.ofShows(Map.of(SHOW.toString(), new Listing(serial, unpublished, "encore")));
+  }
+
+  private void shareSecrets() {
+    issuer()
+        .passSecrets()
+        .forEach(
+            (id, secret) ->
+                rules =
+                    rules.merge(AccessRules.ofKeys(Map.of(id, new KeyUse(secret.toString(), 0)))));
+  }
+
+  private TicketIssuer issuer() {
+    return new TicketIssuer(keys, () -> atOrigin);
+  }
+
+  private String issue(String viewer, Instant opens) {
+    Instant expires = (opens.equals(Ticket.OPEN) ? atOrigin : opens).plus(HOUR);
+    long serial = rules.viewerSerial(AccessRules.viewerKey(viewer));
+    long showSerial = rules.listing(SHOW.toString()).serial();
+    return issuer()
+        .sign(
+            new Ticket(
+                viewer, SHOW, issuer().keyId(), "origin1", opens, expires, serial, showSerial));
+  }
+
+  private String pass(String ticket) {
+    return judge().pass(judge().admit(ticket)).orElseThrow();
+  }
+
+  private TicketJudge judge() {
+    Map<String, Instant> heard = new HashMap<>(otherOrigins);
+    if (originHeard) {
+      heard.put("origin1", atOrigin);
+    }
+    return new TicketJudge(
+        new Tickets(keys, () -> atOrigin.plus(siteAhead)),
+        rules,
+        origin -> Optional.ofNullable(heard.get(origin)),
+        heard.values().stream().min(Instant::compareTo));
+  }
+
+  private void assertDenied(String text, Kind kind, String cause) {
+    assertThatThrownBy(() -> judge().admit(text))
+        .hasMessageContaining(cause)
+        .isInstanceOfSatisfying(Denial.class, e -> assertThat(e.kind()).isEqualTo(kind));
+  }
+}
