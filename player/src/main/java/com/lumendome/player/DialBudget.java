@@ -5,7 +5,8 @@ package com.lumendome.player;
  * looks like a dead one, and a crowd that keeps dialing would keep it and its neighbors busy.
  */
 final class DialBudget {
-  private static final int BURST = 3;
+  private static final int LEAST_BURST = 3;
+  private static final int MOST_BURST = 8;
   private static final long REFILL_US = 3_000_000;
   private static final long CALM_US = 1_000_000;
 
@@ -25,8 +26,9 @@ final class DialBudget {
     }
   }
 
-  boolean allows(long nowUs) {
-    return fullAtUs <= nowUs + (BURST - 1) * REFILL_US;
+  /** A burst reaches each of the player's sites once, since all but the last may be down. */
+  boolean allows(int sites, long nowUs) {
+    return fullAtUs <= nowUs + (Math.clamp(sites, LEAST_BURST, MOST_BURST) - 1) * REFILL_US;
   }
 
   void spend(long nowUs) {

@@ -8,7 +8,7 @@ import com.lumendome.protocol.ViewerMessage;
  * connection delivers is handed later to {@link Player#receive} and {@link Player#closed}.
  */
 public interface Dialer {
-  /** Starts to connect. The player sends nothing on the connection until it is welcomed. */
+  /** Starts to connect. The player sends nothing on the connection until the site has answered. */
   Connection dial(String address, String ticket, Hello hello);
 
   /** One WebSocket. */

@@ -1,273 +1,227 @@
 package com.lumendome.player;
 
-import com.lumendome.protocol.Hello.Need;
+import com.lumendome.player.MovePolicy.Motive;
+import com.lumendome.player.SiteConnection.State;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
-import java.util.ArrayList;
-import java.util.HashSet;
+import com.lumendome.protocol.SiteMessage.Ready;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to look for another site, and where. The old connection stays until a new one is
- * welcomed. An attempt costs nothing until then, because only a bid claims the viewer's seat.
+ * Keeps the player on a site that serves it, by telling the {@link Connections}, the {@link
+ * MovePolicy} and the {@link SiteSearch} what becomes of each connection. The old connection stays
+ * until a new one delivers base layer. An attempt costs nothing until then, because only a bid
+ * claims the viewer's seat.
  */
 final class Failover {
-  /** Two of a site's beats. A shorter pause of the site ends before an attempt is welcomed. */
-  static final long SILENCE_US = 430_000;
+  /** A site closes a connection long before this, though the player may never hear of it. */
+  private static final long DEAD_US = 10_000_000;
 
-  static final long STARVED_US = 700_000;
+  /** A shorter silence is no trouble worth telling: nearly all end by themselves or in a move. */
+  private static final long TROUBLE_US = 2_500_000;
 
-  /** Long enough for the site to hear whether its neighbors are cut off too, and say so. */
-  private static final long CUT_OFF_US = 800_000;
-
-  /** A slow attempt is not given up, which would feed a storm, but joined by one elsewhere. */
-  private static final long PATIENCE_US = 450_000;
-
-  /** With no round trip known. It leaves time for three more tries before a start 2 s away. */
-  private static final long FIRST_PATIENCE_US = 800_000;
-
-  private static final int HANDSHAKE_ROUND_TRIPS = 3;
-
-  /** After this a site may be dialed again, which is sooner than TCP would try once more. */
-  private static final long ATTEMPT_US = 2_500_000;
-
-  /** The oldest attempt is kept for this long, so that even a very slow handshake can finish. */
-  private static final long OLDEST_ATTEMPT_US = 10_000_000;
-
-  private static final long MIN_BACKOFF_US = 100_000;
-  private static final long MAX_BACKOFF_US = 800_000;
-
-  /** Why the player wants another site. */
-  private enum Motive {
-    NONE,
-    /** There is no site, or it is silent, or its base layer has stopped. */
-    LOST,
-    DRAINED,
-    CANNOT_GRANT,
-    HOMESICK
-  }
-
-  /** Opens a connection with the player's present state in its hello. */
-  interface Opener {
-    Dialer.Connection open(String address, long counter, Need need, long nowUs);
-  }
-
-  private final DialBudget budget = new DialBudget();
   private final SiteBook book;
-  private final Homesickness homesickness;
-  private final Opener opener;
-  private final LinkMeter meter;
-  private final Lag lag;
-  private final RandomGenerator random;
-  private final List<SiteConnection> attempts = new ArrayList<>();
+  private final Connections connections;
+  private final MovePolicy policy;
+  private final SiteSearch search;
+  private final StandbyKeeper standby;
+  private final Objections objections = new Objections();
+  private boolean everSeated;
+  private long servedAtUs = Long.MAX_VALUE;
+  private @Nullable String lastFailure;
+  private @Nullable PlayerException verdict;
 
-  /** The sites dialed in this pass over the book. */
-  private final Set<String> tried = new HashSet<>();
-
-  private @Nullable SiteConnection current;
-  private Motive motive = Motive.NONE;
-  private long counter;
-  private int passes;
-
-  /** How long the last refusal took to come, or 0. */
-  private long refusalUs;
-
-  private boolean displaced;
-  private boolean atHome;
-  private long nextDialUs = Long.MIN_VALUE;
-
-  Failover(List<String> sites, Opener opener, LinkMeter meter, Lag lag, RandomGenerator random) {
-    this.book = new SiteBook(sites);
-    this.homesickness = new Homesickness(random);
-    this.opener = opener;
-    this.meter = meter;
-    this.lag = lag;
-    this.random = random;
+  Failover(
+      List<String> sites,
+      Connections.Opener opener,
+      LinkMeter meter,
+      Lag lag,
+      RandomGenerator random) {
+    book = new SiteBook(sites);
+    connections = new Connections(opener);
+    policy = new MovePolicy(connections, book, lag, random);
+    search = new SiteSearch(connections, policy, book, meter, lag, random);
+    standby = new StandbyKeeper(connections, book, random);
   }
 
-  void tick(long nowUs) {
-    while (attempts.size() > 1 && nowUs - attempts.get(1).dialedAtUs >= ATTEMPT_US) {
-      failed(attempts.get(1), nowUs);
+  /** Returns why the player must stop for good, if it must. */
+  @Nullable PlayerException tick(long nowUs) {
+    connections.tick(nowUs);
+    for (var late = search.overdue(nowUs); late != null; late = search.overdue(nowUs)) {
+      failed(late, late.state == State.OPENING ? "no answer" : "no video", nowUs);
     }
-    if (!attempts.isEmpty() && nowUs - attempts.getFirst().dialedAtUs >= OLDEST_ATTEMPT_US) {
-      failed(attempts.getFirst(), nowUs);
+    SiteConnection playing = connections.playing();
+    if (playing != null && nowUs - playing.heardAtUs >= DEAD_US && motiveIsLoss()) {
+      failed(playing, "no answer", nowUs);
     }
-    if (!atHome && homesickness.due(nowUs) && !book.hasRoom(book.home(), nowUs)) {
-      homesickness.putOff(nowUs);
+    if (verdict == null && objections.pending()) {
+      verdict = objections.verdict(isWelcome(nowUs), book.size(), nowUs);
     }
-    Motive latest = motive(nowUs);
-    budget.observe(latest == Motive.NONE, nowUs);
-    if (latest != motive) {
-      startOver();
-      motive = latest;
+    if (verdict == null) {
+      standby.tick(policy.tick(nowUs), nowUs);
+      search.tick(nowUs);
+      servedAtUs = motiveIsLoss() ? Math.min(servedAtUs, nowUs) : nowUs;
+      lastFailure = motiveIsLoss() ? lastFailure : null;
     }
-    // Each round trip of a handshake waits for the player's own thread.
-    long graceUs = attempts.isEmpty() ? 0 : HANDSHAKE_ROUND_TRIPS * lag.us(nowUs);
-    if (motive != Motive.NONE && nowUs - graceUs >= nextDialUs && budget.allows(nowUs)) {
-      dialNext(nowUs);
-    }
+    return verdict;
   }
 
   @Nullable SiteConnection current() {
-    return current;
+    return connections.playing();
   }
 
   /** Null for a connection that the player has closed. */
   @Nullable SiteConnection find(Dialer.Connection socket) {
-    if (current != null && current.socket.equals(socket)) {
-      return current;
-    }
-    return attempts.stream().filter(it -> it.socket.equals(socket)).findFirst().orElse(null);
+    return connections.find(socket);
   }
 
-  void welcomed(SiteConnection connection, long nowUs) {
-    attempts.remove(connection);
-    if (current != null && (motive == Motive.LOST || motive == Motive.DRAINED)) {
-      book.failed(current.address, nowUs);
+  /** Why no site serves the player; null while one does. */
+  @Nullable String trouble(long nowUs) {
+    if (lastFailure != null || nowUs - TROUBLE_US < servedAtUs || !motiveIsLoss()) {
+      return lastFailure;
     }
-    close();
-    current = connection;
-    atHome = connection.address.equals(book.home());
-    motive = Motive.NONE;
-    displaced = true;
-    homesickness.moved(nowUs);
+    return isWelcome(nowUs) ? "no site sends video" : "no site answers";
   }
 
   void learn(List<Neighbor> neighbors) {
     book.learn(neighbors);
   }
 
+  void seated() {
+    everSeated = true;
+  }
+
+  void ready(SiteConnection connection, Ready ready, long nowUs) {
+    boolean isAttempt = connections.attempts().contains(connection);
+    // An answer may still be on its way when the player starts to play there.
+    if (connection.asksToStandBy()) {
+      book.learn(List.of(new Neighbor(connection.address, ready.room())));
+      connection.hears = ready.hears();
+      connections.standsBy(connection);
+      if (isAttempt) {
+        search.standsBy(connection, nowUs);
+      }
+    }
+  }
+
+  /**
+   * Returns whether to play there before any base layer has come. That needs no other site to be
+   * given up, and claims the seat sooner. Only the oldest attempt may, since its claim would
+   * outrank an older one that then delivered first.
+   */
+  boolean welcomed(SiteConnection connection, long nowUs) {
+    if (connection.equals(connections.standby())
+        || (connection.hello.can(Ability.STANDBY) && !motiveIsLoss())) {
+      drop(connection, "too old to stand by", nowUs);
+      return false;
+    }
+    connections.welcomed(connection);
+    search.welcomed(nowUs);
+    return connections.playing() == null && connections.attempts().getFirst().equals(connection);
+  }
+
+  /**
+   * The connection has brought base layer, or the player can use none. Returns whether to play
+   * there from now on.
+   */
+  boolean delivered(SiteConnection connection, long nowUs) {
+    connection.delivered = true;
+    if (connection.state == State.PLAYING) {
+      search.end();
+      return false;
+    }
+    if (policy.motive() == Motive.DRAINED && connection.askedToLeave()) {
+      failed(connection, "being drained", nowUs);
+      return false;
+    }
+    return true;
+  }
+
+  /** Plays on an authenticated connection from now on. */
+  void play(SiteConnection connection, long nowUs) {
+    SiteConnection old = connections.playing();
+    if (old != null && (motiveIsLoss() || old.askedToLeave() || old.badTiles > 0)) {
+      book.failed(old.address, nowUs);
+    }
+    connections.play(connection);
+    policy.moved(connection, nowUs);
+    standby.moved(nowUs);
+    if (connection.delivered) {
+      search.end();
+    }
+  }
+
+  void goodbye(SiteConnection connection, Goodbye goodbye, long nowUs) {
+    switch (goodbye.reason()) {
+      case FULL -> {
+        if (connections.attempts().contains(connection)) {
+          search.refused(connection, nowUs);
+        }
+        book.refused(connection.address, nowUs);
+        drop(connection, goodbye.cause(), nowUs);
+      }
+      case IDLE -> drop(connection, goodbye.cause(), nowUs);
+      case BAD_TICKET -> objected(connection, PlayerException.Kind.BAD_TICKET, goodbye, nowUs);
+      case UNKNOWN_SHOW -> objected(connection, PlayerException.Kind.UNKNOWN_SHOW, goodbye, nowUs);
+      case BAD_MESSAGE -> objected(connection, PlayerException.Kind.PROTOCOL, goodbye, nowUs);
+      case SUPERSEDED -> superseded(connection, goodbye, nowUs);
+    }
+  }
+
   /** The site broke the connection, or the player no longer trusts it. */
-  void failed(SiteConnection connection, long nowUs) {
-    if (attempts.contains(connection) && nowUs - connection.dialedAtUs < ATTEMPT_US) {
-      budget.refund();
+  void failed(SiteConnection connection, String cause, long nowUs) {
+    if (connections.attempts().contains(connection)) {
+      search.failed(connection, nowUs);
     }
-    displaced = true;
-    book.failed(connection.address, nowUs);
-    drop(connection, nowUs);
-  }
-
-  /** The site is well, but has no room. */
-  void refused(SiteConnection connection, long nowUs) {
-    refusalUs = nowUs - connection.dialedAtUs;
-    budget.refund();
-    book.failed(connection.address, nowUs);
-    drop(connection, nowUs);
-  }
-
-  /** Ends a connection through no fault of its site. */
-  void drop(SiteConnection connection, long nowUs) {
-    connection.socket.close();
-    if (connection.equals(current)) {
-      current = null;
-      // A site that welcomes and then drops at once must not be redialed in a tight loop.
-      motive = Motive.LOST;
-      nextDialUs = Math.max(nowUs, connection.dialedAtUs + MAX_BACKOFF_US / 2);
-    } else if (attempts.remove(connection)) {
-      nextDialUs = nowUs;
+    if (connection.state != State.LEAVING) {
+      book.failed(connection.address, nowUs);
     }
-  }
-
-  /** Whether a winning counter can only be another player's. */
-  boolean isForeign(long winningCounter, SiteConnection loser) {
-    return winningCounter > counter || (winningCounter == counter && loser.counter == counter);
-  }
-
-  void pass(long winningCounter) {
-    counter = Math.max(counter, winningCounter);
+    drop(connection, cause, nowUs);
   }
 
   void close() {
-    startOver();
-    if (current != null) {
-      current.socket.close();
-      current = null;
-    }
+    connections.closeAll();
   }
 
-  private Motive motive(long nowUs) {
-    long readUntilUs = nowUs - lag.us(nowUs);
-    if (current == null
-        || readUntilUs - current.heardAtUs >= SILENCE_US
-        || readUntilUs - current.fedAtUs >= STARVED_US) {
-      return Motive.LOST;
-    }
-    if (current.askedToLeave()) {
-      return Motive.DRAINED;
-    }
-    if (current.cutOffForUs(nowUs) >= CUT_OFF_US) {
-      return Motive.CANNOT_GRANT;
-    }
-    boolean underWay = motive == Motive.HOMESICK && !attempts.isEmpty();
-    return !atHome && (underWay || homesickness.due(nowUs)) ? Motive.HOMESICK : Motive.NONE;
+  private void objected(
+      SiteConnection connection, PlayerException.Kind kind, Goodbye goodbye, long nowUs) {
+    objections.add(connection.address, new PlayerException(kind, goodbye.cause()), nowUs);
+    failed(connection, goodbye.cause(), nowUs);
   }
 
-  private void dialNext(long nowUs) {
-    String address = choose(nowUs);
-    if (address == null) {
-      long backoffUs = Math.min(MAX_BACKOFF_US, MIN_BACKOFF_US << Math.min(passes, 8));
-      nextDialUs = nowUs + random.nextLong(backoffUs / 2, backoffUs);
-      passes++;
-      tried.clear();
+  /** A player that has just started passes its predecessor; one that was playing gives way. */
+  private void superseded(SiteConnection connection, Goodbye goodbye, long nowUs) {
+    if (!connection.equals(connections.standby())) {
+      if (everSeated && connections.counters().isSuccessor(goodbye.counter(), connection)) {
+        verdict = new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause());
+      }
+      connections.counters().pass(goodbye.counter());
+    }
+    drop(connection, goodbye.cause(), nowUs);
+  }
+
+  private void drop(SiteConnection connection, String cause, long nowUs) {
+    boolean isAttempt = connections.attempts().contains(connection);
+    connections.close(connection);
+    if (isAttempt) {
+      search.attemptEnded(nowUs);
+    } else if (connection.state == State.PLAYING) {
+      search.playingEnded(connection, nowUs);
+    } else {
       return;
     }
-    tried.add(address);
-    budget.spend(nowUs);
-    displaced |= !attempts.isEmpty(); // A site has not answered.
-    counter++;
-    attempts.add(
-        new SiteConnection(opener.open(address, counter, need(), nowUs), address, counter, nowUs));
-    long handshakeUs =
-        meter.roundTripUs() == 0 ? refusalUs : HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
-    nextDialUs = nowUs + (handshakeUs == 0 ? FIRST_PATIENCE_US : PATIENCE_US + handshakeUs);
-    if (motive == Motive.HOMESICK) {
-      homesickness.tried(nowUs);
-    }
+    lastFailure = connection.address + ": " + cause;
   }
 
-  private @Nullable String choose(long nowUs) {
-    String present = current == null ? "" : current.address;
-    Predicate<String> untried = address -> !tried.contains(address) && !isAwaited(address, nowUs);
-    Predicate<String> elsewhere = untried.and(address -> !address.equals(present));
-    if (elsewhere.test(book.home()) && book.hasRoom(book.home(), nowUs)) {
-      return book.home();
-    }
-    if (motive == Motive.HOMESICK) {
-      return null;
-    }
-    String choice = book.withRoom(elsewhere, random, nowUs);
-    if (choice == null && motive != Motive.CANNOT_GRANT) {
-      choice = book.any(elsewhere, random, nowUs);
-    }
-    // With nowhere else to go, a fresh connection to the same site may still cure a broken one.
-    // That site always admits it, so the others are first asked as a last resort.
-    return choice == null && motive == Motive.LOST && passes > 0
-        ? book.any(untried, random, nowUs)
-        : choice;
+  private boolean motiveIsLoss() {
+    return policy.motive() == Motive.LOST || policy.motive() == Motive.IN_DOUBT;
   }
 
-  private boolean isAwaited(String address, long nowUs) {
-    return attempts.stream()
-        .anyMatch(it -> it.address.equals(address) && nowUs - it.dialedAtUs < ATTEMPT_US);
-  }
-
-  private Need need() {
-    return switch (motive) {
-      case NONE, HOMESICK -> Need.NEWCOMER;
-      case CANNOT_GRANT -> Need.DISPLACED;
-      case LOST, DRAINED ->
-          passes > 0 ? Need.LAST_RESORT : displaced ? Need.DISPLACED : Need.NEWCOMER;
-    };
-  }
-
-  private void startOver() {
-    attempts.forEach(attempt -> attempt.socket.close());
-    attempts.clear();
-    tried.clear();
-    passes = 0;
-    nextDialUs = Long.MIN_VALUE;
+  /** Whether some site has welcomed the player, and still speaks. */
+  private boolean isWelcome(long nowUs) {
+    return connections.first(it -> it.media != null && nowUs - it.heardAtUs < TROUBLE_US) != null;
   }
 }

@@ -26,7 +26,7 @@ final class PlayClock {
 
   void advance(long nowUs) {
     while (!paused && !ended() && atUs < nowUs) {
-      long readyAtUs = Math.min(buffer.readyAtUs(), nowUs);
+      long readyAtUs = Math.min(movesAtUs(), nowUs);
       if (readyAtUs > atUs) {
         stalledUs += seeking ? 0 : readyAtUs - atUs;
         atUs = readyAtUs;
@@ -40,6 +40,11 @@ final class PlayClock {
     }
   }
 
+  /** The time until now passes with no play and no stall. */
+  void holdUntil(long nowUs) {
+    atUs = Math.max(atUs, nowUs);
+  }
+
   void pause() {
     paused = true;
   }
@@ -47,7 +52,7 @@ final class PlayClock {
   void resume(long nowUs) {
     if (paused) {
       paused = false;
-      atUs = Math.max(atUs, nowUs);
+      holdUntil(nowUs);
     }
   }
 
@@ -68,7 +73,7 @@ final class PlayClock {
 
   /** Whether the position is on screen: the start has come, and so has its base layer. */
   boolean showing(long nowUs) {
-    return atUs <= nowUs && buffer.readyAtUs() <= nowUs;
+    return atUs <= nowUs && (paused ? buffer.readyAtUs() : movesAtUs()) <= nowUs;
   }
 
   /** How long until a scheduled start. */
@@ -86,5 +91,15 @@ final class PlayClock {
 
   long stalledUs() {
     return stalledUs;
+  }
+
+  /**
+   * When the playhead can move. After a seek into a segment it also waits for the next one, which
+   * a slow link could not bring in what is left of this.
+   */
+  private long movesAtUs() {
+    boolean needsNext =
+        seeking && positionUs % Grid.SEGMENT_US > 0 && segment() + 1 < buffer.segments();
+    return Math.max(buffer.readyAtUs(), needsNext ? buffer.nextReadyAtUs() : Long.MIN_VALUE);
   }
 }

@@ -12,6 +12,7 @@ import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class Player {
   /** The longest that a caller should leave between two ticks. */
   private static final long TICK_US = 40_000;
 
+  /** After a longer gap between calls, a whole segment would have gone by unseen. */
+  private static final long FROZEN_US = Grid.SEGMENT_US;
+
   /** What every connection asks its site for. */
   private static final Set<Ability> ABILITIES = Set.of();
 
@@ -51,6 +55,7 @@ public final class Player {
 
   private boolean closed;
   private long tickedAtUs = Long.MAX_VALUE;
+  private long calledAtUs = Long.MAX_VALUE;
   private long receivedBytes;
   private int rejected;
 
@@ -69,10 +74,10 @@ public final class Player {
     this.random = random;
     this.clock = new PlayClock(buffer, checkedPosition(positionUs), startAtUs);
     this.bidding = new Bidding(predictor, clock, buffer, meter, config.maxLevel());
-    this.failover = new Failover(config.sites(), this::open, meter, lag, random);
+    this.failover = new Failover(config.sites(), new Opener(), meter, lag, random);
     this.uploader = new TraceUploader(random);
     this.receiver =
-        new Receiver(config, listener, buffer, meter, bidding, failover, uploader, this::close);
+        new Receiver(config, listener, buffer, meter, bidding, failover, uploader);
   }
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
@@ -82,10 +87,13 @@ public final class Player {
     }
     lag.heldUp(nowUs - Math.min(tickedAtUs, nowUs) - TICK_US, nowUs);
     tickedAtUs = nowUs;
-    clock.advance(nowUs);
+    advance(nowUs);
     SiteConnection connection = failover.current();
     if (connection != null) {
       boolean complete = buffer.firstMissingBase() >= buffer.segments();
+      if (complete) {
+        receiver.delivered(connection, nowUs);
+      }
       long inHandUs = complete ? Long.MAX_VALUE : bufferedUs() + clock.waitUs(nowUs);
       if (inHandUs >= LOW_BUFFER_US) {
         connection.fedAtUs = nowUs;
@@ -94,7 +102,11 @@ public final class Player {
       bidding.bidIfDue(connection, nowUs);
       uploader.send(connection.socket, nowUs);
     }
-    failover.tick(nowUs);
+    PlayerException failure = failover.tick(nowUs);
+    if (failure != null) {
+      close();
+      listener.failed(failure);
+    }
   }
 
   /**
@@ -106,7 +118,7 @@ public final class Player {
   }
 
   public void pose(Pose pose, long nowUs) {
-    clock.advance(nowUs);
+    advance(nowUs);
     bidding.observe(pose, nowUs);
     if (config.uploadTrace() && !clock.paused() && clock.showing(nowUs)) {
       uploader.sample((int) (clock.positionUs() / 1_000), pose);
@@ -114,15 +126,15 @@ public final class Player {
     tick(nowUs);
   }
 
-  /** What to display now; null before the start, in a stall, and after the end. */
+  /** What to display now; null before the start, in a stall, after the end, and once closed. */
   public @Nullable Frame frame(long nowUs) {
-    clock.advance(nowUs);
-    List<Tile> tiles = clock.showing(nowUs) ? buffer.displayable(nowUs) : null;
+    advance(nowUs);
+    List<Tile> tiles = !closed && clock.showing(nowUs) ? buffer.displayable(nowUs) : null;
     return tiles == null ? null : new Frame(clock.positionUs(), clock.segment(), tiles);
   }
 
   public long positionUs(long nowUs) {
-    clock.advance(nowUs);
+    advance(nowUs);
     return clock.positionUs();
   }
 
@@ -132,7 +144,7 @@ public final class Player {
 
   /** Also sends the rest of the trace. To leave, close once {@link #uploadsPending} is 0. */
   public void pause(long nowUs) {
-    clock.advance(nowUs);
+    advance(nowUs);
     clock.pause();
     uploader.cut();
     bidding.changed();
@@ -147,7 +159,7 @@ public final class Player {
 
   /** Jumps to a position, which is shown from {@code startAtUs} on, or as soon as it is here. */
   public void seek(long positionUs, long startAtUs, long nowUs) {
-    clock.advance(nowUs);
+    advance(nowUs);
     clock.seek(checkedPosition(positionUs), Math.max(startAtUs, nowUs));
     uploader.cut();
     bidding.sought();
@@ -189,7 +201,7 @@ public final class Player {
     if (connection == null) {
       return;
     }
-    clock.advance(nowUs);
+    advance(nowUs);
     int bytes = SiteCodec.size(message);
     receivedBytes += bytes;
     connection.receivedBytes += bytes;
@@ -202,27 +214,42 @@ public final class Player {
       rejected++;
       listener.rejected(String.valueOf(e.getMessage()), nowUs);
       // A bad sharp tile costs only itself. Anything else leaves a hole that this site won't fill.
-      if (!(message instanceof TilePiece)) {
-        failover.failed(connection, nowUs);
+      if (message instanceof TilePiece) {
+        connection.badTiles++;
+      } else {
+        failover.failed(connection, String.valueOf(e.getMessage()), nowUs);
       }
     }
   }
 
   /** A connection could not be made, has ended, or has sent what cannot be decoded. */
   public void closed(Dialer.Connection socket, long nowUs) {
+    closed(socket, "the connection ended", nowUs);
+  }
+
+  /** The same, with a cause for {@link #trouble}. */
+  public void closed(Dialer.Connection socket, String cause, long nowUs) {
     SiteConnection connection = failover.find(socket);
     if (connection != null) {
-      failover.failed(connection, nowUs);
+      failover.failed(connection, cause, nowUs);
       tick(nowUs);
     }
   }
 
-  private Dialer.Connection open(String address, long counter, Hello.Need need, long nowUs) {
-    Playhead playhead = bidding.playhead(nowUs);
-    Hello hello =
-        new Hello(
-            counter, random.nextLong(), need, TileBuffer.SEGMENTS_AHEAD, playhead, meter.report(0));
-    return dialer.dial(address, receiver.ticket(), hello.with(ABILITIES));
+  /** Why no site serves the player, until one does. It keeps trying meanwhile. */
+  public Optional<String> trouble(long nowUs) {
+    return Optional.ofNullable(failover.trouble(nowUs));
+  }
+
+  /** A player that was frozen goes on from where it was, so that the viewer misses nothing. */
+  private void advance(long nowUs) {
+    if (nowUs - FROZEN_US > calledAtUs) {
+      clock.holdUntil(nowUs);
+      // The site has guessed that the playhead moved, and may have sent what did not fit.
+      bidding.sought();
+    }
+    calledAtUs = nowUs;
+    clock.advance(nowUs);
   }
 
   private long bufferedUs() {
@@ -234,5 +261,24 @@ public final class Player {
       throw new BadInputException("no show has a position of " + positionUs / 1e6 + " s");
     }
     return positionUs;
+  }
+
+  private final class Opener implements Connections.Opener {
+    @Override
+    public Hello hello(long counter, Hello.Need need, long nowUs) {
+      return new Hello(
+          counter,
+          random.nextLong(),
+          need,
+          TileBuffer.SEGMENTS_AHEAD,
+          bidding.playhead(nowUs),
+          meter.report(0),
+          ABILITIES);
+    }
+
+    @Override
+    public Dialer.Connection dial(String address, Hello hello) {
+      return dialer.dial(address, receiver.ticket(), hello);
+    }
   }
 }

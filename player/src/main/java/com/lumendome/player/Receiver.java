@@ -1,13 +1,15 @@
 package com.lumendome.player;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Grid;
+import com.lumendome.player.SiteConnection.State;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
 import com.lumendome.protocol.SiteMessage.Goodbye;
-import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Piece;
 import com.lumendome.protocol.SiteMessage.Receipt;
@@ -16,7 +18,6 @@ import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
-import org.jspecify.annotations.Nullable;
 
 /** Hands each message from a site to the part of the player that it concerns. */
 final class Receiver {
@@ -27,13 +28,10 @@ final class Receiver {
   private final Bidding bidding;
   private final Failover failover;
   private final TraceUploader uploader;
-  private final Runnable closePlayer;
 
-  private @Nullable MediaChecker checker;
   private String ticket;
   private String site = "";
-  private boolean everSeated;
-  private int welcomes;
+  private int connections;
 
   Receiver(
       PlayerConfig config,
@@ -42,8 +40,7 @@ final class Receiver {
       LinkMeter meter,
       Bidding bidding,
       Failover failover,
-      TraceUploader uploader,
-      Runnable closePlayer) {
+      TraceUploader uploader) {
     this.config = config;
     this.listener = listener;
     this.buffer = buffer;
@@ -51,7 +48,6 @@ final class Receiver {
     this.bidding = bidding;
     this.failover = failover;
     this.uploader = uploader;
-    this.closePlayer = closePlayer;
     this.ticket = config.ticket();
   }
 
@@ -60,52 +56,77 @@ final class Receiver {
     return ticket;
   }
 
-  /** The site of the last welcome. */
+  /** The site that the player last played from. */
   String site() {
     return site;
   }
 
   int moves() {
-    return Math.max(0, welcomes - 1);
+    return Math.max(0, connections - 1);
   }
 
   /**
-   * Returns whether the message began or ended a connection, which cannot wait for the next tick.
+   * Returns whether the message changed a connection's state, which cannot wait for the next tick.
    *
    * @throws BadInputException if it carries media that is not the show's
    */
   boolean take(SiteConnection connection, SiteMessage message, int bytes, long nowUs) {
-    if (message instanceof Neighbors neighbors) {
-      failover.learn(neighbors.sites());
-    } else if (message instanceof Goodbye goodbye) {
-      goodbye(connection, goodbye, nowUs);
-      return true;
-    } else if (checker != null && connection.equals(failover.current())) {
-      meter.message(bytes, message instanceof Piece, nowUs);
-      play(connection, checker, message, nowUs);
-    } else if (message instanceof Welcome welcome) {
-      welcome(connection, welcome, nowUs);
-      return true;
+    State before = connection.state;
+    if (before == State.LEAVING) {
+      return false;
     }
-    return false;
+    switch (message) {
+      case Neighbors neighbors -> failover.learn(neighbors.sites());
+      case Renewed renewed -> ticket = renewed.ticket();
+      case Ready ready -> {
+        failover.ready(connection, ready, nowUs);
+        return true;
+      }
+      case Goodbye goodbye -> {
+        failover.goodbye(connection, goodbye, nowUs);
+        return true;
+      }
+      case Welcome welcome when connection.media == null -> welcome(connection, welcome, nowUs);
+      default -> {
+        if (connection.media != null) {
+          stream(connection, connection.media, message, bytes, nowUs);
+        }
+      }
+    }
+    return connection.state != before;
   }
 
-  private void play(
-      SiteConnection connection, MediaChecker media, SiteMessage message, long nowUs) {
+  /** The connection has brought base layer, or the player can use none. */
+  void delivered(SiteConnection connection, long nowUs) {
+    if (!connection.delivered && failover.delivered(connection, nowUs)) {
+      play(connection, nowUs);
+    }
+  }
+
+  private void stream(
+      SiteConnection connection, MediaChecker media, SiteMessage message, int bytes, long nowUs) {
+    if (message instanceof BasePiece piece) {
+      if (piece.segment() <= buffer.firstMissingBase()) {
+        connection.fedAtUs = nowUs;
+      }
+      media.base(piece, nowUs);
+      delivered(connection, nowUs);
+    }
+    boolean playing = connection.state == State.PLAYING;
+    if (playing) {
+      meter.message(bytes, message instanceof Piece, nowUs);
+    }
     switch (message) {
-      case Beat beat -> {
+      case Beat beat when playing -> {
         meter.beat(nowUs);
         connection.beat(beat, nowUs).ifPresent(meter::roundTrip);
-        everSeated |= beat.standing() == Standing.SEATED;
-      }
-      case SegmentHead head -> media.head(head);
-      case BasePiece piece -> {
-        if (piece.segment() <= buffer.firstMissingBase()) {
-          connection.fedAtUs = nowUs;
+        if (beat.standing() == Standing.SEATED) {
+          failover.seated();
         }
-        media.base(piece, nowUs);
-        bidding.bidIfLinkChanged(connection, nowUs);
       }
+      case Beat beat -> connection.beat(beat, nowUs);
+      case SegmentHead head -> media.head(head);
+      case BasePiece _ when playing -> bidding.bidIfLinkChanged(connection, nowUs);
       case TilePiece piece -> media.sharp(piece, nowUs);
       case CrowdMap map -> bidding.crowdMap(map.segment(), map.map());
       case Receipt receipt -> {
@@ -113,8 +134,7 @@ final class Receiver {
           listener.saved(receipt.chunk(), nowUs);
         }
       }
-      case Renewed renewed -> ticket = renewed.ticket();
-      case Grant _, Welcome _, Neighbors _, Goodbye _ -> {}
+      default -> {}
     }
   }
 
@@ -123,37 +143,32 @@ final class Receiver {
       throw new BadInputException("site " + welcome.site() + " sent another show's manifest");
     }
     buffer.showLasts(welcome.manifest().segments());
-    checker = new MediaChecker(welcome.manifest(), buffer, listener, config.keepBytes());
-    site = welcome.site();
-    welcomes++;
+    connection.media = new MediaChecker(welcome.manifest(), buffer, listener, config.keepBytes());
+    connection.site = welcome.site();
     connection.fedAtUs = nowUs;
-    failover.welcomed(connection, nowUs);
-    listener.connected(connection.socket, site, nowUs);
-    uploader.resendAll();
-    bidding.restart();
-  }
-
-  private void goodbye(SiteConnection connection, Goodbye goodbye, long nowUs) {
-    switch (goodbye.reason()) {
-      case FULL -> failover.refused(connection, nowUs);
-      case IDLE -> failover.drop(connection, nowUs);
-      case BAD_TICKET -> fail(PlayerException.Kind.BAD_TICKET, goodbye);
-      case UNKNOWN_SHOW -> fail(PlayerException.Kind.UNKNOWN_SHOW, goodbye);
-      case BAD_MESSAGE -> fail(PlayerException.Kind.PROTOCOL, goodbye);
-      case SUPERSEDED -> {
-        // A player that has just started passes its predecessor; one that was playing gives way.
-        if (everSeated && failover.isForeign(goodbye.counter(), connection)) {
-          fail(PlayerException.Kind.SUPERSEDED, goodbye);
-        } else {
-          failover.pass(Math.clamp(goodbye.counter(), 0, Hello.MAX_COUNTER / 2));
-          failover.drop(connection, nowUs);
-        }
-      }
+    if (failover.welcomed(connection, nowUs)) {
+      play(connection, nowUs);
+    }
+    if (connection.state != State.OPENING && !isOwedBase(connection.hello)) {
+      delivered(connection, nowUs);
     }
   }
 
-  private void fail(PlayerException.Kind kind, Goodbye goodbye) {
-    closePlayer.run();
-    listener.failed(new PlayerException(kind, goodbye.cause()));
+  /** A site sends a segment even to a full buffer, if it fits in the spare ones. */
+  private boolean isOwedBase(Hello hello) {
+    int playing = hello.playhead().positionMs() / Grid.SEGMENT_MS;
+    int limit = playing + hello.bufferSegments() + Hello.SPARE_SEGMENTS;
+    return hello.playhead().baseFrom() < Math.min(buffer.segments(), limit);
+  }
+
+  private void play(SiteConnection connection, long nowUs) {
+    site = connection.site;
+    connections++;
+    connection.fedAtUs = nowUs;
+    failover.play(connection, nowUs);
+    meter.beat(connection.beatAtUs);
+    listener.connected(connection.socket, site, nowUs);
+    uploader.resendAll();
+    bidding.restart();
   }
 }

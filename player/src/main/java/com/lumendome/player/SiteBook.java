@@ -16,6 +16,9 @@ final class SiteBook {
   /** A site that failed is tried last for this long, and then like any other. */
   private static final long SUSPECT_US = 5_000_000;
 
+  /** The time doubles, up to this, for a site that fails again within it: one that flaps. */
+  private static final long MAX_SUSPECT_US = 40_000_000;
+
   /** A site that nobody has reported on may have room. */
   private static final int UNKNOWN_ROOM = 1;
 
@@ -24,7 +27,9 @@ final class SiteBook {
 
   private static final class Entry {
     int room = UNKNOWN_ROOM;
+    long fullUntilUs = Long.MIN_VALUE;
     long suspectUntilUs = Long.MIN_VALUE;
+    long suspectForUs;
   }
 
   SiteBook(List<String> addresses) {
@@ -45,12 +50,30 @@ final class SiteBook {
   }
 
   void failed(String address, long nowUs) {
-    entry(address).suspectUntilUs = nowUs + SUSPECT_US;
+    Entry site = entry(address);
+    if (site.suspectUntilUs <= nowUs) {
+      boolean again = site.suspectUntilUs > nowUs - MAX_SUSPECT_US;
+      site.suspectForUs = again ? Math.min(MAX_SUSPECT_US, 2 * site.suspectForUs) : SUSPECT_US;
+    }
+    site.suspectUntilUs = nowUs + site.suspectForUs;
+  }
+
+  /** The site is well, but has no room, so it is the first to be asked as a last resort. */
+  void refused(String address, long nowUs) {
+    entry(address).fullUntilUs = nowUs + SUSPECT_US;
+  }
+
+  boolean isSuspect(String address, long nowUs) {
+    return entry(address).suspectUntilUs > nowUs;
+  }
+
+  int size() {
+    return sites.size();
   }
 
   boolean hasRoom(String address, long nowUs) {
     Entry site = entry(address);
-    return site.room > 0 && site.suspectUntilUs <= nowUs;
+    return site.room > 0 && site.suspectUntilUs <= nowUs && site.fullUntilUs <= nowUs;
   }
 
   /**

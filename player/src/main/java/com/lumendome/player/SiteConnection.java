@@ -1,8 +1,12 @@
 package com.lumendome.player;
 
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Standing;
+import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What the player knows of one connection. */
 final class SiteConnection {
@@ -11,27 +15,64 @@ final class SiteConnection {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Only {@link Connections} changes it. */
+  enum State {
+    /** The site has yet to answer the hello. */
+    OPENING,
+    /** The site has accepted the ticket, and holds neither a place nor a seat for the viewer. */
+    STANDBY,
+    /** Welcomed, but the player has not bid, so the viewer's seat is where it was. */
+    AUTHENTICATED,
+    /** The one that the player bids on. */
+    PLAYING,
+    /** The player has said its last, and waits for the site to close. */
+    LEAVING
+  }
+
   final Dialer.Connection socket;
   final String address;
-  final long counter;
-  final long dialedAtUs;
+  State state = State.OPENING;
+
+  /** The latest hello, which a standby replaces when it starts to play, and when that was sent. */
+  Hello hello;
+
+  long helloAtUs;
+
+  /** The site's id, from its welcome. */
+  String site = "";
+
+  /** Null before the welcome. */
+  @Nullable MediaChecker media;
+
+  /** Of a standby: the ids of the sites that it hears from. */
+  List<String> hears = List.of();
+
+  /** Whether the site has sent base layer, or the player could use none. */
+  boolean delivered;
+
   long heardAtUs;
+  long beatAtUs;
 
   /** When the base layer that the player needs next last grew, or was not needed. */
   long fedAtUs;
 
   long receivedBytes;
+  int badTiles;
 
   private final long[] bidSentAtUs = new long[REMEMBERED_BIDS];
   private int bids;
   private long cutOffSinceUs = NEVER;
   private boolean askedToLeave;
 
-  SiteConnection(Dialer.Connection socket, String address, long counter, long nowUs) {
+  SiteConnection(Dialer.Connection socket, String address, Hello hello, long nowUs) {
     this.socket = socket;
     this.address = address;
-    this.counter = counter;
-    this.dialedAtUs = nowUs;
+    this.hello = hello;
+    this.helloAtUs = nowUs;
+  }
+
+  boolean asksToStandBy() {
+    return hello.can(Ability.STANDBY) && media == null;
   }
 
   int nextBid(long nowUs) {
@@ -42,6 +83,7 @@ final class SiteConnection {
 
   /** Returns the round trip that the beat shows, if it echoes a recent bid. */
   OptionalLong beat(Beat beat, long nowUs) {
+    beatAtUs = nowUs;
     cutOffSinceUs = beat.standing() == Standing.CUT_OFF ? Math.min(cutOffSinceUs, nowUs) : NEVER;
     askedToLeave = beat.leave();
     if (beat.echo() < Math.max(1, bids - REMEMBERED_BIDS + 1) || beat.echo() > bids) {

@@ -102,6 +102,12 @@ final class TileBuffer {
     return currentReadyAtUs;
   }
 
+  /** The same for the segment after it. */
+  long nextReadyAtUs() {
+    Segment next = held(current + 1);
+    return next == null ? Long.MAX_VALUE : next.readyAtUs;
+  }
+
   /** The best tile for each position; null if the playhead's segment is not held. */
   @Nullable List<Tile> displayable(long nowUs) {
     finishDecoding(nowUs);

@@ -14,10 +14,10 @@ class DialBudgetTest {
     budget.observe(false, 500_000);
 
     budget.observe(true, 1_499_999);
-    assertThat(budget.allows(1_499_999)).isFalse();
+    assertThat(budget.allows(3, 1_499_999)).isFalse();
     budget.observe(true, 1_500_000);
     budget.spend(1_500_000);
     budget.spend(1_500_000);
-    assertThat(budget.allows(1_500_000)).isTrue();
+    assertThat(budget.allows(3, 1_500_000)).isTrue();
   }
 }

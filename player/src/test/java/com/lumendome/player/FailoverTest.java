@@ -1,5 +1,6 @@
 package com.lumendome.player;
 
+import static com.lumendome.player.PlayerRig.playing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.player.PlayerRig.Socket;
@@ -23,17 +24,97 @@ class FailoverTest {
   private final Socket home = rig.last();
 
   @Test
-  void silenceIsNoticedAt430Ms() {
+  void silenceIsNoticedAt400Ms() {
     home.beating = false;
-    rig.runTo(3_420);
+    rig.runTo(3_390);
     assertThat(rig.sockets).hasSize(1);
-    rig.runTo(3_430);
+    rig.runTo(3_400);
     assertThat(rig.last().address).isEqualTo("near");
     assertThat(rig.last().hello.need()).isEqualTo(Need.DISPLACED);
     assertThat(rig.last().hello.playhead().baseFrom()).isEqualTo(10);
-    assertThat(home.open).isTrue();
     rig.last().welcome();
+    assertThat(home.open).isTrue();
+    assertThat(rig.last().sent).isEmpty();
+    rig.last().base(10, 11);
     assertThat(home.open).isFalse();
+    assertThat(rig.last().sent(Bid.class)).hasSize(1);
+  }
+
+  @Test
+  void aSiteThatWelcomesAndSendsNothingDoesNotEndTheSearch() {
+    PlayerRig rig = playing(1, new Neighbor("a", 9), new Neighbor("b", 9));
+    rig.player.closed(rig.last(), rig.nowUs);
+    Socket empty = rig.last().welcome();
+    rig.runTo(3_390);
+    assertThat(rig.last()).isSameAs(empty);
+    rig.runTo(3_400);
+    rig.last().say(FULL);
+    rig.runTo(3_410);
+    rig.player.closed(rig.last(), rig.nowUs);
+    rig.runTo(3_520);
+
+    assertThat(rig.last().hello.need()).isEqualTo(Need.LAST_RESORT);
+    assertThat(rig.last().address).isNotIn(empty.address, "home");
+    rig.last().welcome().base(10, 11);
+    assertThat(empty.open).isFalse();
+  }
+
+  @Test
+  void aViewerThatHoldsTheEndOfTheShowNeedsOnlyAWelcome() {
+    rig.player.seek(38_000_000, 0, rig.nowUs);
+    home.base(38, 40).beating = false;
+    rig.runTo(3_400);
+    rig.last().welcome();
+
+    assertThat(home.open).isFalse();
+  }
+
+  @Test
+  void aNewcomerHasDialedFiveSitesInTimeForItsStart() {
+    PlayerRig joining = new PlayerRig(1, "home", "a", "b", "c", "d");
+    joining.runTo(1_400);
+
+    assertThat(joining.sockets).extracting(it -> it.address).containsOnly("home", "a", "b", "c", "d");
+  }
+
+  @Test
+  void aDrainedViewerDoesNotMoveToASiteThatIsDrainedToo() {
+    home.leave = true;
+    rig.runTo(3_010);
+    Socket near = rig.last().welcome();
+    near.leave = true;
+    rig.runTo(3_020);
+    near.base(10, 11);
+    rig.runTo(8_000);
+
+    assertThat(near.open).isFalse();
+    assertThat(home.open).isTrue();
+    assertThat(rig.sockets).hasSize(2);
+  }
+
+  @Test
+  void aSiteThatKeepsSendingBadSharpTilesIsLeft() {
+    for (int tile = 0; tile < 8; tile++) {
+      assertThat(rig.sockets).hasSize(1);
+      home.say(new TinyShow(2).sharp(2, tile, 3));
+      rig.runTo(3_010 + 10 * tile);
+    }
+
+    assertThat(rig.last().address).isEqualTo("near");
+  }
+
+  @Test
+  void troubleIsToldOnlyWhileNoSiteServes() {
+    home.beating = false;
+    rig.runTo(5_000);
+    assertThat(rig.player.trouble(rig.nowUs)).isEmpty();
+    rig.runTo(6_000);
+    assertThat(rig.player.trouble(rig.nowUs)).hasValue("no site answers");
+    rig.player.closed(rig.last(), "HTTP 502", rig.nowUs);
+    assertThat(rig.player.trouble(rig.nowUs).orElseThrow()).endsWith(": HTTP 502");
+    home.beating = true;
+    rig.runTo(6_010);
+    assertThat(rig.player.trouble(rig.nowUs)).isEmpty();
   }
 
   @Test
@@ -48,7 +129,7 @@ class FailoverTest {
   @Test
   void aPlayerThatIsAlwaysBehindStillLeavesADeadSite() {
     home.beating = false;
-    for (int ms = 3_010; ms <= 4_030; ms += 10) {
+    for (int ms = 3_010; ms <= 4_000; ms += 10) {
       assertThat(rig.sockets).hasSize(1);
       rig.player.heldUp(5_000_000, ms * 1_000L);
       rig.runTo(ms);
@@ -60,7 +141,7 @@ class FailoverTest {
   @Test
   void aPlayerThatIsBehindGivesItsHandshakeLonger() {
     PlayerRig joining = new PlayerRig(1, "home", "near");
-    for (int ms = 10; ms <= 1_400; ms += 10) {
+    for (int ms = 10; ms <= 1_300; ms += 10) {
       assertThat(joining.sockets).hasSize(1);
       joining.player.heldUp(200_000, ms * 1_000L);
       joining.runTo(ms);
@@ -101,6 +182,7 @@ class FailoverTest {
     rig.runTo(3_600);
     home.beating = true;
     rig.runTo(3_620);
+    rig.last().welcome().base(10, 11);
     assertThat(rig.last().open).isFalse();
     assertThat(home.open).isTrue();
   }
@@ -163,22 +245,22 @@ class FailoverTest {
   }
 
   @Test
-  void sitesThatAreTooBusyToAnswerAreDialedOnceInThreeSeconds() {
+  void sitesThatAreTooBusyToAnswerAreDialedOnceEachAndThenOneInThreeSeconds() {
     home.say(
         new SiteMessage.Neighbors(
             Stream.of("a", "b", "c", "d").map(site -> new Neighbor(site, 9)).toList()));
     home.beating = false;
     rig.runTo(6_000);
-    assertThat(rig.sockets).hasSize(1 + 3);
+    assertThat(rig.sockets).extracting(it -> it.address).hasSize(1 + 6).containsOnlyOnce("a", "b", "c", "d", "near");
     rig.runTo(17_000);
-    assertThat(rig.sockets).hasSize(1 + 3 + 4);
+    assertThat(rig.sockets).hasSize(1 + 6 + 4);
   }
 
   @Test
   void aViewerDriftsHomeOnceHomeHasRoom() {
     rig.player.closed(home, rig.nowUs);
     rig.player.pause(rig.nowUs);
-    Socket near = rig.last().welcome().say(new Neighbors(List.of(new Neighbor("home", 0))));
+    Socket near = rig.last().welcome().base(10, 11).say(new Neighbors(List.of(new Neighbor("home", 0))));
     rig.runTo(40_000);
     assertThat(rig.sockets).hasSize(2);
     near.say(new Neighbors(List.of(new Neighbor("home", 100))));
@@ -196,6 +278,15 @@ class FailoverTest {
   }
 
   @Test
+  void aCounterThatWasSpentElsewhereDoesNotHideANewerPlayer() {
+    home.beating = false;
+    rig.runTo(3_400);
+    home.say(new Goodbye(Reason.SUPERSEDED, rig.last().hello.counter(), "newer"));
+
+    assertThat(rig.failures).hasSize(1);
+  }
+
+  @Test
   void aSeatedPlayerGivesWayToAnother() {
     home.say(new Goodbye(Reason.SUPERSEDED, 2, "newer"));
     rig.runTo(5_000);
@@ -203,13 +294,5 @@ class FailoverTest {
         .extracting(PlayerException::kind)
         .containsExactly(PlayerException.Kind.SUPERSEDED);
     assertThat(rig.sockets).hasSize(1);
-  }
-
-  /** A player at 3 s, with ten segments in hand. */
-  private static PlayerRig playing(long seed, Neighbor... neighbors) {
-    PlayerRig rig = new PlayerRig(seed, "home");
-    rig.last().welcome().base(0, 10).say(new Neighbors(List.of(neighbors)));
-    rig.runTo(3_000);
-    return rig;
   }
 }

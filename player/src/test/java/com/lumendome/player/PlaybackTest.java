@@ -141,6 +141,41 @@ class PlaybackTest {
   }
 
   @Test
+  void aSeekIntoASegmentWaitsForTheNextOneToo() {
+    site.welcome().base(0, 5);
+    rig.runTo(2_500);
+    rig.player.seek(20_950_000, 0, rig.nowUs);
+    site.base(20, 21);
+    rig.runTo(2_900);
+    assertThat(rig.frame()).isNull();
+    site.base(21, 22);
+    rig.runTo(3_030);
+    assertThat(rig.frame().positionUs()).isEqualTo(21_050_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+  }
+
+  @Test
+  void aSeekIntoTheLastSegmentWaitsForNoOther() {
+    site.welcome();
+    rig.player.seek(39_500_000, 0, rig.nowUs);
+    site.base(39, 40);
+    rig.runTo(530);
+    assertThat(rig.player.ended()).isTrue();
+  }
+
+  @Test
+  void aPlayerThatWasFrozenGoesOnFromWhereItWas() {
+    site.welcome().base(0, 10);
+    rig.runTo(2_500);
+    int epoch = site.sent(Bid.class).getLast().playhead().epoch();
+    rig.nowUs += 15_000_000;
+    rig.runTo(17_610);
+    assertThat(rig.frame().positionUs()).isEqualTo(600_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+    assertThat(site.sent(Bid.class).getLast().playhead().epoch()).isNotEqualTo(epoch);
+  }
+
+  @Test
   void aPausedViewerBidsForNothingAndResumesWithNoGap() {
     site.welcome().base(0, 10);
     rig.runTo(2_500);

@@ -6,18 +6,26 @@ import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
+import com.lumendome.protocol.SiteMessage.Neighbor;
+import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /** A player whose sites are played by the test. Its show is due on screen at 2 s. */
 final class PlayerRig implements Dialer, PlayerListener {
   static final TinyShow SHOW = new TinyShow(1);
 
   final List<Socket> sockets = new ArrayList<>();
+
+  /** The connections that were dialed to stand by, which are not among {@link #sockets}. */
+  final List<Socket> standbys = new ArrayList<>();
+
   final List<Digest> saved = new ArrayList<>();
   final List<PlayerException> failures = new ArrayList<>();
   final Player player;
@@ -33,6 +41,11 @@ final class PlayerRig implements Dialer, PlayerListener {
     Standing standing = Standing.SEATED;
     boolean leave;
 
+    /** What a standby answers to each question; null for no answer. */
+    Ready ready;
+
+    private boolean asked;
+
     Socket(String address, Hello hello) {
       this.address = address;
       this.hello = hello;
@@ -41,6 +54,11 @@ final class PlayerRig implements Dialer, PlayerListener {
     Socket welcome() {
       beating = true;
       return say(new Welcome(address, 1, SHOW.catalog.manifest()));
+    }
+
+    Socket standBy(String... hears) {
+      ready = new Ready(100, List.of(hears));
+      return say(ready);
     }
 
     Socket base(int from, int until) {
@@ -62,6 +80,7 @@ final class PlayerRig implements Dialer, PlayerListener {
     @Override
     public void send(ViewerMessage message) {
       sent.add(message);
+      asked |= message instanceof ViewerMessage.Ask;
     }
 
     @Override
@@ -77,6 +96,14 @@ final class PlayerRig implements Dialer, PlayerListener {
     player.tick(0);
   }
 
+  /** A player at 3 s, with ten segments in hand. */
+  static PlayerRig playing(long seed, Neighbor... neighbors) {
+    PlayerRig rig = new PlayerRig(seed, "home");
+    rig.last().welcome().base(0, 10).say(new Neighbors(List.of(neighbors)));
+    rig.runTo(3_000);
+    return rig;
+  }
+
   Socket last() {
     return sockets.getLast();
   }
@@ -84,9 +111,13 @@ final class PlayerRig implements Dialer, PlayerListener {
   void runTo(int ms) {
     while (nowUs < ms * 1_000L) {
       nowUs += 10_000;
-      for (Socket socket : List.copyOf(sockets)) {
+      for (Socket socket : Stream.concat(sockets.stream(), standbys.stream()).toList()) {
         if (socket.beating && socket.open) {
           socket.say(new Beat(nowUs, 0, 0, socket.standing, socket.leave));
+        }
+        if (socket.asked && socket.ready != null && socket.open) {
+          socket.asked = false;
+          socket.say(socket.ready);
         }
       }
       player.pose(pose, nowUs);
@@ -99,8 +130,9 @@ final class PlayerRig implements Dialer, PlayerListener {
 
   @Override
   public Connection dial(String address, String ticket, Hello hello) {
-    sockets.add(new Socket(address, hello));
-    return last();
+    Socket socket = new Socket(address, hello);
+    (hello.counter() == 0 ? standbys : sockets).add(socket);
+    return socket;
   }
 
   @Override

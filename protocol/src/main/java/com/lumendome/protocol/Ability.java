@@ -13,7 +13,7 @@ import java.util.Set;
  * lower case, and a site sends it nothing that it has not asked for in this way.
  */
 public enum Ability {
-  /** It can keep a connection ready without playing on it. */
+  /** This connection is to be held ready, until the client starts to play on it. */
   STANDBY,
   ;
 

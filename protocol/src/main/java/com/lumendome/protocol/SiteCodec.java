@@ -18,6 +18,7 @@ import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Outcome;
+import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.Renewed;
@@ -28,6 +29,7 @@ import com.lumendome.protocol.SiteMessage.Welcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The wire format of what a site sends. Decoding throws {@link BadInputException}.
@@ -45,6 +47,7 @@ import java.util.List;
  * receipt      10 | chunk digest | outcome u8
  * renewed      11 | ticket text
  * goodbye      12 | reason u8 | counter u64 | cause text
+ * ready        13 | room u32 | count u8 | site text...
  * </pre>
  */
 public final class SiteCodec {
@@ -71,6 +74,7 @@ public final class SiteCodec {
   private static final byte RECEIPT = 10;
   private static final byte RENEWED = 11;
   private static final byte GOODBYE = 12;
+  private static final byte READY = 13;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -149,6 +153,10 @@ public final class SiteCodec {
           out.putInt(site.room());
         }
       }
+      case Ready ready -> {
+        out.put(READY).putInt(ready.room()).put((byte) ready.hears().size());
+        ready.hears().forEach(site -> Wire.putText(out, site));
+      }
       case Receipt receipt ->
           Wire.putChoice(receipt.chunk().write(out.put(RECEIPT)), OUTCOMES, receipt.outcome());
       case Renewed renewed -> Wire.putText(out.put(RENEWED), renewed.ticket());
@@ -186,6 +194,7 @@ public final class SiteCodec {
       case TILE_PIECE -> tilePiece(in);
       case CROWD_MAP -> new CrowdMap(segment(in), Wire.rest(in));
       case NEIGHBORS -> neighbors(in);
+      case READY -> ready(in);
       case RECEIPT -> new Receipt(Digest.read(in), Wire.choice(in, OUTCOMES, "outcome"));
       case RENEWED -> new Renewed(Wire.text(in));
       case GOODBYE -> new Goodbye(Wire.choice(in, REASONS, "reason"), in.getLong(), Wire.text(in));
@@ -226,6 +235,12 @@ public final class SiteCodec {
           new Neighbor(Wire.text(in), Wire.inRange(in.getInt(), 0, Integer.MAX_VALUE, "room")));
     }
     return new Neighbors(sites);
+  }
+
+  private static Ready ready(ByteBuffer in) {
+    int room = Wire.inRange(in.getInt(), 0, Integer.MAX_VALUE, "room");
+    int count = Wire.inRange(Wire.u8(in), 0, Ready.MAX, "number of sites");
+    return new Ready(room, Stream.generate(() -> Wire.text(in)).limit(count).toList());
   }
 
   private static int segment(ByteBuffer in) {

@@ -89,6 +89,16 @@ public sealed interface SiteMessage {
    */
   record Neighbor(String address, int room) {}
 
+  /**
+   * Tells a standby connection how things stand: at first, when it asks, and at each change.
+   *
+   * @param room as for a {@link Neighbor}
+   * @param hears the ids of this site and of those that have just spoken to it
+   */
+  record Ready(int room, List<String> hears) implements SiteMessage {
+    public static final int MAX = 64;
+  }
+
   /** Answers an upload. */
   record Receipt(Digest chunk, Outcome outcome) implements SiteMessage {}
 

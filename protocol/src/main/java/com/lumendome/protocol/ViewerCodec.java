@@ -6,7 +6,9 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.ViewerMessage.Ask;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Start;
 import com.lumendome.protocol.ViewerMessage.Upload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +24,8 @@ import java.util.List;
  * bid       1 | number u32 | urgent u8 | playhead | link | max level u8 | yaw i16 | pitch i16
  *             | count u8 | windows
  * upload    2 | trace chunk
+ * ask       3
+ * start     4 | hello | abilities text
  *
  * playhead  epoch u32 | position u32 | wait i32 | base from u32
  * link      rate u32 | round trip u16 | received u64
@@ -36,8 +40,11 @@ public final class ViewerCodec {
 
   private static final byte BID = 1;
   private static final byte UPLOAD = 2;
+  private static final byte ASK = 3;
+  private static final byte START = 4;
   private static final int MASK_BYTES = TILES / Byte.SIZE;
   private static final int STATE_BYTES = 16 + 14;
+  private static final int HELLO_BYTES = 18 + STATE_BYTES;
   private static final List<Need> NEEDS = List.of(Need.NEWCOMER, Need.DISPLACED, Need.LAST_RESORT);
 
   private ViewerCodec() {}
@@ -49,10 +56,7 @@ public final class ViewerCodec {
   }
 
   public static String encodeHello(Hello hello) {
-    ByteBuffer out = ByteBuffer.allocate(18 + STATE_BYTES);
-    out.putLong(hello.counter()).putLong(hello.nonce());
-    Wire.putChoice(out, NEEDS, hello.need());
-    putState(out.put((byte) hello.bufferSegments()), hello.playhead(), hello.link());
+    ByteBuffer out = putHello(ByteBuffer.allocate(HELLO_BYTES), hello);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.array());
   }
 
@@ -63,21 +67,14 @@ public final class ViewerCodec {
     } catch (IllegalArgumentException e) {
       throw new BadInputException("the hello is not base64url", e);
     }
-    return Wire.readAll(
-        ByteBuffer.wrap(bytes),
-        in ->
-            new Hello(
-                in.getLong(),
-                in.getLong(),
-                Wire.choice(in, NEEDS, "need"),
-                Wire.u8(in),
-                playhead(in),
-                link(in)));
+    return Wire.readAll(ByteBuffer.wrap(bytes), ViewerCodec::hello);
   }
 
   public static byte[] encode(ViewerMessage message) {
     return switch (message) {
       case Bid bid -> encodeBid(bid);
+      case Ask _ -> new byte[] {ASK};
+      case Start start -> encodeStart(start.hello());
       case Upload(byte[] chunk) ->
           ByteBuffer.allocate(1 + chunk.length).put(UPLOAD).put(chunk).array();
     };
@@ -92,9 +89,30 @@ public final class ViewerCodec {
           return switch (type) {
             case BID -> bid(in);
             case UPLOAD -> upload(in);
+            case ASK -> new Ask();
+            case START -> new Start(hello(in).with(Ability.parse(Wire.text(in))));
             default -> throw new BadInputException("message type " + type + " is not known");
           };
         });
+  }
+
+  private static ByteBuffer putHello(ByteBuffer out, Hello hello) {
+    out.putLong(hello.counter()).putLong(hello.nonce());
+    Wire.putChoice(out, NEEDS, hello.need());
+    putState(out.put((byte) hello.bufferSegments()), hello.playhead(), hello.link());
+    return out;
+  }
+
+  private static Hello hello(ByteBuffer in) {
+    return new Hello(
+        in.getLong(), in.getLong(), Wire.choice(in, NEEDS, "need"), Wire.u8(in), playhead(in), link(in));
+  }
+
+  private static byte[] encodeStart(Hello hello) {
+    String words = Ability.words(hello.abilities());
+    ByteBuffer out = ByteBuffer.allocate(3 + HELLO_BYTES + words.length());
+    Wire.putText(putHello(out.put(START), hello), words);
+    return out.array();
   }
 
   private static byte[] encodeBid(Bid bid) {

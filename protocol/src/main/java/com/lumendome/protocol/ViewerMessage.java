@@ -45,6 +45,12 @@ public sealed interface ViewerMessage {
     }
   }
 
+  /** A standby's sign of life, which the site answers with {@link SiteMessage.Ready}. */
+  record Ask() implements ViewerMessage {}
+
+  /** Turns a standby into a connection like any other, as if it had just come with this hello. */
+  record Start(Hello hello) implements ViewerMessage {}
+
   /** An encoded {@link com.lumendome.media.TraceChunk}, to be answered by a receipt. */
   record Upload(byte[] chunk) implements ViewerMessage {}
 }

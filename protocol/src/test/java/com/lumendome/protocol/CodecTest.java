@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,7 @@ class CodecTest {
         new Neighbors(List.of(new Neighbor("wss://a:1", 400))),
         new Receipt(DIGEST, Outcome.RETRY),
         new Renewed("a.b.c"),
+        new SiteMessage.Ready(7, List.of("sité", "s2")),
         new Goodbye(Reason.SUPERSEDED, 12, "newer"));
   }
 
@@ -108,6 +110,14 @@ class CodecTest {
     Hello hello = new Hello(7, -1, Hello.Need.DISPLACED, 10, PLAYHEAD, LINK);
     assertThat(ViewerCodec.encodeHello(hello)).matches("[A-Za-z0-9_-]{64}");
     assertThat(ViewerCodec.decodeHello(ViewerCodec.encodeHello(hello))).isEqualTo(hello);
+  }
+
+  @Test
+  void aStandbysMessagesSurviveTheWire() {
+    Hello hello = new Hello(7, -1, Hello.Need.DISPLACED, 10, PLAYHEAD, LINK, Set.of(Ability.values()));
+    for (ViewerMessage message : List.of(new ViewerMessage.Ask(), new ViewerMessage.Start(hello))) {
+      assertThat(ViewerCodec.decode(ByteBuffer.wrap(ViewerCodec.encode(message)))).isEqualTo(message);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ final class SiteMeters {
       Map.of(
           "viewers", SiteStatus::viewers,
           "seated", SiteStatus::seated,
+          "standbys", SiteStatus::standbys,
           "capacity", SiteStatus::capacity,
           "draining", status -> status.draining() ? 1 : 0,
           "link.rate", SiteStatus::linkRate,
@@ -27,6 +28,7 @@ final class SiteMeters {
       Map.of(
           "base.misses", SiteStatus::baseMisses,
           "refused", SiteStatus::refused,
+          "refused.standbys", SiteStatus::refusedStandbys,
           "dropped.tiles", SiteStatus::droppedTiles,
           "short.ticks", SiteStatus::shortTicks);
 

@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One viewer's connection to a site. Only the site looks inside. */
 public final class Session {
+  /** Two bids are missing after this, so the session may be one that its player has lost. */
+  private static final long LIVE_US = 1_000_000;
+
   final String viewer;
   final Digest show;
   final Hello hello;
+  final ViewerLink link;
   final Outbox outbox;
   final Pacer pacer;
   final MissWatch misses;
@@ -26,6 +30,9 @@ public final class Session {
 
   /** Null until the first bid. */
   @Nullable Seat seat;
+
+  /** What a standby has become, once the viewer has started to play on it. */
+  @Nullable Session started;
 
   @Nullable Bid bid;
   Place place;
@@ -48,6 +55,7 @@ public final class Session {
     this.viewer = viewer;
     this.show = show;
     this.hello = hello;
+    this.link = link;
     this.pacer = new Pacer(byteScale, nowUs);
     this.outbox = new Outbox(link, budget, pacer);
     this.playhead = hello.playhead();
@@ -56,6 +64,10 @@ public final class Session {
     this.bidAtUs = nowUs;
     clock.report(playhead, hello.link(), nowUs);
     pacer.report(hello.link(), nowUs);
+  }
+
+  Session inUse() {
+    return started == null ? this : started;
   }
 
   void take(Bid latest, long nowUs) {
@@ -98,7 +110,11 @@ public final class Session {
     return bid == null ? Pose.FRONT : bid.pose();
   }
 
-  boolean outranks(Hello other) {
+  /** A session that is playing is never displaced by a player that is paused. */
+  boolean outranks(Hello other, long nowUs) {
+    if (other.playhead().paused() && !playhead.paused() && clock.silentUs(nowUs) < LIVE_US) {
+      return true;
+    }
     return hello.counter() != other.counter()
         ? hello.counter() > other.counter()
         : hello.nonce() >= other.nonce();

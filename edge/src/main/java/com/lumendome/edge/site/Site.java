@@ -4,6 +4,7 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.media.Digest;
 import com.lumendome.node.PeerMachine;
 import com.lumendome.node.Peers;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -49,6 +50,7 @@ public final class Site implements PeerMachine {
   private final Dispatch dispatch;
   private final NeighborWatch watch;
   private final BaseRates baseRates;
+  private final Standbys standbys;
   private final CpuLimit cpu = new CpuLimit();
   private final OwnCondition condition = new OwnCondition();
   private final DrainGrace grace = new DrainGrace();
@@ -74,13 +76,18 @@ public final class Site implements PeerMachine {
     baseRates = new BaseRates(ports.library(), config.byteScale());
     clearing = new Clearing(budget, ports.allocator(), cpu);
     dispatch = new Dispatch(budget, ports.log(), neighborhood, traces);
+    standbys = new Standbys(config.id(), this::room);
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
   public Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs) {
     Session session = new Session(viewer, show, hello, link, budget, config.byteScale(), nowUs);
+    if (hello.can(Ability.STANDBY)) {
+      standbys.add(session, nowUs);
+      return session;
+    }
     Session other = roster.of(viewer);
-    if (other != null && other.outranks(hello)) {
+    if (other != null && other.outranks(hello, nowUs)) {
       roster.dismiss(session, superseded(other.hello.counter()));
     } else if (other != null) {
       roster.dismiss(other, superseded(hello.counter()));
@@ -92,17 +99,25 @@ public final class Site implements PeerMachine {
     return session;
   }
 
-  public void receive(Session session, ViewerMessage message, long nowUs) {
+  public void receive(Session opened, ViewerMessage message, long nowUs) {
+    Session session = opened.inUse();
     if (!session.open) {
       return;
     }
+    if (session.hello.can(Ability.STANDBY)) {
+      standbys.receive(session, message, this::open, nowUs);
+      return;
+    }
     switch (message) {
+      case ViewerMessage.Ask _, ViewerMessage.Start _ ->
+          roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "this is no standby"));
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
       case Bid bid -> {
-        if (session.seat == null) {
+        // A paused player buys nothing, and must not take the seat from one that plays.
+        if (session.seat == null && !bid.playhead().paused()) {
           session.seat =
               seats.claim(session.viewer, session.hello.counter(), session.hello.nonce(), nowUs);
         }
@@ -113,12 +128,13 @@ public final class Site implements PeerMachine {
 
   /** The connection has ended. */
   public void closed(Session session) {
-    roster.end(session);
+    standbys.end(session);
+    roster.end(session.inUse());
   }
 
   /** Adds a message to the viewer's next burst. */
   public void send(Session session, SiteMessage message) {
-    session.outbox.addNotice(message);
+    session.inUse().outbox.addNotice(message);
   }
 
   /** From now on, turns newcomers away and asks its viewers, a few at a time, to move. */
@@ -160,8 +176,8 @@ public final class Site implements PeerMachine {
       watch.receive(from, SiteReport.decode(message), nowUs);
     } else if (Neighborhood.isGossip(message)) {
       watch.gossiped(from, nowUs);
-      int room = draining || cutOff ? 0 : admission.room();
-      neighborhood.receive(from, message, room, nowUs);
+      standbys.heard(from, nowUs);
+      neighborhood.receive(from, message, room(), nowUs);
     }
   }
 
@@ -182,6 +198,7 @@ public final class Site implements PeerMachine {
     grace.tick(
         draining && watch.roomForDisplaced(nowUs), roster.size() * TICK_US / DRAIN_STEP, nowUs);
     admission.review(nowUs);
+    standbys.tick(nowUs);
     reviewSessions(nowUs);
     List<Stream> streams = roster.streams();
     baseRates.tick(streams, nowUs);
@@ -206,8 +223,15 @@ public final class Site implements PeerMachine {
         refused,
         clearing.droppedTiles(),
         cpu.shortTicks(),
+        standbys.size(),
+        standbys.refused(),
         Heatmaps.gaze(streams),
         Heatmaps.levels(streams));
+  }
+
+  /** How many more displaced viewers the site offers to take. */
+  private int room() {
+    return draining || cutOff ? 0 : admission.room();
   }
 
   private void admit(Session session, long nowUs) {

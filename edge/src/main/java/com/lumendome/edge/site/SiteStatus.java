@@ -7,6 +7,7 @@ package com.lumendome.edge.site;
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer was still unsent at its deadline, since the start
  * @param shortTicks ticks that sold less than the link, because CPU was short
+ * @param standbys connections that viewers of other sites hold ready here
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that have bid to see it now; 0 if none has
  */
@@ -24,5 +25,7 @@ public record SiteStatus(
     long refused,
     long droppedTiles,
     long shortTicks,
+    int standbys,
+    long refusedStandbys,
     int[] gaze,
     float[] levels) {}

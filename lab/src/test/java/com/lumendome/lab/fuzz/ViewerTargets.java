@@ -20,6 +20,7 @@ import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
 import com.lumendome.player.PlayerListener;
 import com.lumendome.player.predict.CalibratedPredictor;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
@@ -33,6 +34,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +75,7 @@ final class ViewerTargets {
     Arrays.fill(shares, 30, 34, 0.25f);
     List<Window> windows = List.of(Window.of(2_500, 500, shares), Window.of(3_000, 1_000, shares));
     ViewerMessage bid = new ViewerMessage.Bid(1, true, playhead, link, 5, Pose.FRONT, windows);
+    ViewerMessage start = new ViewerMessage.Start(ViewerCodec.decodeHello(hello).with(Set.of(Ability.values())));
     Surge surge = new Surge(200_000, 500_000, 120, 10, 200, 0, 0.5, 0.8);
     byte[] map = new CrowdMap(shares, List.of(surge)).encode(0);
     return List.of(
@@ -83,7 +86,7 @@ final class ViewerTargets {
             input -> ViewerCodec.decodeHello(new String(input, UTF_8))),
         new Target(
             "viewer-message",
-            List.of(ViewerCodec.encode(bid), ViewerCodec.encode(new ViewerMessage.Upload(CHUNK))),
+            Stream.of(bid, new ViewerMessage.Upload(CHUNK), new ViewerMessage.Ask(), start).map(ViewerCodec::encode).toList(),
             input ->
                 ViewerCodec.decode(
                     ByteBuffer.wrap(
@@ -123,6 +126,7 @@ final class ViewerTargets {
             new SiteMessage.Neighbors(List.of(new SiteMessage.Neighbor("wss://s2:7443", 40))),
             new SiteMessage.Receipt(Digest.of(CHUNK), SiteMessage.Outcome.SAVED),
             new SiteMessage.Renewed("a.b.c"),
+            new SiteMessage.Ready(40, List.of("s2", "s1")),
             new SiteMessage.Goodbye(SiteMessage.Reason.SUPERSEDED, 4, "there is a newer one"))
         .map(ViewerTargets::encode)
         .toList();

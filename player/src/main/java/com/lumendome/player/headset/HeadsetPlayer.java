@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +43,22 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final CompletableFuture<Boolean> saved = new CompletableFuture<>();
   private final HttpClient client;
   private final boolean plainAllowed;
+  private final AtomicLong seeksAsked = new AtomicLong();
 
   // Owned by the player's thread.
   private final Player player;
   private boolean finishing;
+  private long seeksDone;
 
   private volatile Snapshot snapshot;
   private volatile @Nullable PlayerException failure;
-  private volatile @Nullable String trouble;
 
-  private record Snapshot(Optional<Frame> frame, PlayerStats stats, boolean ended) {}
+  /**
+   * What the player's thread last published.
+   *
+   * @param seeks how many seeks it had carried out
+   */
+  private record Snapshot(Optional<Frame> frame, PlayerStats stats, boolean ended, Optional<String> trouble, long seeks) {}
 
   HeadsetPlayer(Viewing viewing) {
     PlayerConfig config =
@@ -63,7 +70,7 @@ public final class HeadsetPlayer implements AutoCloseable {
             true,
             viewing.uploadTrace);
     Wiring wiring = new Wiring();
-    long startAtUs = nowUs() + micros(viewing.delay);
+    long startAtUs = nowUs() + Math.clamp(micros(viewing.delay), 0, Long.MAX_VALUE / 4);
     player =
         new Player(
             config,
@@ -73,10 +80,13 @@ public final class HeadsetPlayer implements AutoCloseable {
             new SecureRandom(),
             micros(viewing.position),
             startAtUs);
-    snapshot = new Snapshot(Optional.empty(), player.stats(), false);
+    snapshot = new Snapshot(Optional.empty(), player.stats(), false, Optional.empty(), 0);
     plainAllowed = viewing.sites.getFirst().startsWith("ws:");
     HttpClient.Builder builder = HttpClient.newBuilder();
     client = (viewing.tls == null ? builder : builder.sslContext(viewing.tls)).build();
+    if (viewing.delay.isNegative()) {
+      seek(viewing.position.minus(viewing.delay));
+    }
     thread.scheduleWithFixedDelay(this::cycle, 0, CYCLE_US, TimeUnit.MICROSECONDS);
   }
 
@@ -102,17 +112,19 @@ public final class HeadsetPlayer implements AutoCloseable {
     return snapshot.frame();
   }
 
+  /** False from the moment of a {@link #seek}, unless that turns out to lie past the end. */
   public boolean ended() {
-    return snapshot.ended();
+    Snapshot latest = snapshot;
+    return latest.ended() && latest.seeks() == seeksAsked.get();
   }
 
   public PlayerStats stats() {
     return snapshot.stats();
   }
 
-  /** Why the last connection failed, until the player has another. It keeps trying meanwhile. */
+  /** Why no site serves the player, until one does. It keeps trying meanwhile. */
   public Optional<String> trouble() {
-    return Optional.ofNullable(trouble);
+    return snapshot.trouble();
   }
 
   public void pause() {
@@ -128,7 +140,11 @@ public final class HeadsetPlayer implements AutoCloseable {
     if (position.isNegative() || position.toSeconds() > Playhead.MAX_POSITION_MS / 1_000 - 1) {
       throw new BadInputException("no show has a position of " + position.toSeconds() + " s");
     }
-    post(nowUs -> player.seek(micros(position), nowUs, nowUs));
+    seeksAsked.incrementAndGet();
+    post(nowUs -> {
+      player.seek(micros(position), nowUs, nowUs);
+      seeksDone++;
+    });
   }
 
   /** Waits up to two seconds for the last of the trace to be saved, then disconnects. */
@@ -154,7 +170,7 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.pose(pose, nowUs);
     }
     snapshot =
-        new Snapshot(Optional.ofNullable(player.frame(nowUs)), player.stats(), player.ended());
+        new Snapshot(Optional.ofNullable(player.frame(nowUs)), player.stats(), player.ended(), player.trouble(nowUs), seeksDone);
     if (finishing && (player.uploadsPending() == 0 || failure != null)) {
       saved.complete(true);
     }
@@ -187,7 +203,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     public Connection dial(String address, String ticket, Hello hello) {
       SiteSocket socket = new SiteSocket(thread, this);
       // Neighbors' addresses come from a site, which must not talk the player out of TLS.
-      if (Viewing.isAddress(address) && (plainAllowed || address.startsWith("wss:"))) {
+      if (Viewing.isAddress(address) && Viewing.isPrivate(address) && (plainAllowed || address.startsWith("wss:"))) {
         URI uri = URI.create(address + ViewerCodec.target(URLEncoder.encode(ticket, UTF_8), hello));
         socket.connect(client.newWebSocketBuilder().connectTimeout(CONNECT_TIMEOUT), uri);
       } else {
@@ -203,15 +219,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
     @Override
     public void closed(SiteSocket socket, String cause) {
-      player.closed(socket, nowUs());
-      if (player.stats().site().isEmpty()) {
-        trouble = cause;
-      }
-    }
-
-    @Override
-    public void connected(Connection connection, String site, long nowUs) {
-      trouble = null;
+      player.closed(socket, cause, nowUs());
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.lumendome.protocol.ViewerMessage;
 import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -47,7 +48,7 @@ final class SiteSocket implements Dialer.Connection, WebSocket.Listener {
         .buildAsync(uri, this)
         .exceptionally(
             failure -> {
-              ended(String.valueOf(failure.getCause() == null ? failure : failure.getCause()));
+              ended(describe(failure.getCause() == null ? failure : failure.getCause()));
               return null;
             });
   }
@@ -100,7 +101,7 @@ final class SiteSocket implements Dialer.Connection, WebSocket.Listener {
 
   @Override
   public void onError(WebSocket socket, Throwable error) {
-    ended(error.toString());
+    ended(describe(error));
   }
 
   /** The next message is asked for only after this one, so nothing queues up in the player. */
@@ -111,6 +112,15 @@ final class SiteSocket implements Dialer.Connection, WebSocket.Listener {
     } catch (BadInputException e) {
       events.closed(this, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** The client's own exceptions often have no message, and keep the cause inside. */
+  private static String describe(Throwable error) {
+    if (error instanceof WebSocketHandshakeException refusal) {
+      return "the server answered HTTP " + refusal.getResponse().statusCode() + ", not with a WebSocket";
+    }
+    Throwable inner = error.getCause();
+    return error.getMessage() == null && inner != null ? error + ": " + describe(inner) : error.toString();
   }
 
   private void ended(String cause) {

@@ -13,12 +13,15 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** What to watch, and how. Set what differs from the defaults, then call {@link #open}. */
 public final class Viewing {
+  private static final Pattern LOOPBACK = Pattern.compile("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
+
   final String ticket;
   final List<String> sites;
   Duration position = Duration.ZERO;
@@ -35,6 +38,9 @@ public final class Viewing {
       if (!isAddress(site)) {
         throw new BadInputException("a site's address looks like wss://host:port, not " + site);
       }
+      if (!isPrivate(site)) {
+        throw new BadInputException(site + " would carry the ticket in the clear: use wss://, or ws:// on loopback");
+      }
     }
   }
 
@@ -46,7 +52,15 @@ public final class Viewing {
     }
   }
 
-  /** Shows this position after this delay. By default, the start of the show after a second. */
+  /** Whether a ticket sent there is hidden from the network. A name could resolve to anywhere. */
+  static boolean isPrivate(String site) {
+    return site.startsWith("wss:") || LOOPBACK.matcher(URI.create(site).getHost()).matches();
+  }
+
+  /**
+   * Shows this position after this delay. By default, the start of the show after a second. A
+   * negative delay is that of a latecomer, who starts as much later in the show.
+   */
   public Viewing startAt(Duration startPosition, Duration startDelay) {
     position = startPosition;
     delay = startDelay;

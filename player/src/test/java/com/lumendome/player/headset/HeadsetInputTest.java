@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.media.Pose;
 import com.lumendome.player.PlayerException;
 import java.util.Base64;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
@@ -38,6 +39,16 @@ class HeadsetInputTest {
         .isInstanceOfSatisfying(
             PlayerException.class,
             e -> assertThat(e.kind()).isEqualTo(PlayerException.Kind.BAD_TICKET));
+  }
+
+  @Test
+  void aTicketGoesInTheClearOnlyOnLoopback() {
+    assertThat(List.of("ws://localhost:1", "ws://127.8.0.1:1", "ws://[::1]:1", "wss://a.example:1"))
+        .allMatch(Viewing::isPrivate);
+    for (String host : List.of("a.example", "192.0.2.1", "127.0.0.1.a.example", "localhost.example")) {
+      assertThatThrownBy(() -> new Viewing("a.b.c", "wss://a.example:1", "ws://" + host + ":1"))
+          .hasMessageContaining("in the clear");
+    }
   }
 
   @Test

@@ -1,0 +1,136 @@
+package com.lumendome.edge.site;
+
+import com.lumendome.media.Digest;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.protocol.ViewerMessage.Ask;
+import com.lumendome.protocol.ViewerMessage.Start;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Ready;
+import com.lumendome.protocol.SiteMessage.Reason;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Connections that viewers of other sites keep ready here, one for a viewer. They hold no place and
+ * no seat. Each is told which sites this one hears from, by which a player tells a dead site from a
+ * dropout of its own link. See journal/standby-connection.md.
+ */
+final class Standbys {
+  /** Half of what the viewer port takes, so that standbys cannot keep a viewer out. */
+  static final int MAX = 16_384;
+
+  /** Sites speak to their neighbors every 250 ms. A wrong alarm alone moves nobody. */
+  private static final long SITE_SILENT_US = 350_000;
+
+  /** Players ask every 2 s. */
+  private static final long IDLE_US = 10_000_000;
+
+  /** Questions that come faster than this get no answer, so that they cannot fill the link. */
+  private static final long MIN_GAP_US = Site.TICK_US;
+
+  private final String site;
+  private final IntSupplier room;
+  private final Map<String, Long> heardAtUs = new TreeMap<>();
+
+  /** By viewer, the longest silent first. */
+  private final SequencedMap<String, Standby> held = new LinkedHashMap<>();
+
+  private List<String> hears;
+  private boolean changed;
+  private long refused;
+
+  private record Standby(Session session, long askedAtUs) {}
+
+  /** How the site takes any connection. */
+  interface Opener {
+    Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs);
+  }
+
+  /** Takes the site's own id, and how many more displaced viewers it admits. */
+  Standbys(String site, IntSupplier room) {
+    this.site = site;
+    this.room = room;
+    hears = List.of(site);
+  }
+
+  int size() {
+    return held.size();
+  }
+
+  long refused() {
+    return refused;
+  }
+
+  void add(Session session, long nowUs) {
+    Standby older = held.get(session.viewer);
+    if (older != null) {
+      dismiss(older.session, Reason.IDLE, "this viewer has a newer standby");
+    }
+    if (held.size() < MAX) {
+      answer(session, nowUs);
+    } else {
+      refused++;
+      dismiss(session, Reason.FULL, "site " + site + " holds too many standbys");
+    }
+  }
+
+  void receive(Session standby, ViewerMessage message, Opener opener, long nowUs) {
+    if (message instanceof Start(Hello hello) && !hello.can(Ability.STANDBY)) {
+      end(standby);
+      standby.started = opener.open(standby.link, standby.viewer, standby.show, hello, nowUs);
+    } else if (!(message instanceof Ask)) {
+      dismiss(standby, Reason.BAD_MESSAGE, "a standby may only ask, or start to play");
+    } else if (nowUs - Objects.requireNonNull(held.get(standby.viewer)).askedAtUs >= MIN_GAP_US) {
+      answer(standby, nowUs);
+    }
+  }
+
+  /** Forgets a session, if it is a standby. */
+  void end(Session session) {
+    if (session.open && session.hello.can(Ability.STANDBY)) {
+      session.open = false;
+      held.remove(session.viewer);
+    }
+  }
+
+  /** Another site has spoken. */
+  void heard(String from, long nowUs) {
+    changed |= heardAtUs.put(from, nowUs) == null;
+  }
+
+  void tick(long nowUs) {
+    while (!held.isEmpty() && nowUs - held.firstEntry().getValue().askedAtUs > IDLE_US) {
+      dismiss(held.firstEntry().getValue().session, Reason.IDLE, "nothing was heard for 10 s");
+    }
+    if (heardAtUs.values().removeIf(atUs -> nowUs - atUs > SITE_SILENT_US) || changed) {
+      changed = false;
+      hears =
+          Stream.concat(Stream.of(site), heardAtUs.keySet().stream()).limit(Ready.MAX).toList();
+      Ready news = ready();
+      held.values().forEach(standby -> standby.session.outbox.sendNow(news));
+    }
+  }
+
+  private void dismiss(Session session, Reason reason, String cause) {
+    session.outbox.sendNow(Goodbye.of(reason, cause));
+    session.outbox.close();
+    end(session);
+  }
+
+  private void answer(Session session, long nowUs) {
+    held.putLast(session.viewer, new Standby(session, nowUs));
+    session.outbox.sendNow(ready());
+  }
+
+  private Ready ready() {
+    return new Ready(Math.max(0, room.getAsInt()), hears);
+  }
+}

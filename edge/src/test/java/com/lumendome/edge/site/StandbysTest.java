@@ -1,0 +1,168 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.media.Pose;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Ready;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.Welcome;
+import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.protocol.ViewerMessage.Ask;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Start;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Connections that do not play: standbys, and those of paused players. */
+class StandbysTest {
+  private static final LinkReport LINK = new LinkReport(0, 0, 0);
+  private static final Playhead PLAYING = new Playhead(0, 0, 0, 0);
+  private static final Playhead PAUSED = new Playhead(0, 0, Playhead.PAUSED, 0);
+  private static final Hello PLAY = new Hello(9, 1, Need.DISPLACED, 10, PLAYING, LINK);
+  private static final Hello STAND_BY = PLAY.with(Set.of(Ability.STANDBY));
+
+  private final SiteRig rig = new SiteRig(new Auction());
+
+  @Test
+  void aStandbyTakesNoPlaceAndDisplacesNobody() {
+    SiteRig.Viewer playing = rig.join("ann", Need.NEWCOMER);
+    Client standby = new Client("ann", STAND_BY);
+    rig.run(3_000);
+
+    assertThat(standby.got).containsExactly(new Ready(11, List.of("s1")));
+    assertThat(playing.closed).isFalse();
+    assertThat(rig.site.status().viewers()).isEqualTo(1);
+    assertThat(rig.site.status().standbys()).isEqualTo(1);
+  }
+
+  @Test
+  void aStandbyThatStartsIsAViewerLikeAnyOther() {
+    Client client = new Client("ann", STAND_BY);
+    client.say(new Start(PLAY));
+    rig.run(1_500);
+    client.say(new Bid(1, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
+    rig.run(100);
+
+    assertThat(client.got).hasAtLeastOneElementOfType(Welcome.class);
+    assertThat(client.got).hasAtLeastOneElementOfType(BasePiece.class);
+    assertThat(rig.site.status().seated()).isEqualTo(1);
+    assertThat(rig.site.status().standbys()).isZero();
+    rig.site.closed(client.session);
+    assertThat(rig.site.status().viewers()).isZero();
+  }
+
+  @Test
+  void aStandbyIsToldAtOnceWhenAnotherSiteFallsSilent() {
+    rig.site.receive("s2", new byte[] {'N'}, rig.nowUs);
+    rig.run(25);
+    Client standby = new Client("ann", STAND_BY);
+    rig.run(325);
+    assertThat(standby.got).containsExactly(new Ready(12, List.of("s1", "s2")));
+    rig.run(25);
+    assertThat(standby.got).endsWith(new Ready(12, List.of("s1")));
+  }
+
+  @Test
+  void aStandbyLastsAsLongAsItAsks() {
+    Client asking = new Client("ann", STAND_BY);
+    Client silent = new Client("bob", STAND_BY);
+    rig.run(6_000);
+    for (int i = 0; i < 100; i++) {
+      asking.say(new Ask());
+    }
+    rig.run(6_000);
+
+    assertThat(asking.got).hasSize(2).hasOnlyElementsOfType(Ready.class);
+    assertThat(silent.goodbye()).isEqualTo(Reason.IDLE);
+  }
+
+  @Test
+  void standbysAreLimitedToOneAViewerAndInAll() {
+    Client older = new Client("v0", STAND_BY);
+    for (int viewer = 0; viewer < Standbys.MAX; viewer++) {
+      new Client("v" + viewer, STAND_BY);
+    }
+    rig.site.closed(older.session);
+
+    assertThat(older.goodbye()).isEqualTo(Reason.IDLE);
+    assertThat(new Client("one more", STAND_BY).goodbye()).isEqualTo(Reason.FULL);
+    assertThat(rig.site.status().standbys()).isEqualTo(Standbys.MAX);
+    assertThat(rig.site.status().refusedStandbys()).isEqualTo(1);
+  }
+
+  @Test
+  void aMessageOfTheWrongStateEndsTheConnection() {
+    Bid bid = new Bid(1, false, PLAYING, LINK, 5, Pose.FRONT, List.of());
+    assertThat(new Client("a", STAND_BY).say(bid).goodbye()).isEqualTo(Reason.BAD_MESSAGE);
+    assertThat(new Client("b", STAND_BY).say(new Start(STAND_BY)).goodbye())
+        .isEqualTo(Reason.BAD_MESSAGE);
+    assertThat(new Client("c", PLAY).say(new Start(PLAY)).goodbye()).isEqualTo(Reason.BAD_MESSAGE);
+  }
+
+  @Test
+  void aPausedPlayerDisplacesNoneThatPlays() {
+    SiteRig.Viewer playing = rig.join("ann", Need.NEWCOMER);
+    rig.run(3_000);
+    Hello paused = new Hello(9, 1, Need.DISPLACED, 10, PAUSED, LINK);
+    assertThat(new Client("ann", paused).goodbye()).isEqualTo(Reason.SUPERSEDED);
+    assertThat(playing.closed).isFalse();
+
+    playing.bidding = false;
+    rig.run(1_250);
+    new Client("ann", paused);
+    assertThat(playing.closed).as("a session that its player has lost").isTrue();
+  }
+
+  @Test
+  void aPausedPlayerClaimsTheSeatOnlyWhenItPlays() {
+    Client client = new Client("ann", new Hello(9, 1, Need.DISPLACED, 10, PAUSED, LINK));
+    client.say(new Bid(1, false, PAUSED, LINK, 5, Pose.FRONT, List.of()));
+    rig.run(2_000);
+    assertThat(rig.site.status().seated()).isZero();
+    client.say(new Bid(2, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
+    rig.run(100);
+    assertThat(rig.site.status().seated()).isEqualTo(1);
+  }
+
+  private final class Client implements ViewerLink {
+    final List<SiteMessage> got = new ArrayList<>();
+    final Session session;
+
+    Client(String viewer, Hello hello) {
+      session = rig.site.open(this, viewer, SiteRig.SHOW, hello, rig.nowUs);
+    }
+
+    Client say(ViewerMessage message) {
+      rig.site.receive(session, message, rig.nowUs);
+      return this;
+    }
+
+    Reason goodbye() {
+      return ((Goodbye) got.getLast()).reason();
+    }
+
+    @Override
+    public void send(List<SiteMessage> burst) {
+      got.addAll(burst);
+    }
+
+    @Override
+    public boolean writable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

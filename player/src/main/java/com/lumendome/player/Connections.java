@@ -1,0 +1,191 @@
+package com.lumendome.player;
+
+import com.lumendome.player.SiteConnection.State;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.ViewerMessage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The player's open connections, and each change of their states. At most one plays and one stands
+ * by. The others are attempts to find a site, or are on their way out.
+ *
+ * <pre>
+ * OPENING -- welcome --&gt; AUTHENTICATED -- base layer --&gt; PLAYING -- last words --&gt; LEAVING
+ *   |   ^
+ * ready start
+ *   v   |
+ * STANDBY
+ * </pre>
+ */
+final class Connections {
+  /** Time for last words to arrive, even if a packet is lost. */
+  private static final long LEAVING_US = 1_000_000;
+
+  /** Makes connections, with the player's present state in their hellos. */
+  interface Opener {
+    Hello hello(long counter, Need need, long nowUs);
+
+    Dialer.Connection dial(String address, Hello hello);
+  }
+
+  private final Opener opener;
+  private final Counters counters = new Counters();
+  private final List<SiteConnection> attempts = new ArrayList<>();
+  private @Nullable SiteConnection playing;
+  private @Nullable SiteConnection standby;
+  private @Nullable SiteConnection leaving;
+  private long leftAtUs;
+
+  Connections(Opener opener) {
+    this.opener = opener;
+  }
+
+  @Nullable SiteConnection playing() {
+    return playing;
+  }
+
+  /** The standby, even if its site has yet to answer. */
+  @Nullable SiteConnection standby() {
+    return standby;
+  }
+
+  @Nullable SiteConnection readyStandby() {
+    return standby != null && standby.state == State.STANDBY ? standby : null;
+  }
+
+  /** The oldest first. */
+  List<SiteConnection> attempts() {
+    return attempts;
+  }
+
+  Counters counters() {
+    return counters;
+  }
+
+  /** Null for a connection that the player has closed. */
+  @Nullable SiteConnection find(Dialer.Connection socket) {
+    if (playing != null && playing.socket.equals(socket)) {
+      return playing;
+    }
+    return first(it -> it.socket.equals(socket));
+  }
+
+  @Nullable SiteConnection first(Predicate<SiteConnection> wanted) {
+    return all().stream().filter(wanted).findFirst().orElse(null);
+  }
+
+  /** Asks a site for a place. */
+  void dial(String address, Need need, long nowUs) {
+    attempts.add(open(address, opener.hello(counters.next(address), need, nowUs), nowUs));
+  }
+
+  /**
+   * Asks a site to stand by, as an attempt. A site too old to know how takes it for a plain dial,
+   * so the hello is fit to play on.
+   */
+  void dialForNews(String address, Need need, long nowUs) {
+    Hello hello = opener.hello(counters.next(address), need, nowUs);
+    attempts.add(open(address, asStandby(hello), nowUs));
+  }
+
+  /** Its counter of 0 displaces nobody, even at a site too old to stand by. */
+  void dialStandby(String address, long nowUs) {
+    standby = open(address, asStandby(opener.hello(0, Need.NEWCOMER, nowUs)), nowUs);
+  }
+
+  /** The site has said that it stands by. It replaces any other standby. */
+  void standsBy(SiteConnection connection) {
+    if (attempts.remove(connection) && standby != null) {
+      close(standby);
+    }
+    counters.unused(connection.hello.counter());
+    connection.state = State.STANDBY;
+    standby = connection;
+  }
+
+  /** Turns the standby into an attempt, which needs no handshake. */
+  void start(SiteConnection ready, Need need, long nowUs) {
+    ready.hello = opener.hello(counters.next(ready.address), need, nowUs);
+    ready.helloAtUs = nowUs;
+    ready.state = State.OPENING;
+    ready.socket.send(new ViewerMessage.Start(ready.hello));
+    standby = null;
+    attempts.add(ready);
+  }
+
+  void welcomed(SiteConnection attempt) {
+    attempt.state = State.AUTHENTICATED;
+  }
+
+  /** Plays on an attempt from now on, and closes the connection that played unless it is leaving. */
+  void play(SiteConnection attempt) {
+    if (playing != null) {
+      close(playing);
+    }
+    attempts.remove(attempt);
+    counters.claimed(attempt.hello.counter());
+    attempt.state = State.PLAYING;
+    playing = attempt;
+  }
+
+  /** Stops playing on a connection, and keeps it open until its last words can have arrived. */
+  void leave(SiteConnection played, ViewerMessage lastWords, long nowUs) {
+    if (leaving != null) {
+      close(leaving);
+    }
+    played.socket.send(lastWords);
+    played.state = State.LEAVING;
+    playing = null;
+    leaving = played;
+    leftAtUs = nowUs;
+  }
+
+  void tick(long nowUs) {
+    if (leaving != null && nowUs - leftAtUs >= LEAVING_US) {
+      close(leaving);
+    }
+  }
+
+  void close(SiteConnection connection) {
+    connection.socket.close();
+    attempts.remove(connection);
+    playing = connection.equals(playing) ? null : playing;
+    standby = connection.equals(standby) ? null : standby;
+    leaving = connection.equals(leaving) ? null : leaving;
+  }
+
+  void closeAttempts(Predicate<SiteConnection> unwanted) {
+    attempts.stream().filter(unwanted).toList().forEach(this::close);
+  }
+
+  void closeAll() {
+    all().forEach(this::close);
+  }
+
+  private List<SiteConnection> all() {
+    List<SiteConnection> all = new ArrayList<>(attempts);
+    for (SiteConnection one : new SiteConnection[] {playing, standby, leaving}) {
+      if (one != null) {
+        all.add(one);
+      }
+    }
+    return all;
+  }
+
+  private SiteConnection open(String address, Hello hello, long nowUs) {
+    return new SiteConnection(opener.dial(address, hello), address, hello, nowUs);
+  }
+
+  private static Hello asStandby(Hello hello) {
+    Set<Ability> abilities = new HashSet<>(hello.abilities());
+    abilities.add(Ability.STANDBY);
+    return hello.with(abilities);
+  }
+}

@@ -1,0 +1,41 @@
+package com.lumendome.player;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * When to make a dial that can wait. Waits are drawn at random, so that a crowd does not rush a
+ * site, and each try doubles the next.
+ */
+final class RetryTimer {
+  private static final long MAX_WAIT_US = 80_000_000;
+
+  private final long firstWaitUs;
+  private final RandomGenerator random;
+  private long waitUs;
+  private long dueAtUs = Long.MAX_VALUE;
+
+  /** A wait lasts one to three times {@code firstWaitUs} at first. */
+  RetryTimer(long firstWaitUs, RandomGenerator random) {
+    this.firstWaitUs = firstWaitUs;
+    this.waitUs = firstWaitUs;
+    this.random = random;
+  }
+
+  boolean due(long nowUs) {
+    return nowUs >= dueAtUs;
+  }
+
+  void restart(long nowUs) {
+    waitUs = firstWaitUs;
+    putOff(nowUs);
+  }
+
+  void tried(long nowUs) {
+    waitUs = Math.min(MAX_WAIT_US, 2 * waitUs);
+    putOff(nowUs);
+  }
+
+  void putOff(long nowUs) {
+    dueAtUs = nowUs + random.nextLong(waitUs, 3 * waitUs);
+  }
+}

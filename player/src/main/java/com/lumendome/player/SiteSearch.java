@@ -1,0 +1,274 @@
+package com.lumendome.player;
+
+import com.lumendome.player.MovePolicy.Motive;
+import com.lumendome.protocol.Hello.Need;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which site to dial, and when, while the player wants another. A slow attempt is not given
+ * up, which would feed a storm, but joined by one elsewhere.
+ */
+final class SiteSearch {
+  /** What a handshake may take beyond its round trips. */
+  private static final long PATIENCE_US = 450_000;
+
+  /** With no round trip known. A handshake at a round trip of 200 ms fits. */
+  private static final long FIRST_PATIENCE_US = 700_000;
+
+  /** Patience halves with each attempt that is open, since time is running out. This is the least, and all that a site gets which has failed or has no room. */
+  private static final long LEAST_PATIENCE_US = 150_000;
+
+  /** What a standby's answer may take beyond its round trip. */
+  private static final long STANDBY_PATIENCE_US = 250_000;
+
+  /** From a welcome to the first base layer: two fetches from a far origin, and their ticks. */
+  private static final long DELIVERY_US = 400_000;
+
+  /** How long a player with no site looks for one with room, before any that answers will do. */
+  private static final long CHOOSY_US = 900_000;
+
+  private static final int HANDSHAKE_ROUND_TRIPS = 3;
+
+  /** After this a site may be dialed again, which is sooner than TCP would try once more. */
+  static final long ATTEMPT_US = 2_500_000;
+
+  /** The oldest attempt is kept for this long, so that even a very slow handshake can finish. */
+  private static final long OLDEST_ATTEMPT_US = 10_000_000;
+
+  private static final long MIN_BACKOFF_US = 100_000;
+  private static final long MAX_BACKOFF_US = 800_000;
+
+  private final DialBudget budget = new DialBudget();
+  private final Connections connections;
+  private final MovePolicy policy;
+  private final SiteBook book;
+  private final LinkMeter meter;
+  private final Lag lag;
+  private final RandomGenerator random;
+
+  /** The sites dialed in this pass over the book. */
+  private final Set<String> tried = new HashSet<>();
+
+  private Motive motive = Motive.NONE;
+  private long sinceUs;
+  private int passes;
+
+  /** The last site that was full in this pass: it is well, and would do as a last resort. */
+  private @Nullable String full;
+
+  /** How long the last answer to a handshake took to come, or 0. */
+  private long answerUs;
+
+  private boolean displaced;
+  private long nextDialUs = Long.MIN_VALUE;
+
+  SiteSearch(
+      Connections connections,
+      MovePolicy policy,
+      SiteBook book,
+      LinkMeter meter,
+      Lag lag,
+      RandomGenerator random) {
+    this.connections = connections;
+    this.policy = policy;
+    this.book = book;
+    this.meter = meter;
+    this.lag = lag;
+    this.random = random;
+  }
+
+  void tick(long nowUs) {
+    budget.observe(policy.motive() == Motive.NONE, nowUs);
+    if (policy.motive() != motive) {
+      change(policy.motive(), nowUs);
+    }
+    if (motive == Motive.NONE || (motive == Motive.IN_DOUBT && policy.linkWorks())) {
+      return;
+    }
+    // Each round trip of a handshake waits for the player's own thread.
+    long graceUs = connections.attempts().isEmpty() ? 0 : HANDSHAKE_ROUND_TRIPS * lag.us(nowUs);
+    if (nowUs - graceUs >= nextDialUs) {
+      tryNext(nowUs);
+    }
+  }
+
+  /** An attempt that has had its time, if there is one. */
+  @Nullable SiteConnection overdue(long nowUs) {
+    long limitUs = OLDEST_ATTEMPT_US;
+    for (SiteConnection attempt : connections.attempts()) {
+      if (nowUs - attempt.helloAtUs >= limitUs) {
+        return attempt;
+      }
+      limitUs = ATTEMPT_US;
+    }
+    return null;
+  }
+
+  /** The site has admitted the player, and now has a moment to send base layer. */
+  void welcomed(long nowUs) {
+    displaced = true;
+    nextDialUs = nowUs + DELIVERY_US;
+  }
+
+  /** An attempt has become the standby, on which the player may start at once. */
+  void standsBy(SiteConnection attempt, long nowUs) {
+    budget.refund();
+    tried.remove(attempt.address);
+    nextDialUs = nowUs;
+  }
+
+  /** The site is well, but has no room. */
+  void refused(SiteConnection attempt, long nowUs) {
+    answerUs = nowUs - attempt.helloAtUs;
+    full = attempt.hello.need() == Need.LAST_RESORT ? full : attempt.address;
+    budget.refund();
+  }
+
+  /** The site has broken or turned down an attempt, or has let it run out of time. */
+  void failed(SiteConnection attempt, long nowUs) {
+    displaced = true;
+    if (nowUs - attempt.helloAtUs < ATTEMPT_US) {
+      budget.refund();
+    }
+  }
+
+  void attemptEnded(long nowUs) {
+    nextDialUs = nowUs;
+  }
+
+  /** A site that welcomes and then drops at once must not be redialed in a tight loop. */
+  void playingEnded(SiteConnection played, long nowUs) {
+    if (motive != Motive.LOST) {
+      change(Motive.LOST, nowUs);
+    }
+    nextDialUs = Math.max(nowUs, played.helloAtUs + MAX_BACKOFF_US / 2);
+  }
+
+  /** A site serves the player. */
+  void end() {
+    connections.closeAttempts(_ -> true);
+    motive = Motive.NONE;
+    startOver();
+  }
+
+  private void change(Motive latest, long nowUs) {
+    // One that only asks for news goes on, or a site that flaps would never be found out.
+    if (latest != Motive.LOST) {
+      connections.closeAttempts(attempt -> !attempt.asksToStandBy());
+    }
+    motive = latest;
+    sinceUs = nowUs;
+    startOver();
+    if (motive == Motive.IN_DOUBT && connections.readyStandby() != null) {
+      nextDialUs = nowUs + STANDBY_PATIENCE_US + meter.roundTripUs();
+    }
+  }
+
+  private void startOver() {
+    tried.clear();
+    passes = 0;
+    full = null;
+    nextDialUs = Long.MIN_VALUE;
+  }
+
+  private void tryNext(long nowUs) {
+    SiteConnection standby = motive == Motive.IN_DOUBT ? null : connections.readyStandby();
+    String ready = standby == null ? null : standby.address;
+    if (ready == null && !budget.allows(book.size(), nowUs)) {
+      return;
+    }
+    if (full != null && motive == Motive.LOST && nowUs - sinceUs >= CHOOSY_US) {
+      passes = Math.max(1, passes);
+    }
+    String address = full != null && passes > 0 ? full : choose(ready, nowUs);
+    full = passes > 0 ? null : full;
+    if (address == null) {
+      long backoffUs = Math.min(MAX_BACKOFF_US, MIN_BACKOFF_US << Math.min(passes, 8));
+      nextDialUs = nowUs + random.nextLong(backoffUs / 2, backoffUs);
+      passes++;
+      tried.clear();
+      return;
+    }
+    tried.add(address);
+    int open = connections.attempts().size();
+    displaced |= open > 0; // A site has not answered.
+    if (standby != null && address.equals(ready)) {
+      connections.start(standby, need(), nowUs);
+      nextDialUs = nowUs + STANDBY_PATIENCE_US + meter.roundTripUs();
+    } else if (budget.allows(book.size(), nowUs)) {
+      if (motive == Motive.IN_DOUBT) {
+        connections.dialForNews(address, need(), nowUs);
+      } else {
+        connections.dial(address, need(), nowUs);
+      }
+      long patienceUs = book.hasRoom(address, nowUs) || passes > 0 ? patienceUs() >> open : 0;
+      nextDialUs = nowUs + Math.max(LEAST_PATIENCE_US, patienceUs);
+    } else {
+      return;
+    }
+    budget.spend(nowUs);
+    policy.dialed(nowUs);
+  }
+
+  private long patienceUs() {
+    long handshakeUs =
+        meter.roundTripUs() == 0 ? answerUs : HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
+    return handshakeUs == 0 ? FIRST_PATIENCE_US : PATIENCE_US + handshakeUs;
+  }
+
+  /**
+   * @param ready the address of a standby that could start
+   */
+  private @Nullable String choose(@Nullable String ready, long nowUs) {
+    SiteConnection playing = connections.playing();
+    String present = playing == null ? "" : playing.address;
+    Predicate<String> untried = address -> !tried.contains(address) && !isAwaited(address, nowUs);
+    Predicate<String> elsewhere = untried.and(address -> !address.equals(present));
+    Predicate<String> roomy = elsewhere.and(address -> book.hasRoom(address, nowUs));
+    String destination = policy.destination();
+    if (destination != null) {
+      return roomy.test(destination) ? destination : null;
+    }
+    if (ready != null && roomy.test(ready)) {
+      return ready;
+    }
+    if (roomy.test(book.home())) {
+      return book.home();
+    }
+    String choice = book.withRoom(elsewhere, random, nowUs);
+    if (choice != null || motive == Motive.NO_SHARP_TILES) {
+      return choice;
+    }
+    if (motive == Motive.DRAINED) {
+      // The player is being served, so it leaves alone a site that has just failed it.
+      return book.any(elsewhere.and(address -> !book.isSuspect(address, nowUs)), random, nowUs);
+    }
+    choice = book.any(elsewhere, random, nowUs);
+    // With nowhere else to go, a fresh connection to the same site may still cure a broken one.
+    // That site always admits it, so the others are first asked as a last resort.
+    return choice == null && passes > 0 ? book.any(untried, random, nowUs) : choice;
+  }
+
+  private boolean isAwaited(String address, long nowUs) {
+    Predicate<SiteConnection> recent =
+        it -> it.address.equals(address) && nowUs - it.helloAtUs < ATTEMPT_US;
+    SiteConnection playing = connections.playing();
+    SiteConnection standby = connections.readyStandby();
+    return connections.attempts().stream().anyMatch(recent)
+        || (playing != null && !playing.delivered && recent.test(playing))
+        || (motive == Motive.IN_DOUBT && standby != null && standby.address.equals(address));
+  }
+
+  private Need need() {
+    return switch (motive) {
+      case NONE, HOME_HAS_ROOM -> Need.NEWCOMER;
+      case NO_SHARP_TILES -> Need.DISPLACED;
+      case IN_DOUBT, LOST, DRAINED ->
+          passes > 0 ? Need.LAST_RESORT : displaced ? Need.DISPLACED : Need.NEWCOMER;
+    };
+  }
+}
