@@ -12,7 +12,7 @@ from conformance.judge import case, report
 from conformance.machines import isolation
 
 PLANS = Path(__file__).parent.parent / "plans"
-ALL = ["control", "sites", "backend", "clocks", "upkeep", "deletes", "random-1"]
+ALL = ["control", "sites", "flapping", "backend", "clocks", "upkeep", "deletes", "random-1"]
 OUTCOMES = {0: "passed", 1: "FAILED", isolation.RUN_FAILED: "DID NOT FINISH"}
 
 

@@ -15,7 +15,8 @@ from conformance.record import (
 
 BID_EVERY = 250_000
 BIDS_APART = 20_000
-SILENCE = 430_000
+SILENCE = 400_000
+SEGMENTS_HELD_AT_MOST = 14
 
 
 class Connection:
@@ -26,10 +27,11 @@ class Connection:
         """Dials at once. `claim`, a (counter, nonce), and `hello` replace the honest ones."""
         player.links += 1
         self.url = url
+        self.need = need
         self.claim = claim or (player.links, random.getrandbits(64))
         self.dialed_at = self.heard_at = self.base_at = now()
         self.cut_off_since: int | None = None
-        self.told_to_leave = self.ended = False
+        self.told_to_leave = self.ended = self.delivered = False
         self.goodbye = -1
         self.echo = 0
         self._player = player
@@ -38,7 +40,7 @@ class Connection:
         self._received = 0
         self._asked_at: list[int] = []
         self._asked = (0, False, 0.0)
-        playhead = self._ask()
+        playhead = self._first_playhead = self._ask()
         if hello is None:
             hello = wire.hello(*self.claim, need, playhead, self._link_report())
         path = f"/v1/play?ticket={player.ticket}&hello={hello}"
@@ -128,6 +130,8 @@ class Connection:
             self._media = Assembler(self._link, manifest, player.seals)
             player.playback.segments = self._media.segments
             self.base_at = t
+            fits = self._first_playhead.position_ms // 1000 + SEGMENTS_HELD_AT_MOST
+            self.delivered = self._first_playhead.base_from >= min(fits, self._media.segments)
         elif kind == 2:
             self._take_beat(fields)
         elif kind == 3:
@@ -171,7 +175,7 @@ class Connection:
         if kind == 4:
             player.log(Head(t, self._link, media.head(fields)))
         elif kind == 5:
-            self.base_at = t
+            self.base_at, self.delivered = t, True
             player.log(BasePiece(t, self._link, size))
             if base := media.base_piece(fields):
                 player.log(base)

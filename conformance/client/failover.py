@@ -1,12 +1,20 @@
-"""Keeps a player connected, by the rules under "Failing over" in docs/protocol.md."""
+"""Keeps a player connected, by the rules under "Failing over" in docs/protocol.md.
+
+It keeps no standby, and so shows what a client of the protocol's basics can count on.
+"""
 
 from conformance.client import wire
 from conformance.client.connection import Connection
 from conformance.client.player import Player
 from conformance.record import SECOND, now
 
-DIAL_BUDGET = 3
 DIAL_REGAINED_IN = 3 * SECOND
+FLAPS_WITHIN = 3 * SECOND
+SUSPECT_FOR = 5 * SECOND
+CHOOSY_FOR = 900_000
+DELIVERY_WITHIN = 400_000
+LEAST_PATIENCE = 150_000
+FULL = 0
 
 
 class Failover:
@@ -14,13 +22,15 @@ class Failover:
         self.current: Connection | None = None
         self._player = player
         self._home = home
-        self._attempts = [Connection(player, home, wire.NEWCOMER)]
-        self._tried = {home}
+        self._attempts: list[Connection] = []
+        self._tried: set[str] = set()
+        self._failed_at: dict[str, int] = {}
+        self._full: str | None = None
         self._rounds = 0
-        self._rest_until = 0
-        self._go_home_at = 0
-        self._troubled_at = now()
-        self._budget_full_at = now() + DIAL_REGAINED_IN
+        self._dial_at = self._go_home_at = self._budget_full_at = 0
+        self._troubled_at = self._served_at = now()
+        self._silences: list[int] = []
+        self._dial(home, wire.NEWCOMER)
 
     def tick(self) -> None:
         self._review_attempts()
@@ -29,13 +39,16 @@ class Failover:
             self._troubled_at = now()
         elif now() - self._troubled_at > SECOND:
             self._budget_full_at = 0
-        spent = self._budget_full_at - now() > (DIAL_BUDGET - 1) * DIAL_REGAINED_IN
-        if spent or now() < self._rest_until or self._awaits_answer():
+        if not troubled:
+            self._served_at = now()
+        budget = min(8, max(3, len(self._player.rooms)))
+        spent = self._budget_full_at - now() > (budget - 1) * DIAL_REGAINED_IN
+        if spent or now() < self._next_dial_at():
             return
         if troubled:
             self._try_next()
         elif self.current and not self._attempts:
-            self._tried, self._rounds = {self.current.url}, 0
+            self._start_over(self.current)
             self._consider_moving(self.current)
 
     def close(self) -> None:
@@ -45,31 +58,49 @@ class Failover:
         self._attempts = []
 
     def _review_attempts(self) -> None:
-        refused = sum(attempt.ended for attempt in self._attempts)
-        self._budget_full_at -= refused * DIAL_REGAINED_IN
-        self._attempts = [attempt for attempt in self._attempts if not attempt.ended]
+        for attempt in [attempt for attempt in self._attempts if attempt.ended]:
+            self._attempts.remove(attempt)
+            self._budget_full_at -= DIAL_REGAINED_IN
+            self._dial_at = 0
+            if attempt.goodbye != FULL:
+                self._failed_at[attempt.url] = now()
+            elif attempt.need != wire.LAST_RESORT:
+                self._full = attempt.url
         for place, attempt in enumerate(self._attempts):
-            if attempt.welcomed:
-                self._attempts.remove(attempt)
-                self.close()
-                self.current = attempt
-                self._tried, self._rounds, self._rest_until = {attempt.url}, 0, 0
-                self._player.sent_at.clear()
-                self._plan_return()
+            if attempt.delivered:
+                self._move_to(attempt)
                 return
             if now() - attempt.dialed_at > (2.5 if place else 10) * SECOND:
                 attempt.close()
                 self._attempts.remove(attempt)
                 return
 
-    def _awaits_answer(self) -> bool:
-        round_trip_ms = self._player.round_trip_ms
-        patience_ms = 450 + 3 * round_trip_ms if round_trip_ms else 800
-        return any(now() - attempt.dialed_at < patience_ms * 1000 for attempt in self._attempts)
+    def _move_to(self, attempt: Connection) -> None:
+        if self.current and self._in_trouble():
+            self._failed_at[self.current.url] = now()
+        self._attempts.remove(attempt)
+        self.close()
+        self.current = attempt
+        self._start_over(attempt)
+        self._dial_at, self._silences = 0, []
+        self._player.sent_at.clear()
+        self._plan_return()
+
+    def _start_over(self, current: Connection) -> None:
+        self._tried, self._rounds, self._full = {current.url}, 0, None
+
+    def _next_dial_at(self) -> int:
+        welcomes = [attempt.base_at for attempt in self._attempts if attempt.welcomed]
+        return max([self._dial_at, *(at + DELIVERY_WITHIN for at in welcomes)])
 
     def _in_trouble(self) -> bool:
         current, playback = self.current, self._player.playback
-        if not current or current.ended or current.silent or current.told_to_leave:
+        if not current:
+            return True
+        if current.silent and current.heard_at not in self._silences:
+            self._silences = [*self._silences[-1:], current.heard_at]
+        flaps = len(self._silences) == 2 and now() - self._silences[0] < FLAPS_WITHIN
+        if current.ended or current.silent or current.told_to_leave or flaps:
             return True
         playhead = playback.playhead()
         low = playhead.base_from * 1000 - playhead.position_ms < 2000
@@ -77,26 +108,37 @@ class Failover:
         return starved and playhead.base_from < playback.segments
 
     def _try_next(self) -> None:
-        untried = {url: room for url, room in self._player.rooms.items() if url not in self._tried}
+        if self._full and (self._rounds or now() - self._served_at > CHOOSY_FOR):
+            self._dial(self._full, wire.LAST_RESORT)
+            self._full, self._rounds = None, max(1, self._rounds)
+            return
+        awaited = {a.url for a in self._attempts if now() - a.dialed_at < 2.5 * SECOND}
+        untried = {url: self._room(url) for url in self._player.rooms
+                   if url not in self._tried | awaited}
         if self._rounds and self.current and len(untried) > 1:
             untried.pop(self.current.url, None)  # the present site comes last
         if untried:
             self._dial(self._draw(untried), wire.LAST_RESORT if self._rounds else wire.DISPLACED)
         else:
             longest_ms = min(800, 100 << self._rounds)
-            self._rest_until = now() + self._player.random.randint(50, longest_ms) * 1000
+            self._dial_at = now() + self._player.random.randint(50, longest_ms) * 1000
             self._rounds += 1
             self._tried = set()
 
     def _consider_moving(self, current: Connection) -> None:
-        rooms = self._player.rooms
+        rooms = {url: self._room(url) for url in self._player.rooms}
         roomy = {url: room for url, room in rooms.items() if room and url != current.url}
-        if current.cut_off_since and now() - current.cut_off_since > 800_000 and roomy:
+        cut_off = current.cut_off_since and now() - current.cut_off_since > 800_000
+        if cut_off and roomy:
             self._dial(self._draw(roomy), wire.DISPLACED)
-            self._rest_until = now() + 800_000
+            current.cut_off_since = now()  # a refusal is not to be met by another dial at once
         elif self._home in roomy and now() > self._go_home_at:
             self._dial(self._home, wire.NEWCOMER)
             self._plan_return()
+
+    def _room(self, url: str) -> int:
+        suspect = url in self._failed_at and now() - self._failed_at[url] < SUSPECT_FOR
+        return 0 if suspect else self._player.rooms[url]
 
     def _plan_return(self) -> None:
         self._go_home_at = now() + self._player.random.randint(5 * SECOND, 15 * SECOND)
@@ -106,6 +148,10 @@ class Failover:
         return self._player.random.choices(list(rooms), weights)[0]
 
     def _dial(self, url: str, need: int) -> None:
+        round_trip_ms = self._player.round_trip_ms
+        patience = (450 + 3 * round_trip_ms if round_trip_ms else 700) * 1000
+        patience = patience >> len(self._attempts) if self._rounds or self._room(url) else 0
+        self._dial_at = now() + max(LEAST_PATIENCE, patience)
         self._tried.add(url)
         self._budget_full_at = max(self._budget_full_at, now()) + DIAL_REGAINED_IN
         self._attempts.append(Connection(self._player, url, need))

@@ -124,7 +124,9 @@ final class Connections {
     attempt.state = State.AUTHENTICATED;
   }
 
-  /** Plays on an attempt from now on, and closes the connection that played unless it is leaving. */
+  /**
+   * Plays on an attempt from now on, and closes the connection that played unless it is leaving.
+   */
   void play(SiteConnection attempt) {
     if (playing != null) {
       close(playing);

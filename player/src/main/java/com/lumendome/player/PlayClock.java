@@ -94,8 +94,8 @@ final class PlayClock {
   }
 
   /**
-   * When the playhead can move. After a seek into a segment it also waits for the next one, which
-   * a slow link could not bring in what is left of this.
+   * When the playhead can move. After a seek into a segment it also waits for the next one, which a
+   * slow link could not bring in what is left of this.
    */
   private long movesAtUs() {
     boolean needsNext =

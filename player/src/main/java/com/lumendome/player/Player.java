@@ -76,8 +76,7 @@ public final class Player {
     this.bidding = new Bidding(predictor, clock, buffer, meter, config.maxLevel());
     this.failover = new Failover(config.sites(), new Opener(), meter, lag, random);
     this.uploader = new TraceUploader(random);
-    this.receiver =
-        new Receiver(config, listener, buffer, meter, bidding, failover, uploader);
+    this.receiver = new Receiver(config, listener, buffer, meter, bidding, failover, uploader);
   }
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */

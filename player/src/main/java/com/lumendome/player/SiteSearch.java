@@ -19,7 +19,10 @@ final class SiteSearch {
   /** With no round trip known. A handshake at a round trip of 200 ms fits. */
   private static final long FIRST_PATIENCE_US = 700_000;
 
-  /** Patience halves with each attempt that is open, since time is running out. This is the least, and all that a site gets which has failed or has no room. */
+  /**
+   * Patience halves with each attempt that is open, since time is running out. This is the least,
+   * and all that a site gets which has failed or has no room.
+   */
   private static final long LEAST_PATIENCE_US = 150_000;
 
   /** What a standby's answer may take beyond its round trip. */

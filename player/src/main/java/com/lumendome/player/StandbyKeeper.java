@@ -41,13 +41,15 @@ final class StandbyKeeper {
     boolean newDoubt = motive == Motive.IN_DOUBT && !doubted;
     doubted = motive == Motive.IN_DOUBT;
     if (standby == null) {
-      if (playing != null && motive == Motive.NONE && timer.due(nowUs) && connections.attempts().isEmpty()) {
+      if (playing != null
+          && motive == Motive.NONE
+          && timer.due(nowUs)
+          && connections.attempts().isEmpty()) {
         dial(playing, nowUs);
       }
     } else if (nowUs - Math.max(standby.heardAtUs, standby.helloAtUs) >= SILENT_US) {
       connections.close(standby);
-    } else if (standby.state == State.STANDBY
-        && (newDoubt || nowUs - askedAtUs >= ASK_EVERY_US)) {
+    } else if (standby.state == State.STANDBY && (newDoubt || nowUs - askedAtUs >= ASK_EVERY_US)) {
       askedAtUs = nowUs;
       timer.restart(nowUs);
       if (playing != null && motive == Motive.NONE && isUseless(standby, playing, nowUs)) {

@@ -74,7 +74,9 @@ class FailoverTest {
     PlayerRig joining = new PlayerRig(1, "home", "a", "b", "c", "d");
     joining.runTo(1_400);
 
-    assertThat(joining.sockets).extracting(it -> it.address).containsOnly("home", "a", "b", "c", "d");
+    assertThat(joining.sockets)
+        .extracting(it -> it.address)
+        .containsOnly("home", "a", "b", "c", "d");
   }
 
   @Test
@@ -251,7 +253,10 @@ class FailoverTest {
             Stream.of("a", "b", "c", "d").map(site -> new Neighbor(site, 9)).toList()));
     home.beating = false;
     rig.runTo(6_000);
-    assertThat(rig.sockets).extracting(it -> it.address).hasSize(1 + 6).containsOnlyOnce("a", "b", "c", "d", "near");
+    assertThat(rig.sockets)
+        .extracting(it -> it.address)
+        .hasSize(1 + 6)
+        .containsOnlyOnce("a", "b", "c", "d", "near");
     rig.runTo(17_000);
     assertThat(rig.sockets).hasSize(1 + 6 + 4);
   }
@@ -260,7 +265,8 @@ class FailoverTest {
   void aViewerDriftsHomeOnceHomeHasRoom() {
     rig.player.closed(home, rig.nowUs);
     rig.player.pause(rig.nowUs);
-    Socket near = rig.last().welcome().base(10, 11).say(new Neighbors(List.of(new Neighbor("home", 0))));
+    Socket near =
+        rig.last().welcome().base(10, 11).say(new Neighbors(List.of(new Neighbor("home", 0))));
     rig.runTo(40_000);
     assertThat(rig.sockets).hasSize(2);
     near.say(new Neighbors(List.of(new Neighbor("home", 100))));

@@ -105,7 +105,12 @@ public final class ViewerCodec {
 
   private static Hello hello(ByteBuffer in) {
     return new Hello(
-        in.getLong(), in.getLong(), Wire.choice(in, NEEDS, "need"), Wire.u8(in), playhead(in), link(in));
+        in.getLong(),
+        in.getLong(),
+        Wire.choice(in, NEEDS, "need"),
+        Wire.u8(in),
+        playhead(in),
+        link(in));
   }
 
   private static byte[] encodeStart(Hello hello) {

@@ -114,9 +114,11 @@ class CodecTest {
 
   @Test
   void aStandbysMessagesSurviveTheWire() {
-    Hello hello = new Hello(7, -1, Hello.Need.DISPLACED, 10, PLAYHEAD, LINK, Set.of(Ability.values()));
+    Hello hello =
+        new Hello(7, -1, Hello.Need.DISPLACED, 10, PLAYHEAD, LINK, Set.of(Ability.values()));
     for (ViewerMessage message : List.of(new ViewerMessage.Ask(), new ViewerMessage.Start(hello))) {
-      assertThat(ViewerCodec.decode(ByteBuffer.wrap(ViewerCodec.encode(message)))).isEqualTo(message);
+      assertThat(ViewerCodec.decode(ByteBuffer.wrap(ViewerCodec.encode(message))))
+          .isEqualTo(message);
     }
   }
 

@@ -3,12 +3,12 @@ package com.lumendome.edge.site;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
-import com.lumendome.protocol.ViewerMessage;
-import com.lumendome.protocol.ViewerMessage.Ask;
-import com.lumendome.protocol.ViewerMessage.Start;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.protocol.ViewerMessage.Ask;
+import com.lumendome.protocol.ViewerMessage.Start;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,8 +112,7 @@ final class Standbys {
     }
     if (heardAtUs.values().removeIf(atUs -> nowUs - atUs > SITE_SILENT_US) || changed) {
       changed = false;
-      hears =
-          Stream.concat(Stream.of(site), heardAtUs.keySet().stream()).limit(Ready.MAX).toList();
+      hears = Stream.concat(Stream.of(site), heardAtUs.keySet().stream()).limit(Ready.MAX).toList();
       Ready news = ready();
       held.values().forEach(standby -> standby.session.outbox.sendNow(news));
     }

@@ -41,7 +41,9 @@ final class Witnesses implements Witness {
   @Override
   public void sent(int connection, ViewerMessage message, long nowUs) {
     if (message instanceof ViewerMessage.Start(Hello hello)) {
-      begin(connection, new Dial(Objects.requireNonNull(standbys.remove(connection)).site(), hello, nowUs));
+      begin(
+          connection,
+          new Dial(Objects.requireNonNull(standbys.remove(connection)).site(), hello, nowUs));
     } else if (!standbys.containsKey(connection)) {
       all.forEach(witness -> witness.sent(connection, message, nowUs));
     }

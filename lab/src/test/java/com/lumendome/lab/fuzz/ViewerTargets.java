@@ -34,8 +34,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -75,7 +75,8 @@ final class ViewerTargets {
     Arrays.fill(shares, 30, 34, 0.25f);
     List<Window> windows = List.of(Window.of(2_500, 500, shares), Window.of(3_000, 1_000, shares));
     ViewerMessage bid = new ViewerMessage.Bid(1, true, playhead, link, 5, Pose.FRONT, windows);
-    ViewerMessage start = new ViewerMessage.Start(ViewerCodec.decodeHello(hello).with(Set.of(Ability.values())));
+    ViewerMessage start =
+        new ViewerMessage.Start(ViewerCodec.decodeHello(hello).with(Set.of(Ability.values())));
     Surge surge = new Surge(200_000, 500_000, 120, 10, 200, 0, 0.5, 0.8);
     byte[] map = new CrowdMap(shares, List.of(surge)).encode(0);
     return List.of(
@@ -86,7 +87,9 @@ final class ViewerTargets {
             input -> ViewerCodec.decodeHello(new String(input, UTF_8))),
         new Target(
             "viewer-message",
-            Stream.of(bid, new ViewerMessage.Upload(CHUNK), new ViewerMessage.Ask(), start).map(ViewerCodec::encode).toList(),
+            Stream.of(bid, new ViewerMessage.Upload(CHUNK), new ViewerMessage.Ask(), start)
+                .map(ViewerCodec::encode)
+                .toList(),
             input ->
                 ViewerCodec.decode(
                     ByteBuffer.wrap(

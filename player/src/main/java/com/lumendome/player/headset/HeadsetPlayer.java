@@ -58,7 +58,12 @@ public final class HeadsetPlayer implements AutoCloseable {
    *
    * @param seeks how many seeks it had carried out
    */
-  private record Snapshot(Optional<Frame> frame, PlayerStats stats, boolean ended, Optional<String> trouble, long seeks) {}
+  private record Snapshot(
+      Optional<Frame> frame,
+      PlayerStats stats,
+      boolean ended,
+      Optional<String> trouble,
+      long seeks) {}
 
   HeadsetPlayer(Viewing viewing) {
     PlayerConfig config =
@@ -141,10 +146,11 @@ public final class HeadsetPlayer implements AutoCloseable {
       throw new BadInputException("no show has a position of " + position.toSeconds() + " s");
     }
     seeksAsked.incrementAndGet();
-    post(nowUs -> {
-      player.seek(micros(position), nowUs, nowUs);
-      seeksDone++;
-    });
+    post(
+        nowUs -> {
+          player.seek(micros(position), nowUs, nowUs);
+          seeksDone++;
+        });
   }
 
   /** Waits up to two seconds for the last of the trace to be saved, then disconnects. */
@@ -170,7 +176,12 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.pose(pose, nowUs);
     }
     snapshot =
-        new Snapshot(Optional.ofNullable(player.frame(nowUs)), player.stats(), player.ended(), player.trouble(nowUs), seeksDone);
+        new Snapshot(
+            Optional.ofNullable(player.frame(nowUs)),
+            player.stats(),
+            player.ended(),
+            player.trouble(nowUs),
+            seeksDone);
     if (finishing && (player.uploadsPending() == 0 || failure != null)) {
       saved.complete(true);
     }
@@ -203,7 +214,9 @@ public final class HeadsetPlayer implements AutoCloseable {
     public Connection dial(String address, String ticket, Hello hello) {
       SiteSocket socket = new SiteSocket(thread, this);
       // Neighbors' addresses come from a site, which must not talk the player out of TLS.
-      if (Viewing.isAddress(address) && Viewing.isPrivate(address) && (plainAllowed || address.startsWith("wss:"))) {
+      if (Viewing.isAddress(address)
+          && Viewing.isPrivate(address)
+          && (plainAllowed || address.startsWith("wss:"))) {
         URI uri = URI.create(address + ViewerCodec.target(URLEncoder.encode(ticket, UTF_8), hello));
         socket.connect(client.newWebSocketBuilder().connectTimeout(CONNECT_TIMEOUT), uri);
       } else {

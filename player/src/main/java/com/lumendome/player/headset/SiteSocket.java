@@ -117,10 +117,14 @@ final class SiteSocket implements Dialer.Connection, WebSocket.Listener {
   /** The client's own exceptions often have no message, and keep the cause inside. */
   private static String describe(Throwable error) {
     if (error instanceof WebSocketHandshakeException refusal) {
-      return "the server answered HTTP " + refusal.getResponse().statusCode() + ", not with a WebSocket";
+      return "the server answered HTTP "
+          + refusal.getResponse().statusCode()
+          + ", not with a WebSocket";
     }
     Throwable inner = error.getCause();
-    return error.getMessage() == null && inner != null ? error + ": " + describe(inner) : error.toString();
+    return error.getMessage() == null && inner != null
+        ? error + ": " + describe(inner)
+        : error.toString();
   }
 
   private void ended(String cause) {

@@ -39,7 +39,8 @@ public final class Viewing {
         throw new BadInputException("a site's address looks like wss://host:port, not " + site);
       }
       if (!isPrivate(site)) {
-        throw new BadInputException(site + " would carry the ticket in the clear: use wss://, or ws:// on loopback");
+        throw new BadInputException(
+            site + " would carry the ticket in the clear: use wss://, or ws:// on loopback");
       }
     }
   }

@@ -45,7 +45,8 @@ class HeadsetInputTest {
   void aTicketGoesInTheClearOnlyOnLoopback() {
     assertThat(List.of("ws://localhost:1", "ws://127.8.0.1:1", "ws://[::1]:1", "wss://a.example:1"))
         .allMatch(Viewing::isPrivate);
-    for (String host : List.of("a.example", "192.0.2.1", "127.0.0.1.a.example", "localhost.example")) {
+    for (String host :
+        List.of("a.example", "192.0.2.1", "127.0.0.1.a.example", "localhost.example")) {
       assertThatThrownBy(() -> new Viewing("a.b.c", "wss://a.example:1", "ws://" + host + ":1"))
           .hasMessageContaining("in the clear");
     }
