@@ -110,7 +110,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(NodeTickets|Membership|LiveConfig|KeyMaker|Publisher|origin.TicketOffice)")
+              ".*\\.(NodeTickets|NodeTls|CertificateEnd|LiveConfig|KeyMaker|Publisher|origin.TicketOffice)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()
