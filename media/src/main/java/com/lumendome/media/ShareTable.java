@@ -22,7 +22,7 @@ public final class ShareTable {
    * Fills the table.
    *
    * @param stepDeg the grid's spacing, a divisor of 30
-   * @param sharesByYaw gives what {@link Viewport#sharesByYaw} does, for a pitch from 0 to 90
+   * @param sharesByYaw gives what {@link Lens#sharesByYaw} does, for a pitch from 0 to 90
    */
   public ShareTable(int stepDeg, DoubleFunction<double[][]> sharesByYaw) {
     this.stepDeg = stepDeg;
@@ -35,9 +35,12 @@ public final class ShareTable {
       for (int yaw = 0; yaw < yaws; yaw++) {
         for (int row = 0; row < ROWS; row++) {
           for (int column = 0; column < COLUMNS; column++) {
-            float share = (float) byYaw[row][(360 + column * TILE_DEG - yaw * stepDeg) % 360];
-            shares[(up * yaws + yaw) * TILES + row * COLUMNS + column] = share;
-            shares[(down * yaws + yaw) * TILES + (ROWS - 1 - row) * COLUMNS + column] = share;
+            // Looking down, a view is the one looking up, turned half round.
+            int leftDeg = column * TILE_DEG - yaw * stepDeg;
+            shares[(down * yaws + yaw) * TILES + (ROWS - 1 - row) * COLUMNS + column] =
+                (float) byYaw[row][Math.floorMod(-leftDeg - TILE_DEG, 360)];
+            shares[(up * yaws + yaw) * TILES + row * COLUMNS + column] =
+                (float) byYaw[row][Math.floorMod(leftDeg, 360)];
           }
         }
       }

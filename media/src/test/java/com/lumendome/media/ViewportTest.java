@@ -9,6 +9,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewportTest {
@@ -46,14 +47,29 @@ class ViewportTest {
     assertThat(shares).containsExactly(castRays(110, 96, -41.3, 22.7), within(0.001f));
   }
 
+  @ParameterizedTest
+  @CsvSource({"45, 22.7", "45, -22.7", "-20, -70", "90, 5", "200, 88"})
+  void aRolledViewHasItsOwnShares(double roll, double pitch) {
+    new Viewport(new Lens(110, 70, roll)).shares(-41.3, pitch, shares);
+    assertThat(shares).containsExactly(castRays(110, 70, -41.3, pitch, roll), within(0.001f));
+  }
+
   private static float[] castRays(double width, double height, double yawDeg, double pitchDeg) {
+    return castRays(width, height, yawDeg, pitchDeg, 0);
+  }
+
+  private static float[] castRays(
+      double width, double height, double yawDeg, double pitchDeg, double rollDeg) {
+    double roll = Math.toRadians(rollDeg);
     int rays = 400;
     double pitch = Math.toRadians(pitchDeg);
     float[] hits = new float[Grid.TILES];
     for (int i = 0; i < rays; i++) {
       for (int j = 0; j < rays; j++) {
-        double x = Math.tan(Math.toRadians(width / 2)) * ((2 * i + 1.0) / rays - 1);
-        double y = Math.tan(Math.toRadians(height / 2)) * ((2 * j + 1.0) / rays - 1);
+        double across = Math.tan(Math.toRadians(width / 2)) * ((2 * i + 1.0) / rays - 1);
+        double above = Math.tan(Math.toRadians(height / 2)) * ((2 * j + 1.0) / rays - 1);
+        double x = across * Math.cos(roll) + above * Math.sin(roll);
+        double y = above * Math.cos(roll) - across * Math.sin(roll);
         double up = y * Math.cos(pitch) + Math.sin(pitch);
         double ahead = Math.cos(pitch) - y * Math.sin(pitch);
         double yaw = Pose.wrapDeg(yawDeg + Math.toDegrees(Math.atan2(x, ahead)));

@@ -85,7 +85,8 @@ public final class Rehearsal {
         viewers,
         List.of(),
         scenario.backend(),
-        scenario.steering());
+        scenario.steering(),
+        scenario.headset());
   }
 
   private static Viewer extra(Viewer model, Crowd.Part part, int number, int count) {

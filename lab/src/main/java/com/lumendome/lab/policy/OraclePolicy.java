@@ -3,10 +3,11 @@ package com.lumendome.lab.policy;
 import static com.lumendome.media.Grid.SEGMENT_MS;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.lab.scenario.Headset;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
-import com.lumendome.media.Viewport;
 import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.Window;
@@ -30,7 +31,7 @@ public final class OraclePolicy implements Clairvoyant {
     return new Foresight(future);
   }
 
-  private record Foresight(Trace future) implements Predictor {
+  private static final class Foresight implements Predictor {
     /** As far as a site sells. */
     private static final int SEGMENTS_AHEAD = 3;
 
@@ -39,6 +40,19 @@ public final class OraclePolicy implements Clairvoyant {
     private static final int FINE_UNTIL_MS = 1_200;
     private static final int COARSE_MS = 500;
     private static final int SAMPLE_MS = 25;
+
+    private final Trace future;
+    private Lens lens = Lens.STANDARD;
+
+    Foresight(Trace future) {
+      this.future = future;
+    }
+
+    /** A trace has no roll, so the future of that is not known. */
+    @Override
+    public void lens(Lens latest) {
+      lens = latest;
+    }
 
     @Override
     public void observe(long nowUs, long positionUs, Pose pose) {}
@@ -61,7 +75,7 @@ public final class OraclePolicy implements Clairvoyant {
       int samples = Math.ceilDiv(lengthMs, SAMPLE_MS);
       for (int i = 0; i < samples; i++) {
         Pose pose = future.poseAt(Math.round((startMs + (i + 0.5) * lengthMs / samples) * 1_000));
-        Viewport.STANDARD.addShares(pose.yawDeg(), pose.pitchDeg(), 1f / samples, shares);
+        Headset.viewport(lens).addShares(pose.yawDeg(), pose.pitchDeg(), 1f / samples, shares);
       }
       return Window.of(startMs, lengthMs, shares);
     }

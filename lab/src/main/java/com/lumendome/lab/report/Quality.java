@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Modelled PSNR and the shares that go with it, as defined in docs/measures.md.
  *
- * @param view through the 100 x 90 degree viewport
+ * @param view through the scenario's headset
  * @param wastedShare null if no sharp byte arrived
  */
 public record Quality(

@@ -10,7 +10,7 @@ public final class QualityTally {
   private long seenSharpBytes;
   private long stallUs;
 
-  /** Through the 100 x 90 degree viewport. */
+  /** Through the scenario's headset. */
   public ViewTally view() {
     return view;
   }

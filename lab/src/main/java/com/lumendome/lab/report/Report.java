@@ -3,6 +3,7 @@ package com.lumendome.lab.report;
 import com.lumendome.check.Tally;
 import com.lumendome.check.Verdict;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.Lens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ public record Report(
     double durationS,
     double linkScale,
     double slowdown,
+    Lens headset,
     @Nullable Quality quality,
     @Nullable Quality slowLinkQuality,
     SiteTally.@Nullable Ready readyMs,
@@ -76,6 +78,7 @@ public record Report(
         scenario.durationUs() / 1e6,
         facts.linkScale(),
         facts.slowdown(),
+        scenario.headset().lens(),
         all.quality().quality(),
         all.slowLinkQuality().quality(),
         all.ready(),

@@ -4,6 +4,7 @@ import static com.lumendome.lab.report.Table.cell;
 import static com.lumendome.lab.report.Table.percent;
 import static com.lumendome.media.Decimals.plain;
 
+import com.lumendome.media.Lens;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
@@ -45,7 +46,9 @@ record Summary(Report report) {
             "stalled");
     Quality quality = report.quality();
     if (quality != null) {
-      row(table, "100 x 90 degrees", quality.view(), quality);
+      Lens lens = report.headset();
+      String size = plain(lens.widthDeg()) + " x " + plain(lens.heightDeg());
+      row(table, size + (lens.rollDeg() == 0 ? " degrees" : ", rolled"), quality.view(), quality);
       row(table, "110 x 96 degrees", quality.wideView(), null);
     }
     Quality slow = report.slowLinkQuality();

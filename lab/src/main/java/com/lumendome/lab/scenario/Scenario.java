@@ -32,7 +32,8 @@ public record Scenario(
     List<Viewer> viewers,
     List<Fault> faults,
     Backend backend,
-    SteeringMode steering) {
+    SteeringMode steering,
+    Headset headset) {
 
   /** A viewer's first frame is due this long after it joins. */
   public static final long STARTUP_US = 2_000_000;
@@ -177,7 +178,7 @@ public record Scenario(
     faults = List.copyOf(faults);
   }
 
-  /** With the usual steering. */
+  /** With the usual steering and headset. */
   public Scenario(
       String name,
       long seed,
@@ -198,7 +199,8 @@ public record Scenario(
         viewers,
         faults,
         backend,
-        SteeringMode.PRICE);
+        SteeringMode.PRICE,
+        Headset.STANDARD);
   }
 
   /** The same with another steering, unless that is null. */
@@ -206,7 +208,22 @@ public record Scenario(
     return other == null
         ? this
         : new Scenario(
-            name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend, other);
+            name,
+            seed,
+            durationUs,
+            byteScale,
+            shows,
+            sites,
+            viewers,
+            faults,
+            backend,
+            other,
+            headset);
+  }
+
+  public Scenario seenThrough(Headset other) {
+    return new Scenario(
+        name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend, steering, other);
   }
 
   public Show show(String id) {

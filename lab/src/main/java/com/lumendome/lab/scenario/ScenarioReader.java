@@ -41,6 +41,7 @@ public final class ScenarioReader {
         "duration_s",
         "byte_scale",
         "steering",
+        "headset",
         "shows",
         "sites",
         "viewers",
@@ -76,6 +77,7 @@ public final class ScenarioReader {
             : new ViewersFile(folder, durationUs, shows, sites)
                 .read(resolve(folder, root.get("viewers").text()));
     return new Scenario(name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend)
+        .seenThrough(root.find("headset").map(Headset::read).orElse(Headset.STANDARD))
         .steered(root.find("steering").map(mode -> mode.choice(SteeringMode.class)).orElse(null));
   }
 

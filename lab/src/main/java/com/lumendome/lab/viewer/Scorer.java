@@ -50,8 +50,8 @@ final class Scorer implements Witness {
     this.indexes = indexes;
     this.tally = tally;
     this.timeline = timeline;
-    standard = new View(Viewport.STANDARD, tally.view());
-    wide = new View(WIDE, tally.wideView());
+    standard = new View(tally.view());
+    wide = new View(tally.wideView());
   }
 
   @Override
@@ -70,8 +70,8 @@ final class Scorer implements Witness {
     } else {
       putOnScreen(frame);
       float[] shares = SHARES.get();
-      wide.score(gaze, shares);
-      standard.score(gaze, shares);
+      wide.score(WIDE, gaze, shares);
+      standard.score(gaze.viewport(), gaze, shares);
       markSeen(shares);
     }
     if (timeline != null) {
@@ -127,18 +127,16 @@ final class Scorer implements Witness {
 
   /** The picture as seen through one viewport. */
   private final class View {
-    private final Viewport viewport;
     private final ViewTally frames;
     private double secondDbSum;
     private double lastDb;
     private double lastBaseShare;
 
-    View(Viewport viewport, ViewTally frames) {
-      this.viewport = viewport;
+    View(ViewTally frames) {
       this.frames = frames;
     }
 
-    void score(Gaze gaze, float[] shares) {
+    void score(Viewport viewport, Gaze gaze, float[] shares) {
       viewport.shares(gaze.pose(), shares);
       float mse = 0;
       float baseShare = 0;

@@ -1,9 +1,11 @@
 package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.SiteTally;
+import com.lumendome.lab.scenario.Headset;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
 import com.lumendome.player.Player;
@@ -11,6 +13,7 @@ import com.lumendome.player.PlayerConfig;
 import com.lumendome.player.PlayerException;
 import com.lumendome.player.PlayerListener;
 import com.lumendome.player.Tile;
+import com.lumendome.player.predict.Predictor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,6 +42,8 @@ public final class SimulatedViewer {
 
   private final Scenario.Viewer viewer;
   private final Trace trace;
+  private final Headset.Worn headset;
+  private final Predictor predictor;
   private final Witness witness;
   private final OwnLink link;
   private final Player player;
@@ -64,6 +69,8 @@ public final class SimulatedViewer {
   public SimulatedViewer(Stage stage, Role role, Sockets sockets) {
     viewer = role.viewer();
     trace = role.trace();
+    headset = stage.scenario().headset().wornBy(viewer);
+    predictor = role.predictor();
     witness = witnesses(stage, role);
     link = new OwnLink(stage, viewer, sockets, witness);
     leaveUs = stage.scenario().leaveUs(viewer);
@@ -205,10 +212,13 @@ public final class SimulatedViewer {
     long positionUs = player.positionUs(nowUs);
     Pose pose = trace.poseAt(positionUs);
     witness.posed(pose, nowUs);
+    Lens lens = headset.lensAt(positionUs);
+    predictor.lens(lens);
     player.pose(pose, nowUs);
     if (frame >= 0 && !paused) {
       boolean turning = pose.distanceDeg(trace.poseAt(positionUs - TURN_SPAN_US)) >= TURN_DEG;
-      witness.displayed(player.frame(nowUs), new Witness.Gaze(pose, turning), nowUs);
+      witness.displayed(
+          player.frame(nowUs), new Witness.Gaze(pose, Headset.viewport(lens), turning), nowUs);
     }
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.media.Viewport;
 import com.lumendome.player.Frame;
 import com.lumendome.player.Tile;
 import com.lumendome.protocol.Hello;
@@ -49,5 +50,5 @@ interface Witness {
    *
    * @param turning whether that is at least 60 degrees from where it pointed 1.5 s before
    */
-  record Gaze(Pose pose, boolean turning) {}
+  record Gaze(Pose pose, Viewport viewport, boolean turning) {}
 }

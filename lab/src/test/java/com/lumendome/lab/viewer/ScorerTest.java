@@ -11,6 +11,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.Viewport;
 import com.lumendome.player.Frame;
 import com.lumendome.player.Tile;
 import com.lumendome.protocol.SiteMessage.TilePiece;
@@ -115,7 +116,7 @@ class ScorerTest {
 
   private void show(int frames, Frame frame, boolean turning) {
     for (int i = 0; i < frames; i++) {
-      scorer.displayed(frame, new Witness.Gaze(Pose.FRONT, turning), 0);
+      scorer.displayed(frame, new Witness.Gaze(Pose.FRONT, Viewport.STANDARD, turning), 0);
     }
   }
 

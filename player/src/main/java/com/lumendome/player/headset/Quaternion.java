@@ -8,7 +8,7 @@ import com.lumendome.media.Pose;
  * need not have unit length.
  */
 public record Quaternion(double x, double y, double z, double w) {
-  /** Where the head points. Roll is left out. */
+  /** Where the head points. */
   public Pose pose() {
     double norm = x * x + y * y + z * z + w * w;
     if (!(norm > 0 && Double.isFinite(norm))) {
@@ -20,5 +20,10 @@ public record Quaternion(double x, double y, double z, double w) {
     return new Pose(
         Math.toDegrees(Math.atan2(right, ahead)),
         Math.toDegrees(Math.atan2(up, Math.hypot(right, ahead))));
+  }
+
+  /** How far the head leans to its right. */
+  public double rollDeg() {
+    return Math.toDegrees(Math.atan2(-2 * (x * y + w * z), w * w + y * y - x * x - z * z));
   }
 }

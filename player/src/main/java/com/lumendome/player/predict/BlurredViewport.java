@@ -1,11 +1,11 @@
 package com.lumendome.player.predict;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.media.ShareTable;
-import com.lumendome.media.Viewport;
+import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
 
 /**
  * Expected tile shares when the gaze is known only to a normal error. Each pair of errors is
@@ -21,19 +21,57 @@ final class BlurredViewport {
   };
   private static final double[] PITCH_ERRORS_DEG = {1, 3.5, 6, 10, 15, 22};
 
-  /** By pitch, row and degree of yaw. */
-  private static final double[][][] SHARP =
-      IntStream.range(0, PITCHES)
-          .mapToObj(pitch -> Viewport.STANDARD.sharesByYaw(pitch * STEP_DEG - 90))
-          .toArray(double[][][]::new);
+  /** Half a step moves a corner of the view by 3 degrees. */
+  private static final int ROLL_STEP_DEG = 6;
 
-  private static final AtomicReferenceArray<ShareTable> TABLES =
+  /** Every roll of one headset. The lens that was asked for longest ago is dropped. */
+  private static final int MAX_LENSES = 32;
+
+  private static final LinkedHashMap<Lens, BlurredViewport> BY_LENS = new LinkedHashMap<>();
+
+  static final BlurredViewport STANDARD = of(Lens.STANDARD);
+
+  private final Lens lens;
+
+  /** By pitch, row and step of yaw. */
+  private final double[][][] sharp = new double[PITCHES][Grid.ROWS][YAWS];
+
+  private final AtomicReferenceArray<ShareTable> tables =
       new AtomicReferenceArray<>(YAW_ERRORS_DEG.length * PITCH_ERRORS_DEG.length);
 
-  private BlurredViewport() {}
+  private BlurredViewport(Lens lens) {
+    this.lens = lens;
+    for (int pitch = 0; pitch < PITCHES; pitch++) {
+      double[][] byYaw = lens.sharesByYaw(pitch * STEP_DEG - 90);
+      for (int row = 0; row < Grid.ROWS; row++) {
+        for (int yaw = 0; yaw < YAWS; yaw++) {
+          sharp[pitch][row][yaw] = byYaw[row][yaw * STEP_DEG];
+        }
+      }
+    }
+  }
+
+  private static synchronized BlurredViewport of(Lens lens) {
+    BlurredViewport view = BY_LENS.computeIfAbsent(lens, BlurredViewport::new);
+    BY_LENS.putLast(lens, view);
+    if (BY_LENS.size() > MAX_LENSES) {
+      BY_LENS.pollFirstEntry();
+    }
+    return view;
+  }
+
+  /** This, unless the other lens is of another size, or rolled by more than a step from it. */
+  BlurredViewport through(Lens other) {
+    boolean near =
+        other.widthDeg() == lens.widthDeg()
+            && other.heightDeg() == lens.heightDeg()
+            && Math.abs(Pose.wrapDeg(2 * (other.rollDeg() - lens.rollDeg()))) / 2 < ROLL_STEP_DEG;
+    long steps = Math.round(other.rollDeg() / ROLL_STEP_DEG);
+    return near ? this : of(other.rolled((double) steps * ROLL_STEP_DEG));
+  }
 
   /** Adds {@code weight} times each tile's expected share to {@code sum}. */
-  static void add(
+  void add(
       double yawDeg,
       double pitchDeg,
       double yawErrorDeg,
@@ -43,7 +81,7 @@ final class BlurredViewport {
     int yawLevel = nearest(YAW_ERRORS_DEG, yawErrorDeg);
     int pitchLevel = nearest(PITCH_ERRORS_DEG, pitchErrorDeg);
     int index = yawLevel * PITCH_ERRORS_DEG.length + pitchLevel;
-    ShareTable table = TABLES.get(index);
+    ShareTable table = tables.get(index);
     if (table == null) {
       // Threads that race here make equal tables.
       table =
@@ -52,7 +90,7 @@ final class BlurredViewport {
               pitch ->
                   blurYaw(
                       blurPitch(pitch, PITCH_ERRORS_DEG[pitchLevel]), YAW_ERRORS_DEG[yawLevel]));
-      TABLES.set(index, table);
+      tables.set(index, table);
     }
     table.add(yawDeg, pitchDeg, (float) weight, sum);
   }
@@ -65,13 +103,13 @@ final class BlurredViewport {
     return level;
   }
 
-  private static double[][] blurPitch(double pitchDeg, double errorDeg) {
+  private double[][] blurPitch(double pitchDeg, double errorDeg) {
     double[] bell = bell(PITCHES, -90 - pitchDeg, errorDeg);
     double[][] blurred = new double[Grid.ROWS][YAWS];
     for (int pitch = 0; pitch < PITCHES; pitch++) {
       for (int row = 0; row < Grid.ROWS; row++) {
         for (int yaw = 0; yaw < YAWS; yaw++) {
-          blurred[row][yaw] += bell[pitch] * SHARP[pitch][row][yaw * STEP_DEG];
+          blurred[row][yaw] += bell[pitch] * sharp[pitch][row][yaw];
         }
       }
     }

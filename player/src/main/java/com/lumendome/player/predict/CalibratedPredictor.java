@@ -4,6 +4,7 @@ import static com.lumendome.media.Grid.SEGMENT_MS;
 
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.Window;
@@ -42,7 +43,16 @@ public final class CalibratedPredictor implements Predictor {
   private long observedPositionUs;
   private long predictedPositionUs;
   private Drift predicted = new Drift(head);
+  private BlurredViewport view = BlurredViewport.STANDARD;
   private boolean news;
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // a view that will do is kept
+  public void lens(Lens lens) {
+    BlurredViewport through = view.through(lens);
+    news |= through != view;
+    view = through;
+  }
 
   @Override
   public void observe(long nowUs, long positionUs, Pose pose) {
@@ -68,7 +78,12 @@ public final class CalibratedPredictor implements Predictor {
 
     Forecast forecast =
         new Forecast(
-            positionUs, waitUs, predicted, outlook.prospects(positionUs, head.pose()), haunts);
+            positionUs,
+            waitUs,
+            predicted,
+            outlook.prospects(positionUs, head.pose()),
+            haunts,
+            view);
     int endMs = Math.min((segment + 1 + SEGMENTS_AHEAD) * SEGMENT_MS, Playhead.MAX_POSITION_MS);
     List<Window> windows = new ArrayList<>();
     for (int fromMs = positionMs; fromMs < endMs; fromMs = windows.getLast().endMs()) {

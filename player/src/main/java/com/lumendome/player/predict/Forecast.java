@@ -19,8 +19,16 @@ final class Forecast {
   private final Drift drift;
   private final List<Prospect> prospects;
   private final Haunts haunts;
+  private final BlurredViewport view;
 
-  Forecast(long positionUs, long waitUs, Drift drift, List<Prospect> prospects, Haunts haunts) {
+  Forecast(
+      long positionUs,
+      long waitUs,
+      Drift drift,
+      List<Prospect> prospects,
+      Haunts haunts,
+      BlurredViewport view) {
+    this.view = view;
     this.positionUs = positionUs;
     this.waitUs = waitUs;
     this.drift = drift;
@@ -48,7 +56,7 @@ final class Forecast {
   }
 
   /** Adds each stage of a turn by the time that it is expected to last; returns their weight. */
-  private static double addStages(
+  private double addStages(
       Prospect prospect, Gaze gaze, long fromUs, long untilUs, float[] shares) {
     double sizeDeg = Math.abs(prospect.turnDeg());
     int stages = (int) Math.ceil(sizeDeg / STAGE_DEG);
@@ -76,7 +84,7 @@ final class Forecast {
   }
 
   /** A drift over one span of the horizon. */
-  private static final class Gaze {
+  private final class Gaze {
     final double yawDeg;
     final double pitchDeg;
     final double yawVariance;
@@ -97,8 +105,7 @@ final class Forecast {
     void add(double turnDeg, double turnVariance, double weight, float[] shares) {
       if (weight > NEGLIGIBLE) {
         double errorDeg = Math.sqrt(yawVariance + turnVariance);
-        BlurredViewport.add(
-            yawDeg + turnDeg, pitchDeg, errorDeg, pitchErrorDeg, weight * (1 - lost), shares);
+        view.add(yawDeg + turnDeg, pitchDeg, errorDeg, pitchErrorDeg, weight * (1 - lost), shares);
       }
     }
   }

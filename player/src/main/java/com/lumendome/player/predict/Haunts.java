@@ -25,7 +25,7 @@ final class Haunts {
 
   static {
     for (int yawDeg = 0; yawDeg < 360; yawDeg += 30) {
-      BlurredViewport.add(yawDeg, 0, 30, 15, 30.0 / 360, HORIZON);
+      BlurredViewport.STANDARD.add(yawDeg, 0, 30, 15, 30.0 / 360, HORIZON);
     }
   }
 

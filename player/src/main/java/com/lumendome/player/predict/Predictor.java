@@ -1,5 +1,6 @@
 package com.lumendome.player.predict;
 
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Window;
 import java.util.List;
@@ -30,6 +31,12 @@ public interface Predictor {
   default boolean stale(long sinceLastBidUs) {
     return sinceLastBidUs >= 250_000;
   }
+
+  /**
+   * The headset's field of view and roll, from the next pose on. It is {@link Lens#STANDARD} until
+   * this is called, which may be for every pose.
+   */
+  default void lens(Lens lens) {}
 
   /** Earlier viewers' behavior in a segment that is a few seconds ahead. It may be malformed. */
   default void crowdMap(int segment, byte[] map) {}
