@@ -23,6 +23,9 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "init", description = "Writes a commented cluster file and fresh keys.")
 final class InitCommand implements Callable<Integer> {
+  /** Leaves each site 1 Mbps. Messages' heads do not shrink, so much less would carry nothing. */
+  private static final double MIN_BYTE_SCALE = 1e-4;
+
   private static final int MAX_SITES = 1_200;
 
   @Parameters(paramLabel = "FOLDER", defaultValue = ".", description = "Where; by default, here.")
@@ -56,8 +59,8 @@ final class InitCommand implements Callable<Integer> {
     if (sites < 1 || sites > MAX_SITES) {
       throw new BadInputException("--sites must be from 1 to " + MAX_SITES + ", not " + sites);
     }
-    if (!(byteScale >= Settings.MIN_BYTE_SCALE && byteScale <= 1)) {
-      throw new BadInputException("--byte-scale must be from 0.000001 to 1, not " + byteScale);
+    if (!(byteScale >= MIN_BYTE_SCALE && byteScale <= 1)) {
+      throw new BadInputException("--byte-scale must be from 0.0001 to 1, not " + byteScale);
     }
     Path file = folder.resolve("cluster.yaml");
     Settings settings =

@@ -21,10 +21,9 @@ final class Admission {
 
   /**
    * No site can see that one viewer's path to another is broken, so some are taken on their word.
-   * The base layer of this share of the capacity costs the others under a fifth of their sharp
-   * tiles.
+   * Their base layer may take this share of what a full site has for sharp tiles.
    */
-  private static final double UNCONFIRMED_SHARE = 0.5;
+  private static final double UNCONFIRMED_SHARE = 0.175;
 
   /** A broken path is rare, so the first few of those get sharp tiles too. */
   private static final double UNCONFIRMED_SHARP_SHARE = 0.05;
@@ -36,6 +35,7 @@ final class Admission {
   private final NeighborWatch watch;
   private final int capacity;
   private final int reserve;
+  private final int maxUnconfirmed;
   private final double usualBaseRate;
   private final double maxBaseRate;
 
@@ -51,6 +51,8 @@ final class Admission {
     reserve = (int) Math.round(capacity * FAILOVER_RESERVE);
     usualBaseRate = BaseRates.nominal(config.byteScale());
     maxBaseRate = budget.bytesPerSecond() * MAX_BASE_SHARE;
+    double spare = budget.bytesPerSecond() / usualBaseRate - capacity;
+    maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE));
   }
 
   /**
@@ -77,7 +79,7 @@ final class Admission {
           // A crash shows in the reports a little later than its first viewers come.
           case UNCONFIRMED ->
               (lastResort || (inReserve && !lateSites.isEmpty()))
-                  && unconfirmed < Math.ceil(capacity * UNCONFIRMED_SHARE)
+                  && unconfirmed < maxUnconfirmed
                   && fitsBesideReserve(rate);
         };
     return admitted ? book(new Place(ground, lateSites, rate, nowUs)) : null;

@@ -1,5 +1,8 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.media.Grid;
+import com.lumendome.protocol.Playhead;
+
 /**
  * How many segments of base layer a viewer may still draw. The base layer is free, so without this
  * a viewer that seeks or reconnects without end would take the link from the others.
@@ -10,10 +13,31 @@ final class BaseAllowance {
   /** Twice what playing needs, so an honest viewer's buffer always recovers. */
   private static final double SEGMENTS_PER_SECOND = 2;
 
+  /** A player that has lost a connection keeps its buffer, so only a reload is this quick. */
+  private static final long RESTART_US = 5_000_000;
+
+  /** So that even one that restarts without end waits only a second for its first segment. */
+  private static final double MAX_OVERDRAFT = 2;
+
   private final TokenBucket segments;
+  private long connectedAtUs = Long.MIN_VALUE / 2;
 
   BaseAllowance(long nowUs) {
     segments = new TokenBucket(SEGMENTS_PER_SECOND, FULL_SEGMENTS, nowUs);
+  }
+
+  /** A new connection that throws away what the last one was just sent costs half the allowance. */
+  void connected(Playhead playhead, long nowUs) {
+    boolean empty = playhead.baseFrom() <= playhead.positionMs() / Grid.SEGMENT_MS;
+    segments.refill(nowUs);
+    if (empty && nowUs - connectedAtUs < RESTART_US && segments.left() < FULL_SEGMENTS) {
+      double left = segments.left();
+      spend(
+          Math.min(
+              Math.clamp(left, MAX_OVERDRAFT, FULL_SEGMENTS / 2),
+              Math.max(0, left + MAX_OVERDRAFT)));
+    }
+    connectedAtUs = nowUs;
   }
 
   void spend(double spent) {

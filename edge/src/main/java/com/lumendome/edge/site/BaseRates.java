@@ -12,6 +12,9 @@ final class BaseRates {
   /** A segment's head, and five bursts a second. */
   private static final double OVERHEAD_BYTES_PER_SECOND = 1_600;
 
+  /** No byte scale shrinks a tile below 16 bytes. */
+  private static final double MIN_PACK_BYTES = 16 * Grid.TILES;
+
   /** A viewer's buffer evens out about this many segments. */
   private static final double SMOOTHING_SEGMENTS = 4;
 
@@ -26,7 +29,8 @@ final class BaseRates {
   }
 
   static double nominal(double byteScale) {
-    return Grid.sphereBytes(Grid.BASE_LEVEL) * byteScale + OVERHEAD_BYTES_PER_SECOND;
+    return Math.max(MIN_PACK_BYTES, Grid.sphereBytes(Grid.BASE_LEVEL) * byteScale)
+        + OVERHEAD_BYTES_PER_SECOND;
   }
 
   /**

@@ -92,9 +92,10 @@ final class BaseSchedule {
     for (int i = 0; i < all.size(); i++) {
       Stream stream = all.get(i);
       long slackUs = stream.baseSlackUs();
-      if (stream.needsBase()) {
+      bytesPerSecond += stream.needsBase() ? stream.session.place.baseBytesPerSecond : 0;
+      // A buffer that may not be filled must not make the auction fill the others instead.
+      if (stream.needsBase() && stream.mayFillBuffer()) {
         playing++;
-        bytesPerSecond += stream.session.place.baseBytesPerSecond;
         double spanUs = (stream.session.hello.bufferSegments() - 1) * Grid.SEGMENT_US - DUE_US;
         filled += Math.clamp((slackUs - DUE_US - Grid.SEGMENT_US) / spanUs, 0, 1);
       }

@@ -57,7 +57,9 @@ final class Roster {
   }
 
   void startStream(Session session, Library.Show show, LinkBudget budget, long nowUs) {
-    Stream stream = new Stream(session, show, allowances(session, nowUs).base(), budget);
+    BaseAllowance allowance = allowances(session, nowUs).base();
+    allowance.connected(session.playhead, nowUs);
+    Stream stream = new Stream(session, show, allowance, budget);
     session.stream = stream;
     streams.add(stream);
     allocator.join(stream);

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.media.BadInputException;
 import com.lumendome.seats.SeatMap;
 import java.util.List;
 import java.util.Map;
@@ -20,4 +21,16 @@ public record SiteConfig(
     int capacity,
     Map<String, String> neighbors,
     SeatMap seats,
-    List<List<String>> traceGroups) {}
+    List<List<String>> traceGroups) {
+  /** A segment's head, of up to 1,000 bytes, must fit in one tick. */
+  private static final double MIN_WIRE_BYTES_PER_SECOND = 50_000;
+
+  public SiteConfig {
+    if (wireBytesPerSecond < MIN_WIRE_BYTES_PER_SECOND) {
+      throw new BadInputException(
+          "site "
+              + id
+              + ": link_mbps times byte_scale must be at least 0.4, or no viewer could be served");
+    }
+  }
+}

@@ -90,10 +90,11 @@ final class Stream implements Bidder {
   }
 
   boolean mayReadAhead() {
-    return !dueBaseOnly
-        && baseWanted() > 0
-        && !tiles.underWay()
-        && base.allowance().allowsReadAhead(nowUs);
+    return baseWanted() > 0 && !tiles.underWay() && mayFillBuffer();
+  }
+
+  boolean mayFillBuffer() {
+    return !dueBaseOnly && base.allowance().allowsReadAhead(nowUs);
   }
 
   long baseSlackUs() {

@@ -155,6 +155,22 @@ class ClaimsTest {
     assertThat(watching.got(Grant.class)).hasSizeGreaterThan(4);
   }
 
+  @Test
+  void startingAgainWithoutEndDrawsNoMoreBaseLayerThanPlaying() {
+    long heads = 0;
+    for (int counter = 1; counter <= 40; counter++) {
+      Viewer viewer = rig.new Viewer("ann", counter, NEWCOMER);
+      run(1_000);
+      heads += viewer.got(SegmentHead.class).size();
+    }
+    Viewer last = rig.new Viewer("ann", 41, NEWCOMER);
+    run(6_000);
+
+    assertThat(heads).isLessThan(60);
+    assertThat(last.got(SegmentHead.class)).hasSizeGreaterThan(7);
+    assertThat(rig.site.status().baseMisses()).isZero();
+  }
+
   private static List<String> names(String prefix, int count) {
     return IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
   }
