@@ -1,0 +1,55 @@
+# Tickets
+
+**Problem.** A site had each ticket renewed at an origin, and judged it by its own wall clock. With origins down for longer than a
+ticket's life, a viewer on a fully warmed site was thrown out. So was one whose origin hung on another show's files, and one whose site's
+clock was ahead or lacked the newest key. Nothing could be revoked.
+
+## What replaces renewal
+
+| Option | Why not, or why |
+|---|---|
+| Let a viewer that says it was displaced use an expired ticket | Anybody can say so |
+| The origin signs a second, long ticket, sealed inside the first | Old sites would take it, but it doubles the signing, and does nothing for tickets that are already sold |
+| A pass signed with the site's own key | It must carry the site's certificate, and a failover would pay for two P-256 checks a viewer |
+| A pass with the ticket's claims, under a secret that sites share | The cheapest check, but any site could then sell viewings |
+| **A pass that holds the ticket, under a shared secret** | One RSA check, as before, and one HMAC. The secret can only lengthen a real ticket |
+
+The secret is a digest of the private ticket key. Every origin arrives at the same one, it needs no new key file, and it goes with its key.
+
+Renewal could not go altogether. A site of 0.2.0 answers a pass with "bad ticket", on which a client of that version stops. So sites
+renew while any site answers 404 for the access rules. That sighting is passed on between nodes, because a player remembers sites that are
+not neighbors of its present one. Renewal used to sign with the newest key, which would have turned a forged ticket into a good one
+between a rotation and the retirement. It now keeps the key.
+
+The pass waits 3 s. At a byte scale of 0.02 it is about a quarter of a second of the slowest link, which the first base layer needs.
+
+## Whose clock
+
+An allowance for skew fails at a skew of hours, or makes short tickets long. A cluster time, such as the origins' median, needs three
+origins. A ticket now names its origin, and is judged by that origin's clock as the site last heard it. A reading's age is counted from
+the request, not the answer. Otherwise one that goes back and forth between two sites comes back looking newer, and runs slow by a
+round trip in each exchange.
+
+## Ordering a revocation and a sale
+
+A time of issue against a time of revocation compares two machines' clocks. Instead a ticket carries the serial of the viewer's latest
+revocation. The command proposes its wall clock as the serial, and goes higher if any node holds more: a wrong clock costs a second round.
+
+The rules merge by taking the larger of each entry, so they need no leader or quorum, and a revocation works with all origins down.
+Origins and sites alone were not enough holders: a lone site that was down during a revocation and starts while the origins are down
+would serve from its cache. The first registrars, which a site needs anyway, keep a copy for that.
+
+An unpublished show must stay down at an origin that was away or is restored from a backup, and yet `publish` works on a folder, with no
+cluster and no credential. Comparing `published` with the time of the command would trust two clocks. Origins leave a mark with the
+serial in the folder, and the publisher copies it into the show.
+
+## Retiring a key
+
+One rule cannot serve both uses. A routine retirement must not end viewings, and one after a leak must. A retired key now stays in the
+public file for passes only, and `--idle-s 0` drops it outright. Origins record the latest expiry under each key, because with sales in
+advance the only safe bound without a record is a year.
+
+## The hung show
+
+Handlers run on virtual threads, and a blocked `open` holds its carrier. Four such requests silenced a 4-core origin. Reads now run on
+platform threads, at most 64 for a show.
