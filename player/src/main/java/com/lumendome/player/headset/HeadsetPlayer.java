@@ -3,6 +3,7 @@ package com.lumendome.player.headset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Frame;
@@ -12,6 +13,7 @@ import com.lumendome.player.PlayerException;
 import com.lumendome.player.PlayerListener;
 import com.lumendome.player.PlayerStats;
 import com.lumendome.player.predict.CalibratedPredictor;
+import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage;
@@ -39,13 +41,15 @@ public final class HeadsetPlayer implements AutoCloseable {
   private static final long SAVING_S = 2;
 
   private final PlayerThread thread = new PlayerThread(this::broke);
-  private final AtomicReference<@Nullable Pose> newPose = new AtomicReference<>();
+  private final AtomicReference<@Nullable Look> newLook = new AtomicReference<>();
+  private final Lens lens;
   private final CompletableFuture<Boolean> saved = new CompletableFuture<>();
   private final HttpClient client;
   private final boolean plainAllowed;
   private final AtomicLong seeksAsked = new AtomicLong();
 
   // Owned by the player's thread.
+  private final Predictor predictor = new CalibratedPredictor();
   private final Player player;
   private boolean finishing;
   private long seeksDone;
@@ -65,7 +69,10 @@ public final class HeadsetPlayer implements AutoCloseable {
       Optional<String> trouble,
       long seeks) {}
 
+  private record Look(Pose pose, Lens lens) {}
+
   HeadsetPlayer(Viewing viewing) {
+    lens = viewing.lens;
     PlayerConfig config =
         new PlayerConfig(
             viewing.ticket,
@@ -79,7 +86,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     player =
         new Player(
             config,
-            new CalibratedPredictor(),
+            predictor,
             wiring,
             wiring,
             new SecureRandom(),
@@ -97,11 +104,16 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** Tells the player where the head points. Call it for every frame. */
   public void look(Pose pose) {
-    newPose.set(pose);
+    look(pose, 0);
+  }
+
+  /** The same for a head that leans this far to its right. */
+  public void look(Pose pose, double rollDeg) {
+    newLook.set(new Look(pose, lens.rolled(rollDeg)));
   }
 
   public void look(Quaternion orientation) {
-    look(orientation.pose());
+    look(orientation.pose(), orientation.rollDeg());
   }
 
   /**
@@ -169,11 +181,12 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   private void cycle() {
     long nowUs = nowUs();
-    Pose pose = newPose.getAndSet(null);
-    if (pose == null) {
+    Look look = newLook.getAndSet(null);
+    if (look == null) {
       player.tick(nowUs);
     } else {
-      player.pose(pose, nowUs);
+      predictor.lens(look.lens());
+      player.pose(look.pose(), nowUs);
     }
     snapshot =
         new Snapshot(

@@ -2,6 +2,7 @@ package com.lumendome.player.headset;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,6 +28,7 @@ public final class Viewing {
   Duration position = Duration.ZERO;
   Duration delay = Duration.ofSeconds(1);
   int maxLevel = Grid.TOP_LEVEL;
+  Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   @Nullable SSLContext tls;
 
@@ -65,6 +67,12 @@ public final class Viewing {
   public Viewing startAt(Duration startPosition, Duration startDelay) {
     position = startPosition;
     delay = startDelay;
+    return this;
+  }
+
+  /** What both eyes see together, at 10 to 170 degrees each way; 100 x 90 by default. */
+  public Viewing fieldOfView(double widthDeg, double heightDeg) {
+    lens = new Lens(widthDeg, heightDeg, 0);
     return this;
   }
 

@@ -30,6 +30,23 @@ class HeadsetInputTest {
     assertThat(turned.pose().distanceDeg(new Pose(yawDeg, pitchDeg))).isLessThan(1e-4);
   }
 
+  @Property
+  void aQuaternionGivesTheRollOfAHeadThatLooksUp(
+      @ForAll @DoubleRange(min = -80, max = 80) double pitchDeg,
+      @ForAll @DoubleRange(min = -170, max = 170) double rollDeg) {
+    // A lean to the right is negative about +Z.
+    double pitch = Math.toRadians(pitchDeg) / 2;
+    double roll = Math.toRadians(-rollDeg) / 2;
+    Quaternion leaning =
+        new Quaternion(
+            2 * Math.sin(pitch) * Math.cos(roll),
+            -2 * Math.sin(pitch) * Math.sin(roll),
+            2 * Math.cos(pitch) * Math.sin(roll),
+            2 * Math.cos(pitch) * Math.cos(roll));
+    assertThat(leaning.pose().distanceDeg(new Pose(0, pitchDeg))).isLessThan(1e-4);
+    assertThat(Math.abs(leaning.rollDeg() - rollDeg)).isLessThan(1e-6);
+  }
+
   @Test
   void badInputNamesItsCause() {
     assertThatThrownBy(() -> new Quaternion(0, 0, 0, 0).pose()).hasMessageContaining("not zero");
