@@ -17,6 +17,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Failover](failover.md) | Leave a site after 430 ms of silence; only a bid claims the seat |
 | [Fault runs](fault-runs.md) | A budget of dials, after a reconnect storm on real processes |
 | [Short of CPU](short-of-cpu.md) | Sharp tiles give way to joins, and a late player does not blame its site |
+| [Viewers' claims](viewers-claims.md) | Check a stated need against the neighbors' reports, and make an unconfirmed one cheap |
 | [Slow start](slow-start.md) | On the slowest link, what is left is the transport's |
 | [Seats](seats.md) | Leases from a majority of diskless registrars, with no leader |
 | [Peer links](peer-links.md) | Drop a stuck connection and dial again, without waiting for TCP |

@@ -142,7 +142,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       channel
           .pipeline()
           .remove(this)
-          .addFirst(new ReadLimit(link, port.meters))
+          .addFirst(new ReadLimit(link::hasEnded, port.meters))
           .addLast(new FrameLimit(link, port.limits.framesPerSecond(), port.meters))
           .addLast(new WebSocketFrameAggregator(ViewerCodec.MAX_MESSAGE_BYTES))
           .addLast(new ViewerHandler(channel, link, visit, holder.watcher()));

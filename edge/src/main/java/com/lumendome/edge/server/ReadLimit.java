@@ -9,6 +9,7 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.RecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stops reading from a viewer that sends far more than a player does, while its thread is flooded.
@@ -41,12 +42,12 @@ final class ReadLimit extends ChannelDuplexHandler {
 
   private final TokenBucket own =
       new TokenBucket(OWN_BYTES_PER_SECOND, OWN_BYTES_PER_SECOND, nowUs());
-  private final SocketLink link;
+  private final BooleanSupplier ended;
   private final ViewerMeters meters;
   private boolean paused;
 
-  ReadLimit(SocketLink link, ViewerMeters meters) {
-    this.link = link;
+  ReadLimit(BooleanSupplier ended, ViewerMeters meters) {
+    this.ended = ended;
     this.meters = meters;
   }
 
@@ -83,7 +84,7 @@ final class ReadLimit extends ChannelDuplexHandler {
         () -> {
           if (own.take(0, nowUs())) {
             paused = false;
-            context.channel().config().setAutoRead(!link.hasEnded());
+            context.channel().config().setAutoRead(!ended.getAsBoolean());
           } else {
             resumeLater(context);
           }

@@ -3,6 +3,7 @@ package com.lumendome.lab.fuzz;
 import static com.lumendome.lab.fuzz.ViewerTargets.CHUNK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.site.SiteReport;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Peers;
@@ -39,6 +40,8 @@ final class PeerTargets {
   private static final Digest SHOW = ViewerTargets.CATALOG.manifest().id();
   private static final Entry.Chunk ENTRY = new Entry.Chunk(SHOW, "ann", CHUNK);
   private static final Entry TOMBSTONE = new Entry.Tombstone(SHOW, "bob");
+  private static final SiteReport REPORT =
+      SiteReport.of(SiteReport.Condition.WELL, SiteReport.Room.DISPLACED, List.of("ann", "bob"));
   private static final Peers NOBODY = (_, _) -> {};
 
   private PeerTargets() {}
@@ -55,8 +58,13 @@ final class PeerTargets {
     return List.of(
         new Target("seat-request", requests, input -> seatRequest(requests.getFirst(), input)),
         new Target("seat-reply", replies, PeerTargets::seatReply),
+        new Target("site-report", List.of(REPORT.encode()), PeerTargets::siteReport),
         new Target("trace-message", traceMessages(), PeerTargets::traceMessage),
         new Target("trace-entry", List.of(ENTRY.encode(), TOMBSTONE.encode()), PeerTargets::entry));
+  }
+
+  private static void siteReport(byte[] input) {
+    assertThat(SiteReport.decode(input).encode()).isEqualTo(input);
   }
 
   private static SeatKeeper keeper(Peers peers) {

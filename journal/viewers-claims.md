@@ -1,0 +1,57 @@
+# What a site believes of a viewer
+
+**Problem.** A site took a viewer's word for its need, its playhead and its timing. On release 0.2.0:
+
+| Viewers that | Could |
+|---|---|
+| claim the last resort | fill 90% of the link with base layer, so that a crashed neighbor's viewers were refused |
+| claim it at a drained site, or ignore the request to leave | make `lumen drain` fail |
+| are a tenth of a site, and say that they joined slowly | turn off everybody's sharp tiles |
+| each send the 1,200 messages that may be saved up | queue 5 MB each on the heap, and end the edge |
+
+## Admission
+
+The hard part is that an honest viewer can be in a state that no site can see: its own path to every other site is
+broken. Promise 3 still covers it.
+
+| Option | Why not |
+|---|---|
+| Refuse a claim unless a neighbor is down | A site that is cut off from its viewers alone looks well to its neighbors, and an empty one cannot even see that itself |
+| Ask the registrars who held the seat | A seat lapses in 1.2 s, sooner than a slow failover ends, and admission would depend on the registrars |
+| Admit on probation, and dismiss if no fault shows | It would stall the honest viewer whose path is broken |
+| **Admit, but make an unconfirmed claim cheap and keep it out of the reserve** | |
+
+So sites tell each other their condition and hashes of their viewers' names, four times a second. That is 32 kB a second
+from a full site to each neighbor. A viewer that was at the neighbor is admitted before the crash shows, as unconfirmed, and is
+confirmed within 600 ms. It loses nothing by that, since the old seat takes 1.2 s to lapse.
+
+The pool for unconfirmed viewers was first half of the capacity. At a byte scale of 0.01, where heads and beats are half of a
+base layer's cost, that would be half of the link that is spare. It is now sized by that spare link.
+
+A drain cannot tell a viewer that ignores it from one that cannot reach the neighbor either. It dismisses neither: it stops waiting
+for them, and says how many there are.
+
+**What is left.** When no neighbor has room, a liar and an honest newcomer are in the same position, and both are served until
+base layer fills the link. A group that is the whole audience of a site can make that site look cut off, by falling silent.
+
+## Starting again without end
+
+With the sign of slow joins gone ([short of CPU](short-of-cpu.md)), 21 viewers that reconnect with an empty buffer every 0.9 s still
+cost 180 honest ones half of their sharp bytes, at a byte scale of 0.01. One or two runs each:
+
+| | Sharp bytes kept |
+|---|---|
+| With no such viewers | 96% |
+| Base layer limited to twice the playing rate, as before | 46 to 51% |
+| A restart within 5 s costs half of the allowance | 61 to 62% |
+| Buffers that may not be filled do not count as empty | 70% |
+
+The guess was that the restarters' own bytes were the whole cost. But their empty buffers also told the auction that the site's store of
+read-ahead was low, so it filled everybody else's. Seeks are not charged like restarts: an honest viewer that drags a seek bar would wait for
+its frames.
+
+## Floods
+
+A bound on the site's queue stops the crash, but the network threads would still decrypt and parse 2 GB, a megabyte a socket at a time,
+while no beat left. So a read is now one TLS record, and a flood is left in the sender's socket. A limit for each viewer alone would
+slow the upload of a long backlog, so a viewer may go past its own while its thread's shared allowance lasts.
