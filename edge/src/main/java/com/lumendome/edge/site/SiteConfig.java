@@ -22,15 +22,15 @@ public record SiteConfig(
     Map<String, String> neighbors,
     SeatMap seats,
     List<List<String>> traceGroups) {
-  /** A segment's head, of up to 1,000 bytes, must fit in one tick. */
-  private static final double MIN_WIRE_BYTES_PER_SECOND = 50_000;
+  /** A segment's head, which takes 446 bytes or more, must fit in one tick. */
+  private static final double MIN_WIRE_BYTES_PER_SECOND = 20_000;
 
   public SiteConfig {
     if (wireBytesPerSecond < MIN_WIRE_BYTES_PER_SECOND) {
       throw new BadInputException(
           "site "
               + id
-              + ": link_mbps times byte_scale must be at least 0.4, or no viewer could be served");
+              + ": link_mbps times byte_scale must be at least 0.16, or no viewer could be served");
     }
   }
 }

@@ -55,8 +55,8 @@ final class TextTargets {
       shows:
         - {id: encore, seconds: 6, seed: 3}
       sites:
-        - {id: s1, link_mbps: 10, neighbors: [s2]}
-        - {id: s2, link_mbps: 10, neighbors: [s1]}
+        - {id: s1, link_mbps: 100, neighbors: [s2]}
+        - {id: s2, link_mbps: 100, neighbors: [s1]}
       viewers: viewers.csv
       faults:
         - {at_s: 2, do: crash, target: s1}
