@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The player's open connections, and each change of their states. At most one plays and one stands
- * by. The others are attempts to find a site, or are on their way out.
+ * by. The others are attempts to find a site.
  *
  * <pre>
- * OPENING -- welcome --&gt; AUTHENTICATED -- base layer --&gt; PLAYING -- last words --&gt; LEAVING
+ * OPENING -- welcome --&gt; AUTHENTICATED -- base layer --&gt; PLAYING
  *   |   ^
  * ready start
  *   v   |
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Connections {
-  /** Time for last words to arrive, even if a packet is lost. */
-  private static final long LEAVING_US = 1_000_000;
-
   /** Makes connections, with the player's present state in their hellos. */
   interface Opener {
     Hello hello(long counter, Need need, long nowUs);
@@ -36,14 +33,14 @@ final class Connections {
   }
 
   private final Opener opener;
+  private final String home;
   private final Counters counters = new Counters();
   private final List<SiteConnection> attempts = new ArrayList<>();
   private @Nullable SiteConnection playing;
   private @Nullable SiteConnection standby;
-  private @Nullable SiteConnection leaving;
-  private long leftAtUs;
 
-  Connections(Opener opener) {
+  Connections(Opener opener, String home) {
+    this.home = home;
     this.opener = opener;
   }
 
@@ -83,7 +80,7 @@ final class Connections {
 
   /** Asks a site for a place. */
   void dial(String address, Need need, long nowUs) {
-    attempts.add(open(address, opener.hello(counters.next(address), need, nowUs), nowUs));
+    attempts.add(open(address, nextHello(address, need, nowUs), nowUs));
   }
 
   /**
@@ -91,7 +88,7 @@ final class Connections {
    * so the hello is fit to play on.
    */
   void dialForNews(String address, Need need, long nowUs) {
-    Hello hello = opener.hello(counters.next(address), need, nowUs);
+    Hello hello = nextHello(address, need, nowUs);
     attempts.add(open(address, asStandby(hello), nowUs));
   }
 
@@ -112,7 +109,22 @@ final class Connections {
 
   /** Turns the standby into an attempt, which needs no handshake. */
   void start(SiteConnection ready, Need need, long nowUs) {
-    ready.hello = opener.hello(counters.next(ready.address), need, nowUs);
+    start(ready, nextHello(ready.address, need, nowUs), nowUs);
+  }
+
+  /** Takes up the place that a site has kept, over the standby if that is there. */
+  void dialInvited(String address, long nowUs) {
+    Hello hello = with(nextHello(address, Need.NEWCOMER, nowUs), Ability.INVITED);
+    SiteConnection ready = readyStandby();
+    if (ready != null && ready.address.equals(address)) {
+      start(ready, hello, nowUs);
+    } else {
+      attempts.add(open(address, hello, nowUs));
+    }
+  }
+
+  private void start(SiteConnection ready, Hello hello, long nowUs) {
+    ready.hello = hello;
     ready.helloAtUs = nowUs;
     ready.state = State.OPENING;
     ready.socket.send(new ViewerMessage.Start(ready.hello));
@@ -124,9 +136,7 @@ final class Connections {
     attempt.state = State.AUTHENTICATED;
   }
 
-  /**
-   * Plays on an attempt from now on, and closes the connection that played unless it is leaving.
-   */
+  /** Plays on an attempt from now on, and closes the connection that played. */
   void play(SiteConnection attempt) {
     if (playing != null) {
       close(playing);
@@ -137,30 +147,11 @@ final class Connections {
     playing = attempt;
   }
 
-  /** Stops playing on a connection, and keeps it open until its last words can have arrived. */
-  void leave(SiteConnection played, ViewerMessage lastWords, long nowUs) {
-    if (leaving != null) {
-      close(leaving);
-    }
-    played.socket.send(lastWords);
-    played.state = State.LEAVING;
-    playing = null;
-    leaving = played;
-    leftAtUs = nowUs;
-  }
-
-  void tick(long nowUs) {
-    if (leaving != null && nowUs - leftAtUs >= LEAVING_US) {
-      close(leaving);
-    }
-  }
-
   void close(SiteConnection connection) {
     connection.socket.close();
     attempts.remove(connection);
     playing = connection.equals(playing) ? null : playing;
     standby = connection.equals(standby) ? null : standby;
-    leaving = connection.equals(leaving) ? null : leaving;
   }
 
   void closeAttempts(Predicate<SiteConnection> unwanted) {
@@ -173,7 +164,7 @@ final class Connections {
 
   private List<SiteConnection> all() {
     List<SiteConnection> all = new ArrayList<>(attempts);
-    for (SiteConnection one : new SiteConnection[] {playing, standby, leaving}) {
+    for (SiteConnection one : new SiteConnection[] {playing, standby}) {
       if (one != null) {
         all.add(one);
       }
@@ -185,9 +176,18 @@ final class Connections {
     return new SiteConnection(opener.dial(address, hello), address, hello, nowUs);
   }
 
+  private Hello nextHello(String address, Need need, long nowUs) {
+    Hello hello = opener.hello(counters.next(address), need, nowUs);
+    return address.equals(home) ? with(hello, Ability.STEER) : hello;
+  }
+
   private static Hello asStandby(Hello hello) {
+    return with(hello, Ability.STANDBY);
+  }
+
+  private static Hello with(Hello hello, Ability ability) {
     Set<Ability> abilities = new HashSet<>(hello.abilities());
-    abilities.add(Ability.STANDBY);
+    abilities.add(ability);
     return hello.with(abilities);
   }
 }

@@ -41,7 +41,7 @@ final class Failover {
       Lag lag,
       RandomGenerator random) {
     book = new SiteBook(sites);
-    connections = new Connections(opener);
+    connections = new Connections(opener, book.home());
     policy = new MovePolicy(connections, book, lag, random);
     search = new SiteSearch(connections, policy, book, meter, lag, random);
     standby = new StandbyKeeper(connections, book, random);
@@ -49,7 +49,6 @@ final class Failover {
 
   /** Returns why the player must stop for good, if it must. */
   @Nullable PlayerException tick(long nowUs) {
-    connections.tick(nowUs);
     for (var late = search.overdue(nowUs); late != null; late = search.overdue(nowUs)) {
       failed(late, late.state == State.OPENING ? "no answer" : "no video", nowUs);
     }
@@ -88,6 +87,23 @@ final class Failover {
 
   void learn(List<Neighbor> neighbors) {
     book.learn(neighbors);
+  }
+
+  /**
+   * Follows the playing site's advice, unless the player has other plans. It goes only from its
+   * home to a neighbor, or back. If the attempt fails, it simply stays.
+   *
+   * @param address empty for home
+   */
+  void moveTo(SiteConnection from, String address, long nowUs) {
+    String target = address.isEmpty() ? book.home() : address;
+    if (from.state == State.PLAYING
+        && from.address.equals(book.home()) != target.equals(book.home())
+        && policy.motive() == Motive.NONE
+        && connections.attempts().isEmpty()
+        && !book.isSuspect(target, nowUs)) {
+      connections.dialInvited(target, nowUs);
+    }
   }
 
   void seated() {
@@ -176,9 +192,7 @@ final class Failover {
     if (connections.attempts().contains(connection)) {
       search.failed(connection, nowUs);
     }
-    if (connection.state != State.LEAVING) {
-      book.failed(connection.address, nowUs);
-    }
+    book.failed(connection.address, nowUs);
     drop(connection, cause, nowUs);
   }
 

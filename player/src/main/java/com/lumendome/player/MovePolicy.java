@@ -50,7 +50,10 @@ final class MovePolicy {
   private final Lag lag;
   private final RetryTimer homeTimer;
   private Motive motive = Motive.NONE;
-  private boolean atHome;
+
+  /** At home, or a guest, whose host says when to go back. */
+  private boolean placed;
+
   private boolean linkWorks;
   private long tickedAtUs;
   private long blameUs;
@@ -88,14 +91,14 @@ final class MovePolicy {
 
   /** The player plays on another connection now. */
   void moved(SiteConnection playing, long nowUs) {
-    atHome = playing.address.equals(book.home());
+    placed = playing.address.equals(book.home()) || playing.isInvited();
     homeTimer.restart(nowUs);
     blameUs = 0;
     blamed = false;
   }
 
   Motive tick(long nowUs) {
-    if (!atHome && homeTimer.due(nowUs) && !book.hasRoom(book.home(), nowUs)) {
+    if (!placed && homeTimer.due(nowUs) && !book.hasRoom(book.home(), nowUs)) {
       homeTimer.putOff(nowUs);
     }
     SiteConnection playing = connections.playing();
@@ -124,7 +127,7 @@ final class MovePolicy {
       return Motive.NO_SHARP_TILES;
     }
     boolean underWay = motive == Motive.HOME_HAS_ROOM && !connections.attempts().isEmpty();
-    return !atHome && (underWay || homeTimer.due(nowUs)) ? Motive.HOME_HAS_ROOM : Motive.NONE;
+    return !placed && (underWay || homeTimer.due(nowUs)) ? Motive.HOME_HAS_ROOM : Motive.NONE;
   }
 
   private void weighSilence(SiteConnection playing, boolean silent, long nowUs) {

@@ -9,6 +9,7 @@ import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
 import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.MoveTo;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Piece;
 import com.lumendome.protocol.SiteMessage.Ready;
@@ -72,11 +73,9 @@ final class Receiver {
    */
   boolean take(SiteConnection connection, SiteMessage message, int bytes, long nowUs) {
     State before = connection.state;
-    if (before == State.LEAVING) {
-      return false;
-    }
     switch (message) {
       case Neighbors neighbors -> failover.learn(neighbors.sites());
+      case MoveTo move -> failover.moveTo(connection, move.address(), nowUs);
       case Renewed renewed -> ticket = renewed.ticket();
       case Ready ready -> {
         failover.ready(connection, ready, nowUs);
@@ -168,6 +167,9 @@ final class Receiver {
     failover.play(connection, nowUs);
     meter.beat(connection.beatAtUs);
     listener.connected(connection.socket, site, nowUs);
+    if (connection.isInvited()) {
+      connection.socket.send(buffer.heldTiles());
+    }
     uploader.resendAll();
     bidding.restart();
   }

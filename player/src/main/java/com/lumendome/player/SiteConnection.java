@@ -24,9 +24,7 @@ final class SiteConnection {
     /** Welcomed, but the player has not bid, so the viewer's seat is where it was. */
     AUTHENTICATED,
     /** The one that the player bids on. */
-    PLAYING,
-    /** The player has said its last, and waits for the site to close. */
-    LEAVING
+    PLAYING
   }
 
   final Dialer.Connection socket;
@@ -73,6 +71,11 @@ final class SiteConnection {
 
   boolean asksToStandBy() {
     return hello.can(Ability.STANDBY) && media == null;
+  }
+
+  /** Whether the player came here because another site asked it to. */
+  boolean isInvited() {
+    return hello.can(Ability.INVITED);
   }
 
   int nextBid(long nowUs) {

@@ -4,7 +4,9 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -119,6 +121,23 @@ final class TileBuffer {
       held.shown = Collections.unmodifiableList(Arrays.asList(held.best.clone()));
     }
     return held.shown;
+  }
+
+  /** The levels in hand from the playhead's segment on, with those still being decoded. */
+  HeldTiles heldTiles() {
+    byte[] levels = new byte[HeldTiles.SEGMENTS * Grid.TILES];
+    List<Tile> tiles = new ArrayList<>(decoding.stream().map(Decoding::tile).toList());
+    for (int segment = current; segment < current + HeldTiles.SEGMENTS; segment++) {
+      Segment held = held(segment);
+      tiles.addAll(held == null ? List.of() : List.of(held.best));
+    }
+    for (Tile tile : tiles) {
+      int at = (tile.segment() - current) * Grid.TILES + tile.position();
+      if (at >= 0 && at < levels.length) {
+        levels[at] = (byte) Math.max(levels[at], tile.level());
+      }
+    }
+    return new HeldTiles(Math.min(current, segments), levels);
   }
 
   private void survey() {

@@ -15,6 +15,12 @@ import java.util.Set;
 public enum Ability {
   /** This connection is to be held ready, until the client starts to play on it. */
   STANDBY,
+
+  /** This site is the client's home, and may ask it to move to a neighbor. */
+  STEER,
+
+  /** The client was asked to move here. A site that has kept no place for it refuses it. */
+  INVITED,
   ;
 
   public String word() {

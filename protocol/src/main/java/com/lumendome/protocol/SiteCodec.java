@@ -15,6 +15,7 @@ import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Grant;
+import com.lumendome.protocol.SiteMessage.MoveTo;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Outcome;
@@ -48,6 +49,7 @@ import java.util.stream.Stream;
  * renewed      11 | ticket text
  * goodbye      12 | reason u8 | counter u64 | cause text
  * ready        13 | room u32 | count u8 | site text...
+ * move to      16 | address text
  * </pre>
  */
 public final class SiteCodec {
@@ -75,6 +77,7 @@ public final class SiteCodec {
   private static final byte RENEWED = 11;
   private static final byte GOODBYE = 12;
   private static final byte READY = 13;
+  private static final byte MOVE_TO = 16;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -159,6 +162,7 @@ public final class SiteCodec {
       }
       case Receipt receipt ->
           Wire.putChoice(receipt.chunk().write(out.put(RECEIPT)), OUTCOMES, receipt.outcome());
+      case MoveTo move -> Wire.putText(out.put(MOVE_TO), move.address());
       case Renewed renewed -> Wire.putText(out.put(RENEWED), renewed.ticket());
       case Goodbye goodbye -> {
         Wire.putChoice(out.put(GOODBYE), REASONS, goodbye.reason());
@@ -194,6 +198,7 @@ public final class SiteCodec {
       case TILE_PIECE -> tilePiece(in);
       case CROWD_MAP -> new CrowdMap(segment(in), Wire.rest(in));
       case NEIGHBORS -> neighbors(in);
+      case MOVE_TO -> new MoveTo(Wire.text(in));
       case READY -> ready(in);
       case RECEIPT -> new Receipt(Digest.read(in), Wire.choice(in, OUTCOMES, "outcome"));
       case RENEWED -> new Renewed(Wire.text(in));

@@ -99,6 +99,13 @@ public sealed interface SiteMessage {
     public static final int MAX = 64;
   }
 
+  /**
+   * Asks the player to move to a site that has kept a place for it.
+   *
+   * @param address that site's; empty for the player's home
+   */
+  record MoveTo(String address) implements SiteMessage {}
+
   /** Answers an upload. */
   record Receipt(Digest chunk, Outcome outcome) implements SiteMessage {}
 

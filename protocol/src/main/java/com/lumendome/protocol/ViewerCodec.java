@@ -3,11 +3,14 @@ package com.lumendome.protocol;
 import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.ViewerMessage.Ask;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import com.lumendome.protocol.ViewerMessage.Start;
 import com.lumendome.protocol.ViewerMessage.Upload;
 import java.nio.ByteBuffer;
@@ -26,6 +29,7 @@ import java.util.List;
  * upload    2 | trace chunk
  * ask       3
  * start     4 | hello | abilities text
+ * held      5 | segment u32 | 216 levels u8
  *
  * playhead  epoch u32 | position u32 | wait i32 | base from u32
  * link      rate u32 | round trip u16 | received u64
@@ -42,6 +46,7 @@ public final class ViewerCodec {
   private static final byte UPLOAD = 2;
   private static final byte ASK = 3;
   private static final byte START = 4;
+  private static final byte HELD_TILES = 5;
   private static final int MASK_BYTES = TILES / Byte.SIZE;
   private static final int STATE_BYTES = 16 + 14;
   private static final int HELLO_BYTES = 18 + STATE_BYTES;
@@ -73,6 +78,12 @@ public final class ViewerCodec {
   public static byte[] encode(ViewerMessage message) {
     return switch (message) {
       case Bid bid -> encodeBid(bid);
+      case HeldTiles(int segment, byte[] levels) ->
+          ByteBuffer.allocate(5 + levels.length)
+              .put(HELD_TILES)
+              .putInt(segment)
+              .put(levels)
+              .array();
       case Ask _ -> new byte[] {ASK};
       case Start start -> encodeStart(start.hello());
       case Upload(byte[] chunk) ->
@@ -89,6 +100,7 @@ public final class ViewerCodec {
           return switch (type) {
             case BID -> bid(in);
             case UPLOAD -> upload(in);
+            case HELD_TILES -> heldTiles(in);
             case ASK -> new Ask();
             case START -> new Start(hello(in).with(Ability.parse(Wire.text(in))));
             default -> throw new BadInputException("message type " + type + " is not known");
@@ -177,6 +189,15 @@ public final class ViewerCodec {
       weights[tile] = (mask[tile >> 3] >> (tile & 7) & 1) == 0 ? 0 : weights[--count];
     }
     return weights;
+  }
+
+  private static HeldTiles heldTiles(ByteBuffer in) {
+    int segment = Wire.inRange(in.getInt(), 0, Manifest.MAX_SEGMENTS, "segment");
+    byte[] levels = new byte[HeldTiles.SEGMENTS * TILES];
+    for (int i = 0; i < levels.length; i++) {
+      levels[i] = (byte) Wire.inRange(Wire.u8(in), 0, Grid.TOP_LEVEL, "level");
+    }
+    return new HeldTiles(segment, levels);
   }
 
   private static Upload upload(ByteBuffer in) {

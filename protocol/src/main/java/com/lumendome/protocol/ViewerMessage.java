@@ -45,6 +45,16 @@ public sealed interface ViewerMessage {
     }
   }
 
+  /**
+   * The tiles that a player brings along on a move, so that it does not buy them again.
+   *
+   * @param levels of each tile of {@link #SEGMENTS} segments, from {@code segment} on
+   */
+  record HeldTiles(int segment, byte[] levels) implements ViewerMessage {
+    /** The one on screen and the next two, which is all that a site sells. */
+    public static final int SEGMENTS = 3;
+  }
+
   /** A standby's sign of life, which the site answers with {@link SiteMessage.Ready}. */
   record Ask() implements ViewerMessage {}
 

@@ -8,6 +8,7 @@ import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
@@ -68,6 +69,7 @@ public final class EdgeServer {
             outbox,
             record,
             node.metrics());
+    driver.site().steer(SteeringConfig.of(node.cluster(), node.id()));
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
     new NeighborRoutes(cache, config.wireBytesPerSecond()).addTo(node.routes());
@@ -131,6 +133,7 @@ public final class EdgeServer {
     useSources(cluster);
     Map<String, String> urls = new SitePlan(cluster, node.id()).neighborUrls();
     node.loop().execute(_ -> driver.site().neighbors(urls));
+    node.loop().execute(_ -> driver.site().steer(SteeringConfig.of(cluster, node.id())));
   }
 
   private void useSources(ClusterFile cluster) {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** A site's status, as metrics. */
 final class SiteMeters {
@@ -32,6 +33,17 @@ final class SiteMeters {
           "dropped.tiles", SiteStatus::droppedTiles,
           "short.ticks", SiteStatus::shortTicks);
 
+  private static final Map<String, ToDoubleFunction<SiteStatus>> STEERING_GAUGES =
+      Map.of(
+          "steering.price", status -> status.steering().price(),
+          "steering.guests", status -> status.steering().guests());
+
+  private static final Map<String, ToDoubleFunction<SiteStatus>> STEERING_COUNTERS =
+      Map.of(
+          "steering.sent", status -> status.steering().sent(),
+          "steering.received", status -> status.steering().received(),
+          "steering.stayed", status -> status.steering().stayed());
+
   private final Supplier<SiteStatus> source;
   private SiteStatus latest;
   private long latestAtNanos = System.nanoTime();
@@ -44,15 +56,24 @@ final class SiteMeters {
   static void register(Supplier<SiteStatus> source, MeterRegistry registry) {
     SiteMeters meters = new SiteMeters(source);
     // The gauges keep it alive for the counters, which hold it weakly.
-    GAUGES.forEach(
-        (name, value) ->
-            Gauge.builder("lumen.site." + name, () -> value.applyAsDouble(meters.status()))
-                .register(registry));
-    COUNTERS.forEach(
-        (name, value) ->
-            FunctionCounter.builder(
-                    "lumen.site." + name, meters, held -> value.applyAsDouble(held.status()))
-                .register(registry));
+    Stream.of(GAUGES, STEERING_GAUGES)
+        .forEach(
+            gauges ->
+                gauges.forEach(
+                    (name, value) ->
+                        Gauge.builder(
+                                "lumen.site." + name, () -> value.applyAsDouble(meters.status()))
+                            .register(registry)));
+    Stream.of(COUNTERS, STEERING_COUNTERS)
+        .forEach(
+            counters ->
+                counters.forEach(
+                    (name, value) ->
+                        FunctionCounter.builder(
+                                "lumen.site." + name,
+                                meters,
+                                held -> value.applyAsDouble(held.status()))
+                            .register(registry)));
   }
 
   /** One scrape asks the site's thread once. */

@@ -42,6 +42,8 @@ final class Admission {
   private int residents;
   private int displaced;
   private int unconfirmed;
+  private int guests;
+  private double guestsBaseRate;
   private double baseRate;
 
   Admission(SiteConfig config, LinkBudget budget, Roster roster, NeighborWatch watch) {
@@ -61,7 +63,7 @@ final class Admission {
    * @param rate of the base layer of the viewer's show
    */
   @Nullable Place admit(String viewer, Need need, double rate, boolean draining, long nowUs) {
-    if (!draining && roster.size() < capacity && fits(rate)) {
+    if (!draining && others() < capacity && fits(rate)) {
       return book(new Place(Ground.RESIDENT, List.of(), rate, nowUs));
     }
     if (need == Need.NEWCOMER
@@ -71,10 +73,11 @@ final class Admission {
     List<String> lateSites = watch.lateSitesOf(viewer);
     Ground ground = groundOf(lateSites, !watch.roomForNewcomers(nowUs), nowUs);
     boolean lastResort = need == Need.LAST_RESORT;
-    boolean inReserve = roster.size() < capacity + reserve;
+    boolean inReserve = others() < capacity + reserve;
     boolean admitted =
         switch (ground) {
           case RESIDENT, DISPLACED -> (lastResort || room() > 0) && makeRoom(rate);
+          case GUEST -> false;
           case STRANDED -> (lastResort || inReserve) && fitsBesideReserve(rate);
           // A crash shows in the reports a little later than its first viewers come.
           case UNCONFIRMED ->
@@ -83,6 +86,24 @@ final class Admission {
                   && fitsBesideReserve(rate);
         };
     return admitted ? book(new Place(ground, lateSites, rate, nowUs)) : null;
+  }
+
+  /** Null if its base layer would reach into the room for the site's own viewers or a failover. */
+  @Nullable Place admitGuest(double rate, long nowUs) {
+    return guestsBaseRate + rate <= baseRateForGuests()
+        ? book(new Place(Ground.GUEST, List.of(), rate, nowUs))
+        : null;
+  }
+
+  /** How many guests fit in all. */
+  int guestLimit() {
+    double more = Math.floor((baseRateForGuests() - guestsBaseRate) / usualBaseRate);
+    return (int) Math.clamp(guests + more, 0, capacity);
+  }
+
+  /** How many more newcomers fit. Guests count against none of the site's limits. */
+  int ownRoom() {
+    return capacity - others();
   }
 
   /** Books a better figure for a viewer that has no stream yet. False if that does not fit. */
@@ -106,10 +127,12 @@ final class Admission {
     residents = 0;
     displaced = 0;
     unconfirmed = 0;
+    guests = 0;
+    guestsBaseRate = 0;
     baseRate = 0;
     for (Session session : roster.sessions()) {
       Place place = session.place;
-      if (place.ground != Ground.RESIDENT) {
+      if (place.ground != Ground.RESIDENT && place.ground != Ground.GUEST) {
         move(
             place,
             vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, stranded, nowUs),
@@ -126,14 +149,14 @@ final class Admission {
   }
 
   boolean overloaded() {
-    return roster.size() > capacity + reserve;
+    return others() > capacity + reserve;
   }
 
   Room offer() {
     if (!fits(usualBaseRate)) {
       return Room.NOBODY;
     }
-    return roster.size() < capacity ? Room.NEWCOMERS : Room.DISPLACED;
+    return others() < capacity ? Room.NEWCOMERS : Room.DISPLACED;
   }
 
   private Ground groundOf(List<String> lateSites, boolean stranded, long nowUs) {
@@ -156,10 +179,22 @@ final class Admission {
     residents += place.ground == Ground.RESIDENT ? 1 : 0;
     displaced += place.ground == Ground.DISPLACED ? 1 : 0;
     unconfirmed += place.ground == Ground.UNCONFIRMED ? 1 : 0;
+    guests += place.ground == Ground.GUEST ? 1 : 0;
+    guestsBaseRate += place.ground == Ground.GUEST ? place.baseBytesPerSecond : 0;
     place.baseOnly =
         place.ground == Ground.UNCONFIRMED
             && unconfirmed > Math.ceil(capacity * UNCONFIRMED_SHARP_SHARE);
     return place;
+  }
+
+  /** The viewers that are not guests. It is low by those that left since the last review. */
+  private int others() {
+    return roster.size() - guests;
+  }
+
+  private double baseRateForGuests() {
+    double own = baseRate - guestsBaseRate + Math.max(0, ownRoom()) * usualBaseRate;
+    return maxBaseRate - own - reserve * usualBaseRate;
   }
 
   private boolean fits(double rate) {

@@ -10,6 +10,8 @@ final class Place {
   enum Ground {
     /** It is within the site's capacity. */
     RESIDENT,
+    /** Its home has steered it here. */
+    GUEST,
     /** It came from a site that is in trouble. */
     DISPLACED,
     /** No neighbor would take it. */

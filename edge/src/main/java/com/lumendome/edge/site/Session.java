@@ -1,7 +1,9 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.steering.Residence;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage.Beat;
@@ -36,11 +38,15 @@ public final class Session {
 
   @Nullable Bid bid;
   Place place;
+  Residence residence;
   Playhead playhead;
   Standing standing = Standing.WAITING;
   boolean open = true;
   boolean askedToLeave;
   int neighborsVersion;
+
+  /** When its head last left a bid behind. */
+  long turnedAtUs = Long.MIN_VALUE / 2;
 
   private long bidAtUs;
 
@@ -56,6 +62,7 @@ public final class Session {
     this.show = show;
     this.hello = hello;
     this.link = link;
+    this.residence = Residence.of(hello.can(Ability.STEER));
     this.pacer = new Pacer(byteScale, nowUs);
     this.outbox = new Outbox(link, budget, pacer);
     this.playhead = hello.playhead();
@@ -80,6 +87,7 @@ public final class Session {
     clock.report(playhead, latest.link(), nowUs);
     pacer.report(latest.link(), nowUs);
     if (latest.urgent()) {
+      turnedAtUs = nowUs;
       outbox.prompt();
     }
   }

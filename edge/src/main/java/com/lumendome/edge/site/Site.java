@@ -1,11 +1,15 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.edge.steering.Residence;
+import com.lumendome.edge.steering.Steering;
+import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.media.Digest;
 import com.lumendome.node.PeerMachine;
 import com.lumendome.node.Peers;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
@@ -13,6 +17,7 @@ import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import com.lumendome.protocol.ViewerMessage.Upload;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
@@ -51,6 +56,7 @@ public final class Site implements PeerMachine {
   private final NeighborWatch watch;
   private final BaseRates baseRates;
   private final Standbys standbys;
+  private final Steering steering;
   private final CpuLimit cpu = new CpuLimit();
   private final OwnCondition condition = new OwnCondition();
   private final DrainGrace grace = new DrainGrace();
@@ -77,6 +83,10 @@ public final class Site implements PeerMachine {
     clearing = new Clearing(budget, ports.allocator(), cpu);
     dispatch = new Dispatch(budget, ports.log(), neighborhood, traces);
     standbys = new Standbys(config.id(), this::room);
+    SteeringView view =
+        new SteeringView(roster, admission, budget, cpu, ports, () -> !draining && !cutOff);
+    steering = new Steering(SteeringConfig.OFF, view, ports.peers(), config.incarnation());
+    steering.neighbors(config.neighbors());
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
@@ -92,6 +102,7 @@ public final class Site implements PeerMachine {
     } else if (other != null) {
       roster.dismiss(other, superseded(hello.counter()));
       session.place = other.place;
+      session.residence = other.residence;
       roster.add(session);
     } else {
       admit(session, nowUs);
@@ -113,6 +124,11 @@ public final class Site implements PeerMachine {
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "this is no standby"));
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
+      case HeldTiles held -> {
+        if (session.stream != null && session.bid == null) {
+          session.stream.tiles.hold(held);
+        }
+      }
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
       case Bid bid -> {
@@ -129,6 +145,7 @@ public final class Site implements PeerMachine {
   /** The connection has ended. */
   public void closed(Session session) {
     standbys.end(session);
+    handOverIfSent(session.inUse());
     roster.end(session.inUse());
   }
 
@@ -152,6 +169,12 @@ public final class Site implements PeerMachine {
   public void neighbors(Map<String, String> addresses) {
     neighborhood.change(addresses);
     watch.change(addresses.keySet());
+    steering.neighbors(addresses);
+  }
+
+  /** Says how to steer. A site begins with steering off. */
+  public void steer(SteeringConfig how) {
+    steering.configure(how);
   }
 
   /**
@@ -172,6 +195,8 @@ public final class Site implements PeerMachine {
       seats.receive(from, message, nowUs);
     } else if (relay.isStore(from)) {
       relay.receive(from, message, nowUs);
+    } else if (Steering.isSteering(message)) {
+      steering.receive(from, message, nowUs);
     } else if (SiteReport.matches(message)) {
       watch.receive(from, SiteReport.decode(message), nowUs);
     } else if (Neighborhood.isGossip(message)) {
@@ -200,6 +225,7 @@ public final class Site implements PeerMachine {
     admission.review(nowUs);
     standbys.tick(nowUs);
     reviewSessions(nowUs);
+    steering.tick(nowUs);
     List<Stream> streams = roster.streams();
     baseRates.tick(streams, nowUs);
     clearing.run(streams, nowUs);
@@ -225,6 +251,7 @@ public final class Site implements PeerMachine {
         cpu.shortTicks(),
         standbys.size(),
         standbys.refused(),
+        steering.status(),
         Heatmaps.gaze(streams),
         Heatmaps.levels(streams));
   }
@@ -235,15 +262,35 @@ public final class Site implements PeerMachine {
   }
 
   private void admit(Session session, long nowUs) {
-    Place place =
-        admission.admit(
-            session.viewer, session.hello.need(), baseRates.of(session.show), draining, nowUs);
+    double rate = baseRates.of(session.show);
+    Place place = null;
+    if (!session.hello.can(Ability.INVITED)) {
+      place = admission.admit(session.viewer, session.hello.need(), rate, draining, nowUs);
+    } else if (!draining && steering.arrive(session.viewer, nowUs) instanceof Residence kept) {
+      session.residence = kept;
+      place =
+          kept.isGuest()
+              ? admission.admitGuest(rate, nowUs)
+              : admission.admit(session.viewer, Need.NEWCOMER, rate, false, nowUs);
+    }
     if (place == null) {
       refuse(session);
     } else {
       session.place = place;
       roster.add(session);
       ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
+    }
+  }
+
+  /**
+   * A viewer that leaves as it was asked to need not wait for its seat to lapse. The tick's margin
+   * after its last grant lets a viewer's record show that two sites' grants were apart.
+   */
+  private void handOverIfSent(Session session) {
+    if (session.open
+        && session.seat != null
+        && (session.askedToLeave || session.residence.isMoving())) {
+      seats.handOver(session.seat, budget.untilUs() + TICK_US / 2);
     }
   }
 
@@ -268,6 +315,7 @@ public final class Site implements PeerMachine {
         session.outbox.prompt();
       }
       if (session.seat != null && session.seat.supersededBy() >= 0) {
+        handOverIfSent(session);
         roster.dismiss(session, superseded(session.seat.supersededBy()));
       } else if (session.clock.silentUs(nowUs) > IDLE_US) {
         roster.dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));

@@ -1,5 +1,7 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.steering.SteeringStatus;
+
 /**
  * A snapshot of a site. Rates are in message bytes a second, over the last round.
  *
@@ -27,5 +29,6 @@ public record SiteStatus(
     long shortTicks,
     int standbys,
     long refusedStandbys,
+    SteeringStatus steering,
     int[] gaze,
     float[] levels) {}

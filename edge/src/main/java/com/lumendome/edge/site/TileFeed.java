@@ -5,6 +5,7 @@ import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage.TilePiece;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import java.util.Arrays;
 import java.util.List;
 
@@ -41,6 +42,15 @@ final class TileFeed {
   int level(int ofSegment, int ofTile) {
     int slot = Math.floorMod(ofSegment, SLOTS);
     return slotSegments[slot] == ofSegment ? levels[slot * Grid.TILES + ofTile] : Grid.BASE_LEVEL;
+  }
+
+  /** Counts as sent what the viewer has brought from another site. */
+  void hold(HeldTiles held) {
+    for (int i = 0; i < HeldTiles.SEGMENTS; i++) {
+      int slot = (held.segment() + i) % SLOTS;
+      slotSegments[slot] = held.segment() + i;
+      System.arraycopy(held.levels(), i * Grid.TILES, levels, slot * Grid.TILES, Grid.TILES);
+    }
   }
 
   boolean underWay() {

@@ -1,5 +1,6 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SteeringMode;
 import java.util.OptionalInt;
 
@@ -11,4 +12,8 @@ import java.util.OptionalInt;
 public record SteeringConfig(SteeringMode mode, OptionalInt maxGuests) {
   public static final SteeringConfig OFF =
       new SteeringConfig(SteeringMode.OFF, OptionalInt.empty());
+
+  public static SteeringConfig of(ClusterFile cluster, String site) {
+    return new SteeringConfig(cluster.settings().steering(), cluster.site(site).maxGuests());
+  }
 }

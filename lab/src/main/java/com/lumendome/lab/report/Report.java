@@ -39,6 +39,7 @@ public record Report(
     @Nullable Long overload,
     Map<String, Site> sites,
     Failover failover,
+    SteeringTally.Figures steering,
     @Nullable Map<String, Tally> promises,
     List<Share> distribution,
     List<Timeline.Point> timeline) {
@@ -46,6 +47,7 @@ public record Report(
   /** One site's figures, and those of the viewers whose home it is. */
   public record Site(
       @Nullable Quality quality,
+      ViewTally.@Nullable Seconds guestQuality,
       @Nullable Integer peakViewers,
       @Nullable Double sentGbps,
       @Nullable Double cpuCores,
@@ -90,6 +92,7 @@ public record Report(
             .orElse(null),
         sites,
         Failover.of(scores.moves(), scores.flights(), facts.faults()),
+        scores.steering().figures(),
         verdict == null ? null : verdict.promises(),
         distribution(all.quality().view()),
         scores.timeline().points());
@@ -108,6 +111,7 @@ public record Report(
   private static Site site(RunFacts.Site own, SiteTally viewers) {
     return new Site(
         viewers.quality().quality(),
+        viewers.guestSeconds().ofSeconds(),
         own.peakViewers(),
         own.sentGbps(),
         own.cpuCores(),

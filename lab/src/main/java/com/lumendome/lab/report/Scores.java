@@ -20,6 +20,7 @@ public final class Scores {
 
   private SortedMap<String, SiteTally> sites = new TreeMap<>();
   private Timeline timeline = new Timeline();
+  private SteeringTally steering = new SteeringTally();
   private List<Move> moves = new ArrayList<>();
   private List<Move> flights = new ArrayList<>();
 
@@ -53,6 +54,10 @@ public final class Scores {
     return timeline;
   }
 
+  public SteeringTally steering() {
+    return steering;
+  }
+
   public void moved(Move move) {
     moves.add(move);
   }
@@ -65,6 +70,7 @@ public final class Scores {
   public void add(Scores other) {
     other.sites.forEach((id, tally) -> site(id).add(tally));
     timeline.add(other.timeline);
+    steering.add(other.steering);
     moves.addAll(other.moves);
     flights.addAll(other.flights);
   }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class SiteTally {
   private QualityTally quality = new QualityTally();
   private QualityTally slowLinkQuality = new QualityTally();
+  private ViewTally guestSeconds = new ViewTally();
   private Distribution regrantUs = new Distribution();
   private Distribution readyUs = new Distribution();
   private long neverReady;
@@ -36,6 +37,11 @@ public final class SiteTally {
     return slowLinkQuality;
   }
 
+  /** Of other sites' viewers, while they were guests at this one. */
+  public ViewTally guestSeconds() {
+    return guestSeconds;
+  }
+
   public void regranted(long waitUs, boolean wasGrant) {
     regrantUs.recordUs(waitUs);
     regrantGrants += wasGrant ? 1 : 0;
@@ -62,6 +68,7 @@ public final class SiteTally {
     readyUs.add(other.readyUs);
     neverReady += other.neverReady;
     quality.add(other.quality);
+    guestSeconds.add(other.guestSeconds);
     slowLinkQuality.add(other.slowLinkQuality);
     regrantUs.add(other.regrantUs);
     regrantGrants += other.regrantGrants;

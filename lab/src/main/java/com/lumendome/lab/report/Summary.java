@@ -125,6 +125,12 @@ record Summary(Report report) {
       text.append(
           cell("  %,d times a viewer left a site that had no fault.\n", failover.needless()));
     }
+    SteeringTally.Figures steering = report.steering();
+    if (steering.moves() > 0) {
+      text.append(cell("  %,d moves by steering", steering.moves()));
+      text.append(cell(", at most %d for a viewer", steering.mostForOneViewer()));
+      text.append(": gap in grants ").append(ms(steering.grantGapMs())).append('\n');
+    }
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));
     }

@@ -45,11 +45,25 @@ public final class ViewTally {
     return secondsCentiDb.at(percentile) / 100.0;
   }
 
+  /** The figures that need only the seconds. */
+  public record Seconds(double meanDb, double worst5Db, long viewerSeconds) {}
+
+  /** Null if there was no viewer-second. */
+  @Nullable Seconds ofSeconds() {
+    return seconds() == 0
+        ? null
+        : new Seconds(meanOfLowest(1), meanOfLowest(WORST_SHARE), seconds());
+  }
+
+  private double meanOfLowest(double share) {
+    return Json.rounded(secondsCentiDb.meanOfLowest(share) / 100, 3);
+  }
+
   Figures figures() {
     boolean turned = turning.count() > 0;
     return new Figures(
-        Json.rounded(secondsCentiDb.meanOfLowest(1) / 100, 3),
-        Json.rounded(secondsCentiDb.meanOfLowest(WORST_SHARE) / 100, 3),
+        meanOfLowest(1),
+        meanOfLowest(WORST_SHARE),
         turned ? turning.meanDb() : null,
         all.baseShare(),
         turned ? turning.baseShare() : null);

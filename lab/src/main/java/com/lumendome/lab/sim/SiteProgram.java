@@ -4,6 +4,7 @@ import com.lumendome.edge.server.RecordFile;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** An edge: the production site, a model of its cache, and its link to the viewers. */
@@ -101,6 +103,7 @@ final class SiteProgram implements Program, SiteLog {
             config,
             new Site.Ports(library, host, this, world.settings().policy().allocator()),
             host.clockUs());
+    site.steer(new SteeringConfig(scenario.steering(), OptionalInt.empty()));
     return site;
   }
 

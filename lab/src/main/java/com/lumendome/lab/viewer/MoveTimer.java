@@ -3,6 +3,7 @@ package com.lumendome.lab.viewer;
 import com.lumendome.lab.report.Move;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.media.Grid;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import java.util.HashMap;
@@ -22,7 +23,12 @@ final class MoveTimer implements Witness {
   private @Nullable Move awaitingSeat;
 
   private record Attempt(
-      String site, long dialedUs, int baseFrom, boolean bufferFull, boolean planned) {}
+      String site,
+      long dialedUs,
+      int baseFrom,
+      boolean bufferFull,
+      boolean planned,
+      boolean invited) {}
 
   MoveTimer(Scores scores) {
     this.scores = scores;
@@ -38,7 +44,8 @@ final class MoveTimer implements Witness {
             nowUs,
             hello.playhead().baseFrom(),
             buffered >= hello.bufferSegments(),
-            hello.need() == Hello.Need.NEWCOMER && !site.equals(this.site)));
+            hello.need() == Hello.Need.NEWCOMER && !site.equals(this.site),
+            hello.can(Ability.INVITED)));
   }
 
   @Override
@@ -84,7 +91,8 @@ final class MoveTimer implements Witness {
     }
     if (site != null && !site.equals(attempt.site())) {
       left(nowUs);
-      awaitingSeat = new Move(site, sinceUs, attempt.dialedUs(), nowUs, null);
+      awaitingSeat =
+          attempt.invited() ? null : new Move(site, sinceUs, attempt.dialedUs(), nowUs, null);
     }
     attempts.remove(connection);
     site = attempt.site();

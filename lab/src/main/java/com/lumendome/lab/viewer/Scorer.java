@@ -14,6 +14,7 @@ import com.lumendome.player.Tile;
 import com.lumendome.protocol.SiteMessage;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class Scorer implements Witness {
   private List<Tile> onScreen = List.of();
   private int segment = -1;
   private int framesOfSecond;
+  private DoubleConsumer secondListener = _ -> {};
 
   /**
    * Starts with nothing on screen.
@@ -52,6 +54,12 @@ final class Scorer implements Witness {
     this.timeline = timeline;
     standard = new View(tally.view());
     wide = new View(tally.wideView());
+  }
+
+  /** Also tells the listener each viewer-second's score. */
+  Scorer alsoTo(DoubleConsumer listener) {
+    secondListener = listener;
+    return this;
   }
 
   @Override
@@ -120,6 +128,7 @@ final class Scorer implements Witness {
   }
 
   private void endSecond() {
+    secondListener.accept(standard.secondDbSum / framesOfSecond);
     wide.endSecond();
     standard.endSecond();
     framesOfSecond = 0;

@@ -1,0 +1,73 @@
+package com.lumendome.edge.site;
+
+import com.lumendome.edge.steering.Residence;
+import com.lumendome.edge.steering.Steerable;
+import com.lumendome.media.Digest;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.SiteMessage.MoveTo;
+
+/** A session, as steering sees it. */
+record SteerableSession(Session session) implements Steerable {
+  /** A head that has not outrun its bid for this long is not in a turn. */
+  private static final long CALM_US = 1_000_000;
+
+  /** A player bids four times a second. One that has missed two may be on its way elsewhere. */
+  private static final long HEARD_US = 600_000;
+
+  @Override
+  public String viewer() {
+    return session.viewer;
+  }
+
+  @Override
+  public Digest show() {
+    return session.show;
+  }
+
+  @Override
+  public Residence residence() {
+    return session.residence;
+  }
+
+  @Override
+  public double baseRate() {
+    return session.place.baseBytesPerSecond;
+  }
+
+  /** A viewer that understates its link is paced by that figure, so the figure comes true. */
+  @Override
+  public double usableRate() {
+    if (session.clock.paused()) {
+      return 0;
+    }
+    int rate = link().bytesPerSecond();
+    return rate == 0 ? Double.POSITIVE_INFINITY : Math.max(rate, baseRate());
+  }
+
+  @Override
+  public int roundTripMs() {
+    return link().roundTripMs();
+  }
+
+  @Override
+  public boolean mayMove(long nowUs) {
+    return session.bid != null
+        && (session.hello.can(Ability.STEER) || session.hello.can(Ability.INVITED))
+        && !session.askedToLeave
+        && session.clock.silentUs(nowUs) < HEARD_US
+        && (session.residence.isGuest() || !session.clock.paused())
+        && (session.playhead.waitMs() > 0 || nowUs - session.turnedAtUs > CALM_US);
+  }
+
+  @Override
+  public void askToMove(String address) {
+    session.outbox.addNotice(new MoveTo(address));
+    session.outbox.prompt();
+  }
+
+  /** A hello's figures are of the path to another site. */
+  private LinkReport link() {
+    return session.bid == null ? LinkReport.UNKNOWN : session.bid.link();
+  }
+}
