@@ -3,6 +3,7 @@ name: full-site-crash
 seed: 1001
 duration_s: 35
 byte_scale: 0.25
+steering: off # so that the crash finds the viewers where they are put
 generate:
   site_viewers: [2000, 333, 333, 333]
   rtt_ms: [10, 80]

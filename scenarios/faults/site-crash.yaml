@@ -2,6 +2,7 @@
 name: site-crash
 seed: 1001
 duration_s: 35
+steering: off # so that the crash finds the viewers where they are put
 generate:
   site_viewers: [400, 1800]
   rtt_ms: [10, 80]

@@ -8,6 +8,7 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.node.config.SteeringMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ public final class Story {
   private final List<Antic> antics = new ArrayList<>();
   private Policy policy = new LumenPolicy();
   private Weather weather = Weather.CALM;
+  private SteeringMode steering = SteeringMode.OFF;
   private long seed = 1;
   private long roundTripUs = 20_000;
   private long startUs;
@@ -109,6 +111,12 @@ public final class Story {
     return this;
   }
 
+  /** Without this, viewers stay where the story puts them. */
+  public Story steered() {
+    steering = SteeringMode.PRICE;
+    return this;
+  }
+
   public Story seed(long other) {
     seed = other;
     return this;
@@ -134,7 +142,8 @@ public final class Story {
             new Scenario.Site("B", linkMbps, List.of("A"))),
         viewers,
         faults,
-        Scenario.Backend.DEFAULT);
+        Scenario.Backend.DEFAULT,
+        steering);
   }
 
   public Simulation simulation() {
