@@ -23,6 +23,7 @@ import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
 public final class Site implements PeerMachine {
@@ -263,16 +264,10 @@ public final class Site implements PeerMachine {
 
   private void admit(Session session, long nowUs) {
     double rate = baseRates.of(session.show);
-    Place place = null;
-    if (!session.hello.can(Ability.INVITED)) {
-      place = admission.admit(session.viewer, session.hello.need(), rate, draining, nowUs);
-    } else if (!draining && steering.arrive(session.viewer, nowUs) instanceof Residence kept) {
-      session.residence = kept;
-      place =
-          kept.isGuest()
-              ? admission.admitGuest(rate, nowUs)
-              : admission.admit(session.viewer, Need.NEWCOMER, rate, false, nowUs);
-    }
+    Place place =
+        session.hello.can(Ability.INVITED)
+            ? admitInvited(session, rate, nowUs)
+            : admission.admit(session.viewer, session.hello.need(), rate, draining, nowUs);
     if (place == null) {
       refuse(session);
     } else {
@@ -280,6 +275,17 @@ public final class Site implements PeerMachine {
       roster.add(session);
       ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
     }
+  }
+
+  private @Nullable Place admitInvited(Session session, double rate, long nowUs) {
+    Residence kept = draining ? null : steering.arrive(session.viewer, nowUs);
+    if (kept == null) {
+      return null;
+    }
+    session.residence = kept;
+    return kept.isGuest()
+        ? admission.admitGuest(rate, nowUs)
+        : admission.admit(session.viewer, Need.NEWCOMER, rate, false, nowUs);
   }
 
   /**

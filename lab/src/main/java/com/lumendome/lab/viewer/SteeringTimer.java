@@ -83,7 +83,8 @@ final class SteeringTimer implements Witness {
 
   @Override
   public void arrived(int connection, SiteMessage message, long nowUs) {
-    if (message instanceof Beat beat && visits.get(connection) instanceof Visit visit) {
+    if (message instanceof Beat beat && visits.containsKey(connection)) {
+      Visit visit = visits.get(connection);
       long latestUs = nowUs - visit.oneWayUs;
       visit.beatUs =
           visit.beatSiteUs == NONE
