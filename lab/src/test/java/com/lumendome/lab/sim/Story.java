@@ -132,18 +132,18 @@ public final class Story {
     double linkMbps = 5.0 * (capacity > 0 ? capacity : Math.max(4, viewers.size()));
     List<TraceSource> earlier = IntStream.range(0, history).mapToObj(i -> head(1_000 + i)).toList();
     return new Scenario(
-        "story",
-        seed,
-        durationUs,
-        1,
-        List.of(new Scenario.Show("show", SHOW_SECONDS, 3, earlier)),
-        List.of(
-            new Scenario.Site("A", linkMbps, List.of("B")),
-            new Scenario.Site("B", linkMbps, List.of("A"))),
-        viewers,
-        faults,
-        Scenario.Backend.DEFAULT,
-        steering);
+            "story",
+            seed,
+            durationUs,
+            1,
+            List.of(new Scenario.Show("show", SHOW_SECONDS, 3, earlier)),
+            List.of(
+                new Scenario.Site("A", linkMbps, List.of("B")),
+                new Scenario.Site("B", linkMbps, List.of("A"))),
+            viewers,
+            faults,
+            Scenario.Backend.DEFAULT)
+        .steered(steering);
   }
 
   public Simulation simulation() {
