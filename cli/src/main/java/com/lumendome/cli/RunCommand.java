@@ -8,6 +8,7 @@ import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.SlowClock;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -33,6 +34,12 @@ final class RunCommand implements Callable<Integer> {
         "loopback: needs no rights, and shapes in user space."
       })
   @Nullable NetworkMode network;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "OLD.jar",
+      description = "Nodes begin on that earlier build, and a restart brings this one.")
+  @Nullable Path earlierJar;
 
   @Spec CommandSpec spec;
 
@@ -61,7 +68,11 @@ final class RunCommand implements Callable<Integer> {
   private int run(NetworkMode mode) throws IOException, InterruptedException {
     RunPlan plan = options.plan();
     try (RunProgress progress = new RunProgress(spec.commandLine().getErr())) {
-      return print(new Runner(plan, mode, options.out, progress).run(), spec);
+      Runner runner = new Runner(plan, mode, options.out, progress);
+      if (earlierJar != null) {
+        runner.upgradeFrom(earlierJar);
+      }
+      return print(runner.run(), spec);
     }
   }
 

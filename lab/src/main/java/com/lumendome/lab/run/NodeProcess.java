@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class NodeProcess {
   private volatile Usage ofEarlierStarts = Usage.NONE;
   private volatile Usage ofThisStart = Usage.NONE;
   private boolean paused;
+  private int starts;
   private int discardedDisks;
 
   /**
@@ -73,11 +75,21 @@ final class NodeProcess {
     return paused;
   }
 
+  int starts() {
+    return starts;
+  }
+
   void start() {
+    start(UnaryOperator.identity());
+  }
+
+  /** Changes the command for this start alone. */
+  void start(UnaryOperator<List<String>> change) {
     paused = false;
+    starts++;
     Process started =
         children.start(
-            new ProcessBuilder(command)
+            new ProcessBuilder(change.apply(command))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(folder.log(id).toFile())));
     synchronized (this) {

@@ -18,11 +18,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plays a scenario on this machine, from an empty folder to its report. Use one once. However it
@@ -44,6 +46,8 @@ public final class Runner {
   private final Children children = new Children();
   private final Alarm alarm = new Alarm();
 
+  private @Nullable Upgrade upgrade;
+
   private interface Use {
     Outcome of(Rig rig) throws IOException, InterruptedException;
   }
@@ -58,6 +62,11 @@ public final class Runner {
     this.listener = listener;
     this.cores = CoreShares.onThisMachine(scenario);
     mode.check(staged, plan);
+  }
+
+  /** Makes every node begin on an earlier build. Refuses bad input. */
+  public void upgradeFrom(Path jar) {
+    upgrade = new Upgrade(jar, scenario);
   }
 
   public Outcome run() throws IOException, InterruptedException {
@@ -97,7 +106,7 @@ public final class Runner {
           nodes.put(
               id, new NodeProcess(id, command, folder, network, disk, children, alarm::raise));
         }
-        nodes.values().forEach(NodeProcess::start);
+        start(nodes.values(), cluster);
         try (OperatorClient operator = new OperatorClient(cluster, CALL_TIMEOUT)) {
           new Warmup(staged, cluster, operator, listener, alarm).run();
           listener.ready(folder.clusterFile());
@@ -112,6 +121,16 @@ public final class Runner {
         .anyMatch(fault -> fault instanceof Fault.SlowDisk && fault.target().equals(node));
   }
 
+  private void start(Collection<NodeProcess> nodes, ClusterFile cluster) throws IOException {
+    Upgrade from = upgrade;
+    if (from == null) {
+      nodes.forEach(NodeProcess::start);
+    } else {
+      from.remakeKeys(cluster, folder.clusterFile());
+      nodes.forEach(node -> node.start(from::earlier));
+    }
+  }
+
   private Outcome finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {
     listener.step("Reading the traces back and checking the promises");
     Finish finish = new Finish(folder);
@@ -119,6 +138,9 @@ public final class Runner {
     audit.write(folder.root());
     finish.note(audit.summary());
     finish.note(rig.network().notes());
+    if (upgrade != null) {
+      finish.note(upgrade.summary(rig));
+    }
     finish.readBack(rig.cluster(), store -> rig.node(store).running());
     // In good order, so that each site writes the end of its record.
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
