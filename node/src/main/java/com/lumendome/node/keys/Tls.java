@@ -1,5 +1,8 @@
 package com.lumendome.node.keys;
 
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Member;
 import io.netty.handler.ssl.ClientAuth;
@@ -42,12 +45,23 @@ public final class Tls {
   }
 
   static SslContext viewerServer(Identity shown) {
-    return build(server(shown));
+    // Netty would compress the certificate anew for each viewer, and hand every step to a task.
+    return build(
+        server(shown)
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build())
+            .option(OpenSslContextOption.USE_TASKS, false));
   }
 
-  /** For a viewer on Netty. Trusts the cluster's authority alone, and checks the host. */
+  /**
+   * For many viewers on Netty. Trusts the cluster's authority alone, and checks the host. Every
+   * handshake is a full one, since real viewers cannot resume each other's sessions.
+   */
   public static SslContext viewerClient(Keys keys) {
-    return build(SslContextBuilder.forClient().trustManager(keys.authorities()));
+    SslContext context = build(SslContextBuilder.forClient().trustManager(keys.authorities()));
+    ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);
+    return context;
   }
 
   /** For the JDK's own clients. Trusts the cluster's authority alone. */
