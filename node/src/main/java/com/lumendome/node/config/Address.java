@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,6 +48,12 @@ public record Address(String host, int port) {
     } catch (IllegalArgumentException aName) {
       return Optional.empty();
     }
+  }
+
+  /** Equal for all spellings of one IP address, or of one name. */
+  public Address canonical() {
+    return new Address(
+        literal().map(InetAddress::getHostAddress).orElse(host.toLowerCase(Locale.ROOT)), port);
   }
 
   /** Decided from the text alone: what a name resolves to can change. */

@@ -166,7 +166,7 @@ final class ClusterReader {
     if (address.literal().filter(InetAddress::isAnyLocalAddress).isPresent()) {
       throw value.error("nobody can connect to " + address + "; it belongs under listen");
     }
-    String owner = addressOwners.putIfAbsent(address, id);
+    String owner = addressOwners.putIfAbsent(address.canonical(), id);
     if (owner != null) {
       throw value.error(address + " is already an address of " + owner);
     }

@@ -21,7 +21,8 @@ final class NodesAtTheirAddresses extends X509ExtendedTrustManager {
 
   NodesAtTheirAddresses(X509ExtendedTrustManager authority, List<Member> nodes) {
     this.authority = authority;
-    this.nodes = nodes.stream().collect(Collectors.toMap(Member::address, node -> node));
+    this.nodes =
+        nodes.stream().collect(Collectors.toMap(node -> node.address().canonical(), node -> node));
   }
 
   @Override
@@ -29,7 +30,7 @@ final class NodesAtTheirAddresses extends X509ExtendedTrustManager {
       throws CertificateException {
     authority.checkServerTrusted(chain, authType, engine);
     String host = engine.getPeerHost().replaceAll("[\\[\\]]", "");
-    Member expected = nodes.get(new Address(host, engine.getPeerPort()));
+    Member expected = nodes.get(new Address(host, engine.getPeerPort()).canonical());
     String shown = chain[0].getSubjectX500Principal().getName();
     if (expected == null || !shown.equals(Tls.subject(expected))) {
       throw new CertificateException("what answers there is another node, " + shown);
