@@ -19,6 +19,7 @@
     <module>seats</module>
     <module>traces</module>
     <module>origin</module>
+    <module>server/store</module>
     <module>edge</module>
     <module>check</module>
     <module>web</module>

@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.store.S3Storage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,7 +16,13 @@ final class OriginCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Node node = arguments.open(Role.ORIGIN)) {
-      OriginServer.install(node);
+      node.cluster()
+          .settings()
+          .store()
+          .s3()
+          .ifPresentOrElse(
+              bucket -> OriginServer.install(node, node.own(new S3Storage(bucket, node.keys()))),
+              () -> OriginServer.install(node));
       node.start();
       node.awaitStop();
     }

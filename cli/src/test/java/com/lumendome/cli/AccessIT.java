@@ -8,13 +8,10 @@ import com.lumendome.media.Pose;
 import com.lumendome.player.PlayerException;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -104,15 +101,6 @@ class AccessIT {
   }
 
   private static String lumen(int status, String command, String... arguments) {
-    List<String> words = new ArrayList<>(List.of(command.split(" ")));
-    words.add(folder.resolve("cluster.yaml").toString());
-    words.addAll(List.of(arguments));
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output, true);
-    assertThat(
-            Lumen.commandLine().setOut(writer).setErr(writer).execute(words.toArray(String[]::new)))
-        .as(output::toString)
-        .isEqualTo(status);
-    return output.toString().strip();
+    return InProcess.lumen(folder.resolve("cluster.yaml"), status, command, arguments);
   }
 }

@@ -32,17 +32,21 @@ public final class OriginServer {
   private final Counter sentBytes;
   private final Counter missing;
 
-  private OriginServer(Node node) {
-    storage = new Shelf(node.dataFolder());
+  private OriginServer(Node node, ShowStorage storage) {
+    this.storage = storage;
     threads = node.own(new StorageThreads(node.metrics()));
     access = SharedAccess.install(node);
     sentBytes = node.metrics().counter("lumen.origin.sent.bytes");
     missing = node.metrics().counter("lumen.origin.missing");
   }
 
-  /** Makes a node, which has not started yet, an origin. */
+  /** Makes a node, which has not started yet, an origin of the shows in its folder. */
   public static void install(Node node) {
-    OriginServer server = new OriginServer(node);
+    install(node, new Shelf(node.dataFolder()));
+  }
+
+  public static void install(Node node, ShowStorage storage) {
+    OriginServer server = new OriginServer(node, storage);
     Unpublisher unpublisher =
         node.own(new Unpublisher(server.storage, server.threads, server.access));
     unpublisher.start();

@@ -19,7 +19,7 @@ public record ShowFolder(Path path) {
   }
 
   /** The time of publishing, which orders the versions of a title. */
-  Path published() {
+  public Path published() {
     return path.resolve("published");
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,31 +45,49 @@ final class ShowList {
   }
 
   /** The newest first. */
-  List<Show> list() throws IOException {
-    List<Digest> ids = ids();
-    unpublisher.noticeReturns(ids);
-    AccessRules rules = access.caughtUpRules();
-    known.keySet().retainAll(Set.copyOf(ids));
-    return ids.stream()
-        .filter(id -> !rules.listing(id.toString()).unpublished())
-        .gather(Gatherers.mapConcurrent(AT_ONCE, this::describe))
-        .flatMap(Optional::stream)
-        .sorted(Shelf.NEWEST_FIRST)
-        .toList();
+  List<Show> list() {
+    return list(_ -> true);
+  }
+
+  /** Reads only the shows that could be meant, since a sale should not cost a read of each. */
+  Optional<Show> find(String idOrTitle) {
+    return Shelf.find(list(show -> Shelf.find(List.of(show), idOrTitle).isPresent()), idOrTitle);
   }
 
   /** For the status, which must come even if the storage does not answer. */
   int count() {
     try {
       count = ids().size();
-    } catch (IOException | HttpError e) {
+    } catch (HttpError e) {
       LOG.debug("the shows cannot be counted", e);
     }
     return count;
   }
 
-  private List<Digest> ids() throws IOException {
-    return threads.call("", () -> Shelf.ids(storage));
+  private List<Show> list(Predicate<Show> wanted) {
+    List<Digest> ids = ids();
+    unpublisher.noticeReturns(ids);
+    AccessRules rules = access.caughtUpRules();
+    known.keySet().retainAll(Set.copyOf(ids));
+    return ids.stream()
+        .filter(id -> !rules.listing(id.toString()).unpublished())
+        .filter(id -> Optional.ofNullable(known.get(id)).map(wanted::test).orElse(true))
+        .gather(Gatherers.mapConcurrent(AT_ONCE, this::describe))
+        .flatMap(Optional::stream)
+        .sorted(Shelf.NEWEST_FIRST)
+        .toList();
+  }
+
+  /** Sites may hold a show while the storage is down, so those that were seen stay on sale. */
+  private List<Digest> ids() {
+    try {
+      return threads.call("", () -> Shelf.ids(storage));
+    } catch (IOException | HttpError e) {
+      if (known.isEmpty()) {
+        throw new HttpError(503, "the shows cannot be listed: " + e.getMessage());
+      }
+      return List.copyOf(known.keySet());
+    }
   }
 
   private Optional<Show> describe(Digest id) {

@@ -19,7 +19,6 @@ import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import io.micrometer.core.instrument.Counter;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -103,7 +102,7 @@ public final class TicketOffice {
     }
   }
 
-  private Response issue(Order order) throws IOException {
+  private Response issue(Order order) {
     List<@Nullable String> viewers = order.viewers();
     if (order.show() == null
         || viewers == null
@@ -114,7 +113,8 @@ public final class TicketOffice {
     int lifeS = Objects.requireNonNullElse(order.lifeS(), node.cluster().settings().ticketLifeS());
     checkLife(lifeS);
     Digest show =
-        Shelf.find(shows.list(), order.show())
+        shows
+            .find(order.show())
             .map(found -> Digest.parse(found.id()))
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
     Instant now = Instant.now();

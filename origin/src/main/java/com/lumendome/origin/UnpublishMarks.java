@@ -12,8 +12,8 @@ import java.util.List;
  * with no clock. Origins leave a mark for each unpublishing beside the shows, and the publisher
  * copies the latest into the show.
  */
-record UnpublishMarks(ShowStorage storage) {
-  static final String SEEN_FILE = "after-unpublish";
+public record UnpublishMarks(ShowStorage storage) {
+  public static final String SEEN_FILE = "after-unpublish";
 
   private static final String FOLDER = ".unpublished";
 
@@ -30,7 +30,7 @@ record UnpublishMarks(ShowStorage storage) {
   }
 
   /** What {@link #SEEN_FILE} should hold for a copy that is published now. */
-  byte[] latest(Digest show) throws IOException {
+  public byte[] latest(Digest show) throws IOException {
     long serial =
         names().stream()
             .filter(name -> name.matches(show + "\\.[0-9]{1,18}"))

@@ -30,6 +30,7 @@ final class ClusterReader {
                 "keys",
                 "data",
                 "shows",
+                "s3",
                 "security",
                 "byte_scale",
                 "lease_ms",
@@ -60,7 +61,8 @@ final class ClusterReader {
             .map(v -> v.integer(Settings.MIN_TICKET_LIFE_S, Settings.MAX_TICKET_LIFE_S))
             .orElse(usual.ticketLifeS()),
         root.find("crowd_map_viewers").map(YamlValue::text).orElse(usual.crowdMapViewers()),
-        root.find("steering").map(v -> v.choice(SteeringMode.class)).orElse(usual.steering()));
+        root.find("steering").map(v -> v.choice(SteeringMode.class)).orElse(usual.steering()),
+        StoreSpec.read(root));
   }
 
   private ClusterFile cluster(YamlValue root) {

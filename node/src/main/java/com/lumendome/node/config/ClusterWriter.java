@@ -32,6 +32,7 @@ final class ClusterWriter {
     root.put("keys", path(settings.keys()));
     root.put("data", path(settings.data()));
     root.put("shows", path(settings.shows()));
+    settings.store().write(root);
     root.put("security", settings.security().name().toLowerCase(Locale.ROOT));
     root.put("byte_scale", settings.byteScale());
     root.put("lease_ms", settings.leaseMs());

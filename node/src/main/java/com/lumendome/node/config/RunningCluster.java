@@ -71,7 +71,12 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           keep("lease_ms", file -> file.settings().leaseMs()),
           edited.settings().ticketLifeS(),
           keep("crowd_map_viewers", file -> file.settings().crowdMapViewers()),
-          edited.settings().steering());
+          edited.settings().steering(),
+          new StoreSpec(
+              edited.settings().store().urls(),
+              running.member(id).role() == Role.ORIGIN
+                  ? keep("s3", file -> file.settings().store().s3())
+                  : edited.settings().store().s3()));
     }
 
     private List<List<Member>> groups(

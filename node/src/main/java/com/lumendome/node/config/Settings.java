@@ -20,7 +20,8 @@ public record Settings(
     int leaseMs,
     int ticketLifeS,
     String crowdMapViewers,
-    SteeringMode steering) {
+    SteeringMode steering,
+    StoreSpec store) {
   public static final double MIN_BYTE_SCALE = 1e-6;
 
   /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
@@ -29,6 +30,30 @@ public record Settings(
   public static final int MAX_LEASE_MS = 1_200;
   public static final int MIN_TICKET_LIFE_S = 2;
   public static final int MAX_TICKET_LIFE_S = 7 * 86_400;
+
+  /** With the shows in the origins' folders. */
+  public Settings(
+      Path keys,
+      Path data,
+      Path shows,
+      Security security,
+      double byteScale,
+      int leaseMs,
+      int ticketLifeS,
+      String crowdMapViewers,
+      SteeringMode steering) {
+    this(
+        keys,
+        data,
+        shows,
+        security,
+        byteScale,
+        leaseMs,
+        ticketLifeS,
+        crowdMapViewers,
+        steering,
+        StoreSpec.NONE);
+  }
 
   /** The defaults for a cluster file in this folder. */
   public static Settings defaults(Path folder) {
@@ -46,12 +71,21 @@ public record Settings(
 
   public Settings withByteScale(double other) {
     return new Settings(
-        keys, data, shows, security, other, leaseMs, ticketLifeS, crowdMapViewers, steering);
+        keys, data, shows, security, other, leaseMs, ticketLifeS, crowdMapViewers, steering, store);
   }
 
   public Settings withSecurity(Security other) {
     return new Settings(
-        keys, data, shows, other, byteScale, leaseMs, ticketLifeS, crowdMapViewers, steering);
+        keys,
+        data,
+        shows,
+        other,
+        byteScale,
+        leaseMs,
+        ticketLifeS,
+        crowdMapViewers,
+        steering,
+        store);
   }
 
   public boolean tls() {

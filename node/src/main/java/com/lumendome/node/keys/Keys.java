@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.security.cert.X509Certificate;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A cluster's keys folder. Files are read when asked for, so a machine needs only those it uses:
@@ -25,6 +27,7 @@ import java.util.List;
  * nodes/ID.pem                                       that node
  * viewers/ID.pem                                     a site, if viewers get another certificate
  * origin/ticket-signing.json                         origins
+ * origin/s3.json                                     origins and publishers, if shows are in S3
  * operator/token, ca-key.pem                         the operator
  * </pre>
  */
@@ -36,6 +39,16 @@ public record Keys(Path folder) {
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
   static final String OPERATOR_TOKEN = "operator/token";
   static final String AUTHORITY_KEY = "operator/ca-key.pem";
+
+  static final String STORE_KEY = "origin/s3.json";
+
+  /** An access key for S3-compatible storage. */
+  public record StoreKey(String id, String secret) {
+    @Override
+    public String toString() {
+      return id;
+    }
+  }
 
   private interface Parser<T> {
     T parse(String text) throws GeneralSecurityException, ParseException;
@@ -60,6 +73,7 @@ public record Keys(Path folder) {
     files.add(viewerIdentityFile(member.id()));
     if (member.role() == Role.ORIGIN) {
       files.add(folder.resolve(TICKET_SIGNING_KEYS));
+      files.add(folder.resolve(STORE_KEY));
     }
     return files;
   }
@@ -87,6 +101,26 @@ public record Keys(Path folder) {
     return read(
         folder.resolve(OPERATOR_DIGESTS),
         text -> text.strip().lines().map(String::strip).map(Digest::parse).toList());
+  }
+
+  public StoreKey storeKey() {
+    Path file = folder.resolve(STORE_KEY);
+    String form = "{\"access_key_id\": \"...\", \"secret_access_key\": \"...\"}";
+    if (!Files.exists(file)) {
+      throw new BadInputException(file + ": no such file; 's3' needs it to hold " + form);
+    }
+    return read(
+        file,
+        text -> {
+          Map<String, Object> fields = JSONObjectUtils.parse(text);
+          if (fields.get("access_key_id") instanceof String id
+              && fields.get("secret_access_key") instanceof String secret
+              && !id.isBlank()
+              && !secret.isBlank()) {
+            return new StoreKey(id, secret);
+          }
+          throw new BadInputException("it should hold " + form);
+        });
   }
 
   JWKSet ticketKeys() {

@@ -36,10 +36,6 @@ public record Ticket(
     checkViewer(viewer);
   }
 
-  public Ticket(String viewer, Digest show, Instant expires) {
-    this(viewer, show, "", "", OPEN, expires, 0, 0);
-  }
-
   public Instant ends() {
     return expires.plus(VIEWING);
   }

@@ -1,0 +1,135 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.media.Pose;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.StoreSpec.Bucket;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.player.headset.HeadsetPlayer;
+import com.lumendome.player.headset.Viewing;
+import com.lumendome.store.Minio;
+import com.lumendome.store.S3Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster whose shows are in a real S3 server. */
+class ObjectStoreIT {
+  private static final Duration WAIT = Duration.ofSeconds(60);
+  private static final int AHEAD = 30;
+  private static final Deque<AutoCloseable> STARTED = new ArrayDeque<>();
+
+  @TempDir static Path folder;
+  private static Path file;
+  private static Minio minio;
+  private static LiveCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    minio = new Minio(folder.resolve("minio"));
+    STARTED.push(minio);
+    Path club = folder.resolve("club");
+    int port = LocalCluster.freePorts(LocalCluster.ports(1));
+    Launched.lumen(folder, "init", club, "--port", port, "--sites", 1, "--byte-scale", "0.02")
+        .exitsWith(0);
+    file = club.resolve("cluster.yaml");
+    Files.writeString(file, minio.setting() + Files.readString(file));
+    assertThat(lumen(2, "publish", "encore")).contains("origin/s3.json: no such file");
+    Minio.giveKeyTo(club.resolve("keys"));
+    cluster = new LiveCluster(club, Launched.lumen(club, "up", "cluster.yaml"));
+    STARTED.push(cluster);
+    cluster.up().awaitOutput("nodes are ready");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    for (AutoCloseable part : STARTED) {
+      part.close();
+    }
+  }
+
+  @Test
+  void aKilledUploadIsNotListedAndResumesAndADamagedFileIsReplaced() throws Exception {
+    int before = minio.count("");
+    try (Launched killed = Launched.lumen(folder, "publish", file, "long", "--seconds", 200)) {
+      await()
+          .pollInterval(Duration.ofMillis(20))
+          .atMost(WAIT)
+          .until(() -> minio.count("") > before + 20);
+      killed.process().destroyForcibly().waitFor();
+    }
+    assertThat(lumen(0, "shows")).doesNotContain("long");
+
+    String resumed = lumen(0, "publish", "long", "--seconds", "200");
+    assertThat(resumed).containsPattern("Uploaded [1-9][0-9]* files; [1-9][0-9]+ were there");
+    assertThat(lumen(0, "shows")).containsPattern("long +200 .* origin1,origin2");
+    String pack = id(resumed) + "/7/3.pack";
+    byte[] right = minio.storage.read(pack);
+    minio.storage.write(pack, new byte[right.length]);
+    assertThat(lumen(0, "publish", "long", "--seconds", "200")).contains("Uploaded 2 files");
+    assertThat(minio.storage.read(pack)).isEqualTo(right);
+    assertThat(file.resolveSibling("shows/.upload/" + id(resumed))).doesNotExist();
+  }
+
+  @Test
+  void aShowIsSoldPlayedUnpublishedAndPublishedAgain() throws Exception {
+    String id = id(lumen(0, "publish", "encore", "--seconds", "20"));
+    playSharply("encore");
+
+    lumen(0, "unpublish", "encore");
+    assertThat(lumen(0, "shows")).doesNotContain("encore");
+    await().atMost(WAIT).until(() -> minio.count(id) == 0);
+
+    lumen(0, "publish", "encore", "--seconds", "20");
+    playSharply("encore");
+  }
+
+  /** An origin would pass that on as status 404, which ends viewings. */
+  @Test
+  void aBucketThatIsMissingDoesNotSayThatAShowIsGone() throws IOException {
+    Bucket wrong = new Bucket(minio.bucket.endpoint(), "us-east-1", "no-such-bucket", "");
+    try (S3Storage storage = new S3Storage(wrong, new Keys(file.resolveSibling("keys")))) {
+      assertThatThrownBy(() -> storage.size("a/manifest"))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("bucket does not exist");
+    }
+    assertThatThrownBy(() -> minio.storage.size("a/manifest"))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  private static void playSharply(String show) {
+    Viewing viewing = new Viewing(lumen(0, "ticket", show, "ann"), cluster.address("s1"));
+    try (HeadsetPlayer player = viewing.trust(cluster.authority()).open()) {
+      await()
+          .pollInSameThread()
+          .atMost(WAIT)
+          .until(
+              () -> {
+                player.look(new Pose(10, 10));
+                return player
+                    .frame()
+                    .filter(frame -> frame.segment() > 0 && frame.tiles().get(AHEAD).level() > 0)
+                    .isPresent();
+              });
+    }
+  }
+
+  private static String id(String published) {
+    return published.lines().toList().getLast();
+  }
+
+  private static String lumen(int status, String command, String... arguments) {
+    return InProcess.lumen(file, status, command, arguments);
+  }
+}

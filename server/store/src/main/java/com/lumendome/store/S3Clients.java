@@ -1,0 +1,61 @@
+package com.lumendome.store;
+
+import com.lumendome.node.config.StoreSpec.Bucket;
+import com.lumendome.node.keys.Keys;
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Sets the SDK up from the cluster file and the keys folder alone. It talks to that endpoint and no
+ * other: not to a proxy, an instance metadata service, or whatever the user's own profile names.
+ */
+final class S3Clients {
+  private static final int CONNECTIONS = 512;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STALL = Duration.ofSeconds(10);
+
+  private S3Clients() {}
+
+  static S3Client of(Bucket bucket, Keys keys) {
+    // Fails now, with advice, if the file is missing or wrong.
+    credentials(keys);
+    return S3Client.builder()
+        .endpointOverride(bucket.endpoint())
+        .region(Region.of(bucket.region()))
+        // Read for each request, so that a replaced file counts at once.
+        .credentialsProvider(() -> credentials(keys))
+        .defaultsMode(DefaultsMode.STANDARD)
+        .overrideConfiguration(c -> c.defaultProfileFile(ProfileFile.aggregator().build()))
+        .forcePathStyle(true)
+        // Not every compatible store knows the newer checksums. Uploads carry an MD5.
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+        .serviceConfiguration(c -> c.chunkedEncodingEnabled(false))
+        .httpClientBuilder(
+            Apache5HttpClient.builder()
+                .maxConnections(CONNECTIONS)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .socketTimeout(STALL)
+                .expectContinueEnabled(false)
+                .proxyConfiguration(
+                    ProxyConfiguration.builder()
+                        .useEnvironmentVariableValues(false)
+                        .useSystemPropertyValues(false)
+                        .build()))
+        .build();
+  }
+
+  private static AwsCredentials credentials(Keys keys) {
+    Keys.StoreKey key = keys.storeKey();
+    return AwsBasicCredentials.create(key.id(), key.secret());
+  }
+}

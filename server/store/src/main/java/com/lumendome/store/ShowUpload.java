@@ -1,0 +1,106 @@
+package com.lumendome.store;
+
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
+import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.UnpublishMarks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * Copies a show from a folder to a bucket. It skips files that are there with the right bytes, so
+ * it resumes and repairs. The manifest goes last, and origins list nothing without one.
+ */
+public final class ShowUpload {
+  /** Each holds one pack, of up to 10 MB, in memory. */
+  private static final int SEGMENTS_AT_ONCE = 8;
+
+  /** Counts of files. */
+  public record Result(int sent, int alreadyThere) {}
+
+  private final ShowFolder folder;
+  private final S3Storage store;
+  private final Manifest manifest;
+  private final Digest id;
+
+  public ShowUpload(ShowFolder folder, S3Storage store) throws IOException {
+    this.folder = folder;
+    this.store = store;
+    manifest = folder.readManifest();
+    id = manifest.id();
+  }
+
+  /** {@code progress} is told how many segments are done, on the calling thread. */
+  public Result run(IntConsumer progress) throws IOException {
+    // First, so that origins leave these files alone even though the show is unpublished.
+    store.write(id + "/" + UnpublishMarks.SEEN_FILE, new UnpublishMarks(store).latest(id));
+    Map<String, String> stored = store.tags(id + "/");
+    int sent = send(List.of(folder.catalog()), stored);
+    int done = 0;
+    try (var counts =
+        IntStream.range(0, manifest.segments())
+            .boxed()
+            .gather(Gatherers.mapConcurrent(SEGMENTS_AT_ONCE, s -> sendSegment(s, stored)))) {
+      for (var count = counts.iterator(); count.hasNext(); progress.accept(++done)) {
+        sent += count.next();
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    checkAllAreThere();
+    store.write(key(folder.published()), Files.readAllBytes(folder.published()));
+    sent += send(List.of(folder.manifest()), Map.of());
+    return new Result(sent, manifest.segments() * (Grid.LEVELS + 1) + 2 - sent);
+  }
+
+  /** An origin may have been deleting an unpublished copy while this one began. */
+  private void checkAllAreThere() throws IOException {
+    Map<String, String> stored = store.tags(id + "/");
+    List<Path> all = new ArrayList<>(List.of(folder.catalog()));
+    IntStream.range(0, manifest.segments()).forEach(segment -> all.addAll(files(segment)));
+    if (!all.stream().map(this::key).allMatch(stored::containsKey)) {
+      throw new IOException("files of the show were deleted from " + store + " meanwhile");
+    }
+  }
+
+  private int sendSegment(int segment, Map<String, String> stored) {
+    try {
+      return send(files(segment), stored);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private int send(List<Path> files, Map<String, String> stored) throws IOException {
+    int sent = 0;
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      String tag = stored.get(key(file));
+      if (tag == null || !tag.equals(HexFormat.of().formatHex(S3Storage.md5(bytes)))) {
+        store.write(key(file), bytes);
+        sent++;
+      }
+    }
+    return sent;
+  }
+
+  private List<Path> files(int segment) {
+    List<Path> files = new ArrayList<>(List.of(folder.index(segment)));
+    IntStream.range(0, Grid.LEVELS).forEach(level -> files.add(folder.pack(segment, level)));
+    return files;
+  }
+
+  private String key(Path file) {
+    return id + "/" + folder.path().relativize(file);
+  }
+}
