@@ -8,6 +8,7 @@ import com.lumendome.lab.scenario.TraceReview;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Settings;
 import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.Weather;
 import com.lumendome.lab.trials.Outcomes;
 import com.lumendome.lab.trials.Trials;
 import com.lumendome.media.BadInputException;
@@ -61,6 +62,12 @@ final class SimulateCommand implements Callable<Integer> {
   boolean packets;
 
   @Option(
+      names = "--cpu-share",
+      paramLabel = "F",
+      description = "Each edge has the CPU to write only this share of its link.")
+  double cpuShare = Double.POSITIVE_INFINITY;
+
+  @Option(
       names = "--no-check",
       description = "Keeps no record, so the promises are not judged. Faster.")
   boolean noCheck;
@@ -91,12 +98,21 @@ final class SimulateCommand implements Callable<Integer> {
       throw new BadInputException("--out " + out + " is not a folder");
     }
     if (schedules != null && scenarioFile == null) {
-      refuse("with --random", "--link-scale", "--no-check", "--packets", "--threads", "--steering");
+      refuse(
+          "with --random",
+          "--link-scale",
+          "--cpu-share",
+          "--no-check",
+          "--packets",
+          "--threads",
+          "--steering");
       return explore(policy, schedules);
     }
     if (schedules == null && scenarioFile != null) {
       refuse("with a scenario, which has its own seed", "--seed");
-      Settings settings = new Settings(policy, linkScale, threads).withPackets(packets);
+      Settings settings =
+          new Settings(policy, linkScale, threads, Weather.CALM.withCpuShare(cpuShare), List.of())
+              .withPackets(packets);
       Scenario scenario =
           TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering.mode);
       return noCheck ? measure(scenario, settings) : check(scenario, settings);

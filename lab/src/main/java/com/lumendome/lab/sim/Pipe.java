@@ -5,10 +5,12 @@ import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.TcpState;
 import com.lumendome.edge.site.ViewerLink;
 import com.lumendome.lab.sim.Outages.Way;
+import com.lumendome.lab.viewer.Line;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.Digest;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.Arrays;
@@ -92,6 +94,7 @@ final class Pipe {
     private @Nullable Session session;
     private int life;
     private boolean closed;
+    private int unwritten;
     private long lastArrivalUs = Long.MIN_VALUE;
 
     void accept(Hello hello, long timeoutUs) {
@@ -147,7 +150,7 @@ final class Pipe {
 
     @Override
     public boolean writable() {
-      return carrier.writable();
+      return unwritten == 0 && carrier.writable();
     }
 
     @Override
@@ -158,7 +161,7 @@ final class Pipe {
     @Override
     public void send(List<SiteMessage> burst) {
       if (!closed && !burst.isEmpty()) {
-        carrier.send(burst);
+        write(burst, () -> carrier.send(burst));
       }
     }
 
@@ -166,8 +169,23 @@ final class Pipe {
     public void close() {
       if (!closed) {
         closed = true;
-        carrier.close();
+        write(List.of(), carrier::close);
       }
+    }
+
+    private void write(List<SiteMessage> burst, Runnable write) {
+      if (edge.cpu().ample()) {
+        write.run();
+        return;
+      }
+      unwritten++;
+      double bytes = Line.wireBytes(burst.stream().mapToInt(SiteCodec::size).sum());
+      host.later(
+          edge.cpu().write(bytes, host.lane().nowUs()),
+          () -> {
+            unwritten--;
+            write.run();
+          });
     }
 
     @Override

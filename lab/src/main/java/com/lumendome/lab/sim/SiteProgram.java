@@ -30,6 +30,7 @@ final class SiteProgram implements Program, SiteLog {
   private final double linkMbps;
   private final SharedLink link;
   private final Line writes;
+  private final EdgeCpu cpu;
   private final List<GrantTimes> starts = new ArrayList<>();
   private @Nullable Site site;
   private @Nullable RecordFile log;
@@ -44,11 +45,16 @@ final class SiteProgram implements Program, SiteLog {
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
     link = new SharedLink(linkMbps * 1e6, spec.queueUs());
     writes = new Line(linkMbps);
+    cpu = new EdgeCpu(linkMbps * world.settings().weather().cpuShare());
   }
 
   /** The running site. */
   Site site() {
     return Objects.requireNonNull(site);
+  }
+
+  EdgeCpu cpu() {
+    return cpu;
   }
 
   /** One for each start. They are empty unless a record is kept. */
@@ -104,7 +110,7 @@ final class SiteProgram implements Program, SiteLog {
             new Site.Ports(library, host, this, world.settings().policy().allocator()),
             host.clockUs());
     site.steer(new SteeringConfig(scenario.steering(), OptionalInt.empty()));
-    return site;
+    return cpu.driving(site, host.lane());
   }
 
   @Override

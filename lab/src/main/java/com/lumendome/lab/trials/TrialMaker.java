@@ -78,7 +78,20 @@ final class TrialMaker {
                 random.nextLong(35_000),
                 random.nextDouble(0.01),
                 random.nextDouble(0.02));
-    return new Trial(scenario, weather, wild ? antics(viewers) : List.of(), wild);
+    List<Antic> antics = wild ? antics(viewers) : List.of();
+    return new Trial(
+        scenario, oneIn(3) ? weather.withCpuShare(cpuShare(scenario)) : weather, antics, wild);
+  }
+
+  /**
+   * A tame edge can write the base layer of every viewer there is, at the rate that promise 3 asks
+   * of a link.
+   */
+  private double cpuShare(Scenario scenario) {
+    double thinnestMbps =
+        scenario.sites().stream().mapToDouble(Scenario.Site::linkMbps).min().orElseThrow();
+    return Math.max(
+        random.nextDouble(0.1, 1), wild ? 0 : 1.6 * scenario.viewers().size() / thinnestMbps);
   }
 
   private static TraceSource head(int number) {
