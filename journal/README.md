@@ -26,6 +26,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Edge cache](edge-cache.md) | Cache single tiles, off the heap, and fetch whole packs only for a crowd |
 | [Edge JVM](edge-jvm.md) | The edge's threads, collector and warm-up |
 | [Node start-up](node-start-up.md) | The quick compiler alone for a small edge, and no AOT cache |
+| [Hosts](hosts.md) | Follow each file by itself, fit the cache to the memory, and wait for the clock |
 | [Waits](waits.md) | Time every command at two sizes; the default collector, and `compare` fitted to the heap |
 | [Checker](checker.md) | A record in blocks, judged one viewer at a time, with no shared clock |
 | [Conformance](conformance.md) | A second client and checker, written from the manual alone |

@@ -111,6 +111,10 @@ class ClusterFileTest {
           r2:1              | r2                   | :5: address is 'r2': an address is host:port
           r2:1              | r2:70000             | :5: address is 'r2:70000': a port is
           r2:1              | 0.0.0.0:1            | :5: nobody can connect to 0.0.0.0:1
+          r2:1              | [0::0]:1             | :5: nobody can connect to [0::0]:1
+          r2:1              | R1:1                 | :5: R1:1 is already an address of r1
+          r2:1              | 10.0.0.256:1         | :5: address is '10.0.0.256:1': 10.0.0.256 is neither
+          r2:1              | [1:::2]:1            | :5: address is '[1:::2]:1': 1:::2 is neither
           `{id: t1, address: "t1:1"}, ` | ``       | :7: a group has 3 members, not 2
           security: tls     | security: plain      | :3: 10.0.0.1:7100 is not on loopback
           security: tls     | security: off        | :1: security must be one of tls, plain, insecure
