@@ -2,10 +2,11 @@
 name: failover-onto-slow-disk
 seed: 1005
 duration_s: 30
+steering: off
 cache: {disk_mb: 10000, warm: true}
 generate:
   site_viewers: [400, 1200]
-  shows: 2
+  shows: 4
   show_seconds: 120
   timing: scattered
   join_over_s: 5

@@ -5,7 +5,7 @@ duration_s: 30
 cache: {disk_mb: 10000, warm: true}
 generate:
   viewers: 2000
-  shows: 2
+  shows: 4
   show_seconds: 120
   timing: scattered
   join_over_s: 5

@@ -45,7 +45,7 @@ final class Appraiser {
         viewTime.addUp(
             bid.windows(), Math.max(lot.startUs(), fromUs), lot.startUs() + Grid.SEGMENT_US);
     lot.bid = bid;
-    lot.maxLevel = bid.maxLevel();
+    lot.maxLevel = Math.min(bid.maxLevel(), lot.book.bidder.maxLevel(lot.segment));
     lot.lift = DemandTable.decay(fromUs - lot.startUs());
     float total = lot.wants.list(seconds);
     int boost = lot.book.account.boostSteps() + (lot.startUs() < fromUs ? ON_SCREEN_STEPS : 0);

@@ -1,5 +1,6 @@
 package com.lumendome.auction;
 
+import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ public interface Bidder {
 
   /** Null if the segment cannot be sold yet: its base layer is unsent, or its index is not here. */
   @Nullable SegmentIndex index(int segment);
+
+  /** The highest level of a segment that the site's cache can bring in time. */
+  default int maxLevel(int segment) {
+    return Grid.TOP_LEVEL;
+  }
 
   /** The best level of a tile that has been sent or is under way. */
   int level(int segment, int tile);

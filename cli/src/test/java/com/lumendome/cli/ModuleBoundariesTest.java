@@ -27,6 +27,7 @@ class ModuleBoundariesTest {
     "com.lumendome.player",
     "com.lumendome.player.predict",
     "com.lumendome.auction",
+    "com.lumendome.edge.cache.machine",
     "com.lumendome.edge.site"
   };
 

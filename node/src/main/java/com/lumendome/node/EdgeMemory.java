@@ -45,7 +45,7 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   public static EdgeMemory within(long availableMb, ClusterFile cluster, String id) {
     long roomMb = Math.max(availableMb - SESSIONS_MB - OUTSIDE_MB, availableMb / 4);
     int cacheMb = Math.clamp(roomMb, 1, cluster.site(id).cacheMemoryMb());
-    int indexMb = (int) (cacheMb * indexShare(cluster, id));
+    int indexMb = (int) (cacheMb * indexShare(cluster.byteScaleAt(id)));
     return new EdgeMemory(cacheMb, indexMb, indexMb + (int) Math.min(SESSIONS_MB, availableMb / 3));
   }
 
@@ -91,7 +91,7 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
    * A lone viewer keeps 3 parts of indexes in use to 13 of tiles, and only the tiles shrink with
    * the byte scale.
    */
-  private static double indexShare(ClusterFile cluster, String id) {
-    return Math.min(3 / (3 + 13 * cluster.byteScaleAt(id)), 1.0 / 3);
+  public static double indexShare(double byteScale) {
+    return Math.min(3 / (3 + 13 * byteScale), 1.0 / 3);
   }
 }

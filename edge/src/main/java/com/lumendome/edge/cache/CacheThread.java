@@ -2,56 +2,67 @@ package com.lumendome.edge.cache;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.lumendome.edge.cache.machine.CacheMachine;
+import com.lumendome.edge.site.Site;
+import com.lumendome.node.MachineLoop;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The thread that owns the cache's fetches and its account of memory. It does no I/O. */
+/** The thread that owns the cache's machine. It does no I/O. */
 final class CacheThread implements Executor, AutoCloseable {
   /** Long enough to gather the misses of one burst, so that its tiles share a fetch. */
   private static final int GATHER_MS = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(CacheThread.class);
 
   private final DefaultEventLoop loop =
       new DefaultEventLoop(new DefaultThreadFactory("cache", true));
   private final Queue<Runnable> gathered = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean gathering = new AtomicBoolean();
+  private final CompletableFuture<CacheMachine> machine = new CompletableFuture<>();
 
-  static long nowMs() {
-    return System.nanoTime() / 1_000_000;
+  /** What it is given before this waits. */
+  void start(CacheMachine started) {
+    machine.complete(started);
+    loop.scheduleWithFixedDelay(this::tick, 0, Site.TICK_US, TimeUnit.MICROSECONDS);
   }
 
   @Override
   public void execute(Runnable task) {
     if (!loop.isShuttingDown()) {
-      loop.execute(task);
+      loop.execute(() -> machine.join().run(MachineLoop.nowUs(), task));
     }
   }
 
   /** Runs a task with others that come soon after it, for one wake-up in all. */
   void gather(Runnable task) {
     gathered.add(task);
-    if (!gathering.get() && !gathering.getAndSet(true)) {
-      after(GATHER_MS, this::runGathered);
+    if (!gathering.get() && !gathering.getAndSet(true) && !loop.isShuttingDown()) {
+      loop.schedule(this::runGathered, GATHER_MS, MILLISECONDS);
     }
-  }
-
-  void after(long delayMs, Runnable task) {
-    if (!loop.isShuttingDown()) {
-      loop.schedule(task, delayMs, MILLISECONDS);
-    }
-  }
-
-  void every(long periodMs, Runnable task) {
-    loop.scheduleWithFixedDelay(task, periodMs, periodMs, MILLISECONDS);
   }
 
   private void runGathered() {
     gathering.set(false);
     for (Runnable task = gathered.poll(); task != null; task = gathered.poll()) {
-      loop.execute(task);
+      execute(task);
+    }
+  }
+
+  /** A failure would end the schedule, and silently. */
+  private void tick() {
+    try {
+      machine.join().tick(MachineLoop.nowUs());
+    } catch (RuntimeException e) {
+      LOG.error("the cache's logic failed", e);
     }
   }
 

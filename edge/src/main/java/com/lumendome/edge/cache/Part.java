@@ -1,10 +1,13 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.edge.cache.machine.Pieces;
+import com.lumendome.edge.cache.machine.Wanted;
 import com.lumendome.media.Digest;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one fetch asks for: a whole file of a show, or ranges of one segment's packs, end to end.
+ * What one request asks for: a whole file of a show, or ranges of one segment's packs, end to end.
  *
  * @param path within the show's folder: the file, or the segment that the ranges are of
  */
@@ -17,6 +20,25 @@ public record Part(Digest show, String path, List<Range> ranges) {
 
   static Part whole(Digest show, String file) {
     return new Part(show, file, List.of());
+  }
+
+  /** Pieces that lie end to end in a pack share a range. */
+  static Part of(Wanted.Tiles tiles) {
+    List<Range> ranges = new ArrayList<>();
+    int[] pieces = tiles.which().numbers();
+    int start = 0;
+    for (int i = 0; i < pieces.length; i++) {
+      int piece = pieces[i];
+      int level = Pieces.level(piece);
+      if (i > 0 && pieces[i - 1] == piece - 1 && Pieces.level(piece - 1) == level) {
+        ranges.removeLast();
+      } else {
+        start = Pieces.offset(tiles.index(), piece);
+      }
+      int end = Pieces.offset(tiles.index(), piece) + Pieces.size(tiles.index(), piece);
+      ranges.add(new Range(level, start, end - start));
+    }
+    return new Part(tiles.show(), Integer.toString(tiles.segment()), ranges);
   }
 
   public boolean isWhole() {

@@ -1,15 +1,26 @@
 package com.lumendome.edge.cache;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.Pieces;
+import com.lumendome.edge.cache.machine.StoredFile;
+import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
+import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -20,32 +31,115 @@ import java.util.List;
  * index | for each piece, its offset in this file or 0, u32 | pieces, in the order they came
  * </pre>
  */
-final class SegmentFile {
+final class SegmentFile implements Closeable {
   static final int TABLE_BYTES = Pieces.IN_SEGMENT * Integer.BYTES;
   static final int HEAD_BYTES = SegmentIndex.BYTES + TABLE_BYTES;
 
-  private SegmentFile() {}
+  private final FileChannel channel;
+  private final int[] offsets = new int[Pieces.IN_SEGMENT];
 
-  static byte[] read(Path file, long offset, int length) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      return fill(channel, ByteBuffer.allocate(length), offset).array();
+  private SegmentFile(FileChannel channel) {
+    this.channel = channel;
+  }
+
+  /** The index, and the base layer if that is there and right. */
+  static Answer.Head readHead(Path path, StoredFile.Name name) throws IOException {
+    try (SegmentFile file = new SegmentFile(FileChannel.open(path))) {
+      SegmentIndex index = SegmentIndex.decode(file.readHead());
+      Payload base = null;
+      try {
+        byte[] bytes = file.read(index, Pieces.BASE_LAYER);
+        base = Verifier.pieces(index, Pieces.BASE_LAYER, bytes).getFirst();
+      } catch (BadInputException | EOFException e) {
+        file.offsets[Pieces.BASE] = 0;
+      }
+      return new Answer.Head(index, base, file.describe(name));
     }
   }
 
-  /** The pieces' bytes, end to end. */
-  static byte[] read(Path file, CachedSegment segment, Pieces which) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(which.bytes(segment.index));
-    try (FileChannel channel = FileChannel.open(file)) {
-      for (int piece : which.numbers()) {
-        bytes.limit(bytes.position() + Pieces.size(segment.index, piece));
-        fill(channel, bytes, Math.max(0, segment.diskOffsets.get(piece)));
+  static Answer.Tiles readTiles(Path path, Wanted.Tiles wanted) throws IOException {
+    try (SegmentFile file = new SegmentFile(FileChannel.open(path))) {
+      file.fill(ByteBuffer.allocate(TABLE_BYTES), SegmentIndex.BYTES)
+          .flip()
+          .asIntBuffer()
+          .get(file.offsets);
+      return Verifier.tiles(wanted, file.read(wanted.index(), wanted.which()));
+    }
+  }
+
+  /** Adds the pieces that the file lacks or has wrong. It never writes through a link. */
+  static StoredFile write(Path path, Wanted.Tiles where, List<Payload> pieces) throws IOException {
+    try (SegmentFile file =
+        new SegmentFile(FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS))) {
+      // Another site may share the folder. Closing the file ends the lock.
+      file.channel.lock();
+      ByteBuffer index = ByteBuffer.wrap(where.index().encode());
+      boolean begun = file.channel.size() >= HEAD_BYTES && file.readHead().equals(index);
+      boolean added = file.append(where.which(), pieces);
+      ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES).put(index);
+      head.asIntBuffer().put(file.offsets);
+      if (added || !begun) {
+        for (head.position(begun ? SegmentIndex.BYTES : 0); head.hasRemaining(); ) {
+          file.channel.write(head, head.position());
+        }
       }
+      return file.describe(StoredFile.Name.of(where));
+    }
+  }
+
+  /** Takes in the table, and returns the index's bytes. */
+  private ByteBuffer readHead() throws IOException {
+    ByteBuffer head = fill(ByteBuffer.allocate(HEAD_BYTES), 0);
+    head.slice(SegmentIndex.BYTES, TABLE_BYTES).asIntBuffer().get(offsets);
+    return head.slice(0, SegmentIndex.BYTES);
+  }
+
+  /** The pieces' bytes, end to end. Those that lie together take one read. */
+  private byte[] read(SegmentIndex index, Pieces which) throws IOException {
+    int[] pieces = which.numbers();
+    int length = which.bytes(index);
+    if (length > channel.size()) {
+      throw new EOFException("a cached file is cut short");
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    for (int i = 0; i < pieces.length; ) {
+      long start = offsets[pieces[i]];
+      int run = 0;
+      while (i < pieces.length && offsets[pieces[i]] == start + run) {
+        run += Pieces.size(index, pieces[i++]);
+      }
+      if (start < HEAD_BYTES) {
+        throw new EOFException("a cached file lacks a piece");
+      }
+      fill(bytes.limit(bytes.position() + run), start);
     }
     return bytes.array();
   }
 
-  private static ByteBuffer fill(FileChannel channel, ByteBuffer bytes, long offset)
-      throws IOException {
+  private boolean append(Pieces which, List<Payload> pieces) throws IOException {
+    long size = channel.size();
+    long end = Math.max(HEAD_BYTES, size);
+    channel.position(end);
+    List<ByteBuffer> added = new ArrayList<>();
+    for (int i = 0; i < pieces.size(); i++) {
+      ByteBuffer bytes = ((Bytes) pieces.get(i)).buffer();
+      long offset = offsets[which.numbers()[i]];
+      if (offset < HEAD_BYTES
+          || offset + bytes.remaining() > size
+          || !fill(ByteBuffer.allocate(bytes.remaining()), offset).flip().equals(bytes)) {
+        offsets[which.numbers()[i]] = (int) end;
+        end += bytes.remaining();
+        added.add(bytes.duplicate());
+      }
+    }
+    ByteBuffer[] buffers = added.toArray(ByteBuffer[]::new);
+    while (!added.isEmpty() && added.getLast().hasRemaining()) {
+      channel.write(buffers);
+    }
+    return !added.isEmpty();
+  }
+
+  private ByteBuffer fill(ByteBuffer bytes, long offset) throws IOException {
     long end = offset + bytes.remaining();
     while (bytes.hasRemaining()) {
       if (channel.read(bytes, end - bytes.remaining()) < 0) {
@@ -55,61 +149,16 @@ final class SegmentFile {
     return bytes;
   }
 
-  static int[] readOffsets(Path file) throws IOException {
-    int[] offsets = new int[Pieces.IN_SEGMENT];
-    ByteBuffer.wrap(read(file, SegmentIndex.BYTES, TABLE_BYTES)).asIntBuffer().get(offsets);
-    return offsets;
+  private StoredFile describe(StoredFile.Name name) throws IOException {
+    BitSet pieces = new BitSet();
+    for (int piece = 0; piece < offsets.length; piece++) {
+      pieces.set(piece, offsets[piece] >= HEAD_BYTES);
+    }
+    return new StoredFile(name, channel.size(), pieces);
   }
 
-  /** Returns the file's new size. */
-  static long writeIndex(Path file, CachedSegment segment) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      if (!begin(channel, segment)) {
-        write(channel, ByteBuffer.wrap(segment.index.encode()), 0);
-      }
-      return channel.size();
-    }
-  }
-
-  /** Returns the file's new size. */
-  static long append(Path file, CachedSegment segment, Pieces which, List<Bytes> pieces)
-      throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      begin(channel, segment);
-      long end = channel.size();
-      ByteBuffer[] buffers =
-          pieces.stream().map(piece -> piece.buffer().duplicate()).toArray(ByteBuffer[]::new);
-      for (channel.position(end); buffers[buffers.length - 1].hasRemaining(); ) {
-        channel.write(buffers);
-      }
-      for (int i = 0; i < pieces.size(); i++) {
-        segment.diskOffsets.set(which.numbers()[i], (int) end);
-        end += pieces.get(i).length();
-      }
-      ByteBuffer table = ByteBuffer.allocate(TABLE_BYTES);
-      for (int piece = 0; piece < Pieces.IN_SEGMENT; piece++) {
-        table.putInt(segment.diskOffsets.get(piece));
-      }
-      write(channel, table.flip(), SegmentIndex.BYTES);
-      return end;
-    }
-  }
-
-  /** Writes the head of a file that is new, or was evicted. False if it has one. */
-  private static boolean begin(FileChannel channel, CachedSegment segment) throws IOException {
-    if (channel.size() >= HEAD_BYTES) {
-      return false;
-    }
-    for (int piece = 0; piece < Pieces.IN_SEGMENT; piece++) {
-      segment.diskOffsets.lazySet(piece, 0);
-    }
-    write(channel, ByteBuffer.allocate(HEAD_BYTES).put(0, segment.index.encode()), 0);
-    return true;
-  }
-
-  private static void write(FileChannel channel, ByteBuffer bytes, long offset) throws IOException {
-    for (long at = offset; bytes.hasRemaining(); ) {
-      at += channel.write(bytes, at);
-    }
+  @Override
+  public void close() throws IOException {
+    channel.close();
   }
 }

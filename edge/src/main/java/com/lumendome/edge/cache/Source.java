@@ -1,12 +1,22 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.media.Digest;
 import java.util.concurrent.CompletableFuture;
 
-/** Somewhere to fetch from: an origin, a neighbor or the disk. Nothing that it says is trusted. */
+/** Somewhere to fetch from: a store, an origin or a neighbor. Nothing that it says is trusted. */
 public interface Source {
   /**
-   * Returns at once. The result must end within a few seconds, with the bytes, a {@link Refusal},
-   * or any other exception if the source could not be reached.
+   * Returns at once, and queues nothing: the cache decides how much is in flight. The result must
+   * end within a few seconds, with the bytes, a {@link Refusal}, or any other exception if the
+   * source could not be reached.
    */
   CompletableFuture<byte[]> get(Part part);
+
+  /**
+   * The cheapest request that there is, by which the cache measures the round trip and keeps
+   * connections open. A {@link Refusal} is as good an answer as any.
+   */
+  default CompletableFuture<?> ping() {
+    return get(Part.whole(Digest.ZERO, Part.MANIFEST));
+  }
 }

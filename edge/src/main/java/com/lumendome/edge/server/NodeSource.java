@@ -31,8 +31,16 @@ record NodeSource(NodeClient client, String node, boolean origin) implements Sou
   @Override
   public CompletableFuture<byte[]> get(Part part) {
     return ask(NeighborRoutes.SHOWS + part.show() + "/", part)
-        .exceptionallyCompose(
-            failure -> CompletableFuture.failedFuture(translate(Failures.causeOf(failure))));
+        .exceptionallyCompose(NodeSource::translated);
+  }
+
+  @Override
+  public CompletableFuture<?> ping() {
+    return client.get(node, "/health", STALL_MS).exceptionallyCompose(NodeSource::translated);
+  }
+
+  private static CompletableFuture<byte[]> translated(Throwable failure) {
+    return CompletableFuture.failedFuture(translate(Failures.causeOf(failure)));
   }
 
   private CompletableFuture<byte[]> ask(String folder, Part part) {

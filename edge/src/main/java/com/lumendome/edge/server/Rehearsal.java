@@ -5,7 +5,7 @@ import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
-import com.lumendome.edge.cache.CacheLimits;
+import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
@@ -93,7 +93,7 @@ final class Rehearsal {
     try (Cache cache =
         new Cache(
             folder,
-            new CacheLimits(32 << 20, 8 << 20, 0, CacheLimits.PATIENCE),
+            new CacheLimits(32 << 20, 8 << 20, 0, VIEWERS, 0),
             outbox::afterWrites,
             meters)) {
       MachineLoop loop = new MachineLoop(meters);

@@ -46,7 +46,8 @@ final class RehearsalShow implements Source {
         switch (part.path()) {
           case "manifest" -> catalog.manifest().encode();
           case "catalog" -> catalog.encode();
-          default -> part.isWhole() ? index.encode() : new byte[part.length()];
+          case String path when path.endsWith("index") -> index.encode();
+          default -> new byte[part.isWhole() ? index.packBytes(Grid.BASE_LEVEL) : part.length()];
         });
   }
 }

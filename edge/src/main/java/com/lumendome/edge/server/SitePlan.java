@@ -1,6 +1,6 @@
 package com.lumendome.edge.server;
 
-import com.lumendome.edge.cache.CacheLimits;
+import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.config.ClusterFile;
@@ -41,7 +41,8 @@ record SitePlan(ClusterFile cluster, String id) {
         (long) memory.cacheMb() << 20,
         (long) memory.indexMb() << 20,
         (long) spec().cacheDiskMb() << 20,
-        CacheLimits.PATIENCE);
+        capacity(),
+        spec().linkMbps() * 1e6 / 8 * cluster.byteScaleAt(id));
   }
 
   /** That serve viewers. As many again take handshakes. */

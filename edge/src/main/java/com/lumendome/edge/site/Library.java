@@ -2,6 +2,7 @@ package com.lumendome.edge.site;
 
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface Library {
   @Nullable Show show(Digest id);
 
+  /** A viewer waits for the show, and will then want this segment. */
+  default void prepare(Digest id, int segment) {}
+
   /** Whether the origins have said that there is no such show. */
   boolean unknown(Digest id);
 
@@ -23,6 +27,14 @@ public interface Library {
   interface Show {
     Catalog catalog();
 
+    /**
+     * Whether it has been taken down since it was opened. The site asks at every tick, which is
+     * also how the cache knows that the show is held.
+     */
+    default boolean gone() {
+      return false;
+    }
+
     @Nullable SegmentIndex index(int segment);
 
     /** The whole pack of level 0. */
@@ -30,10 +42,20 @@ public interface Library {
 
     @Nullable Payload tile(int segment, int tile, int level);
 
+    /** The highest level that is likely to be here in time, if it is not here yet. */
+    default int maxLevel(int segment) {
+      return Grid.TOP_LEVEL;
+    }
+
     /** A viewer has come to this segment. Called at most twice a second for a viewer. */
     void playing(int segment);
 
-    /** This tile is likely to be sent within about three seconds. Called very often. */
+    /** How long before its segment starts a tile should be expected. Any sooner is mostly waste. */
+    default long expectLeadUs() {
+      return Long.MAX_VALUE;
+    }
+
+    /** This tile is likely to be sent soon. Called very often. */
     void expect(int segment, int tile, int level);
   }
 }

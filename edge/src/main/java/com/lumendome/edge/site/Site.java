@@ -327,6 +327,8 @@ public final class Site implements PeerMachine {
         roster.dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
       } else if (session.stream == null) {
         welcome(session, nowUs);
+      } else if (session.stream.show.gone()) {
+        roster.dismiss(session, unknownShow(session));
       }
       if (session.open && session.stream != null) {
         session.stream.startTick(session.place.baseOnly, nowUs);
@@ -344,9 +346,14 @@ public final class Site implements PeerMachine {
           new Welcome(config.id(), config.incarnation(), show.catalog().manifest()));
       roster.startStream(session, show, budget, nowUs);
     } else if (ports.library().unknown(session.show)) {
-      roster.dismiss(
-          session, Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show));
+      roster.dismiss(session, unknownShow(session));
+    } else {
+      ports.library().prepare(session.show, session.playhead.baseFrom());
     }
+  }
+
+  private static Goodbye unknownShow(Session session) {
+    return Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show);
   }
 
   private static Goodbye superseded(long counter) {

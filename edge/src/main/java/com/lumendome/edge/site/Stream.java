@@ -18,6 +18,7 @@ final class Stream implements Bidder {
   private static final long ANNOUNCE_US = 500_000;
 
   final Session session;
+  final Library.Show show;
   final BaseFeed base;
   final TileFeed tiles;
   final int segments;
@@ -27,7 +28,6 @@ final class Stream implements Bidder {
 
   long mapsCheckedUs = Long.MIN_VALUE / 2;
 
-  private final Library.Show show;
   private final LinkBudget budget;
   private int playing = -1;
   private int announced = -1;
@@ -143,6 +143,11 @@ final class Stream implements Bidder {
   }
 
   @Override
+  public int maxLevel(int segment) {
+    return show.maxLevel(segment);
+  }
+
+  @Override
   public int level(int segment, int tile) {
     return tiles.level(segment, tile);
   }
@@ -164,7 +169,9 @@ final class Stream implements Bidder {
 
   @Override
   public void expect(int segment, int tile, int level) {
-    if (forSale(segment) && level <= Grid.TOP_LEVEL) {
+    if (forSale(segment)
+        && level <= Grid.TOP_LEVEL
+        && segment * Grid.SEGMENT_US - reachUs() < show.expectLeadUs()) {
       show.expect(segment, tile, level);
     }
   }

@@ -7,10 +7,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.FakeSource.Manner;
+import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.site.Library.Show;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.files.Folders;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -24,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -36,12 +37,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+/** The cache on its real threads and files. Its logic has its own tests, in virtual time. */
 class CacheTest {
   private static final TestShow SHOW = new TestShow(1, 100);
   private static final long AMPLE = 1 << 30;
-
-  /** So that no slow machine sets off a second fetch in a test that counts them. */
-  private static final Duration ENDLESS = Duration.ofMinutes(1);
 
   @TempDir Path folder;
 
@@ -58,61 +57,8 @@ class CacheTest {
     caches.forEach(Cache::close);
   }
 
-  @Test
-  void aCrowdThatWantsOneColdPackCostsOneFetch() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    CompletableFuture<Void> gate = new CompletableFuture<>();
-    // As a neighbor, since the site's own miss of an index would fetch the base layer too.
-    cache.index(SHOW.id, 7).join();
-    bothOrigins((_, bytes) -> gate.thenApply(_ -> bytes));
-    CompletableFuture<byte[]> leaves = cache.pack(SHOW.id, 7, 0, 0, 100);
-    CompletableFuture<byte[]> stays = cache.pack(SHOW.id, 7, 0, 50, 400);
-    for (int viewer = 0; viewer < 1_600; viewer++) {
-      assertThat(show.base(7)).isNull();
-    }
-    await().until(() -> !fromOrigins("7/0.pack").isEmpty());
-
-    leaves.cancel(true);
-    gate.complete(null);
-
-    assertBase(show, 7);
-    assertThat(stays.join()).isEqualTo(Arrays.copyOfRange(SHOW.files.get("7/0.pack"), 50, 400));
-    assertThat(fromOrigins("7/0.pack")).hasSize(1);
-  }
-
-  @Test
-  void aCrowdThatWantsOneColdSegmentCostsOneIndexAndOnePack() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    CompletableFuture<Void> gate = new CompletableFuture<>();
-    bothOrigins((_, bytes) -> gate.thenApply(_ -> bytes));
-    for (int viewer = 0; viewer < 1_600; viewer++) {
-      assertThat(show.base(7)).isNull();
-    }
-
-    gate.complete(null);
-
-    assertBase(show, 7);
-    assertThat(fromOrigins("7/index")).hasSize(1);
-    assertThat(fromOrigins("7/0.pack")).hasSize(1);
-  }
-
-  @Test
-  void aLoneViewerCostsOnlyTheTilesThatTheSiteExpects() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    SegmentIndex index = soon(() -> show.index(3));
-
-    List.of(30, 31, 32, 71).forEach(tile -> show.expect(3, tile, 4));
-    show.expect(3, 0, 5);
-
-    await().until(() -> fetchedBytes("3/4.pack") == 530 + 531 + 532 + 571);
-    await().until(() -> fetchedBytes("3/5.pack") == index.size(0, 5));
-    List.of(30, 31, 32, 71).forEach(tile -> assertTile(show, 3, tile, 4));
-    assertTile(show, 3, 0, 5);
-    assertThat(fetchedBytes("3/4.pack")).isEqualTo(530 + 531 + 532 + 571);
-  }
-
   static Stream<Named<Manner>> lies() {
-    TestShow republished = new TestShow(2, 8);
+    TestShow republished = new TestShow(2, 24);
     return Stream.of(
         Named.of("closes halfway", (_, _) -> failedFuture(new IOException("closed at byte 500"))),
         Named.of("ends early", (_, b) -> completedFuture(Arrays.copyOf(b, b.length / 2))),
@@ -125,8 +71,7 @@ class CacheTest {
         Named.of(
             "gives segment 6 for segment 7",
             (part, _) -> {
-              String other =
-                  part.path().startsWith("7") ? part.path().replace("7", "6") : "6/index";
+              String other = part.path().contains("7") ? part.path().replace("7", "6") : "6/index";
               return completedFuture(
                   FakeSource.bytes(SHOW, new Part(SHOW.id, other, part.ranges())));
             }),
@@ -138,21 +83,22 @@ class CacheTest {
   @ParameterizedTest
   @MethodSource("lies")
   void nothingWrongIsCachedAndTheRetryIsRight(Manner lie) throws IOException {
-    open(ENDLESS, AMPLE, AMPLE);
+    open(AMPLE, AMPLE);
     Show show = refusesThenGets(lie, "manifest", () -> cache.show(SHOW.id));
+    truthful.addAll(List.of("7/0.pack", "17/index"));
     SegmentIndex index = refusesThenGets(lie, "7/index", () -> show.index(7));
-    Payload base = refusesThenGets(lie, "7/0.pack", () -> show.base(7));
+    Payload base = refusesThenGets(lie, "17/0.pack", () -> show.base(17));
     Payload tile = refusesThenGets(lie, "7/3.pack", () -> show.tile(7, 64, 3));
 
     assertThat(show.catalog().manifest().id()).isEqualTo(SHOW.id);
     assertThat(index.digest()).isEqualTo(SHOW.indexes.get(7).digest());
-    assertThat(base.digest()).isEqualTo(Digest.of(SHOW.files.get("7/0.pack")));
+    assertThat(base.digest()).isEqualTo(Digest.of(SHOW.files.get("17/0.pack")));
     assertThat(tile.digest()).isEqualTo(SHOW.indexes.get(7).tileDigest(64, 3));
   }
 
   @Test
   void aWrongCatalogIsRefused() throws IOException {
-    open(ENDLESS, AMPLE, AMPLE);
+    open(AMPLE, AMPLE);
     Manner lie =
         (part, b) ->
             completedFuture(FakeSource.file(part).equals("catalog") ? new byte[b.length] : b);
@@ -164,12 +110,12 @@ class CacheTest {
 
   @Test
   void aWarmedShowOutlastsARestartAndEverySource() throws IOException {
-    start(ENDLESS, AMPLE, AMPLE);
+    start(AMPLE, AMPLE);
     cache.warm(SHOW.id, 5).join();
     cache.close();
     everySource(SILENT);
 
-    Show show = start(ENDLESS, AMPLE, AMPLE);
+    Show show = start(AMPLE, AMPLE);
 
     assertBase(show, 5);
     for (int tile = 0; tile < 72; tile++) {
@@ -179,7 +125,7 @@ class CacheTest {
 
   @Test
   void filesThatRotOnDiskAreFetchedAgainAndMended() throws IOException {
-    start(ENDLESS, AMPLE, AMPLE);
+    start(AMPLE, AMPLE);
     for (int segment = 0; segment < 4; segment++) {
       cache.warm(SHOW.id, segment).join();
     }
@@ -193,7 +139,7 @@ class CacheTest {
 
     for (Manner sources : List.of(HONEST, SILENT)) {
       everySource(sources);
-      Show show = start(ENDLESS, AMPLE, AMPLE);
+      Show show = start(AMPLE, AMPLE);
       for (int segment = 0; segment < 4; segment++) {
         assertBase(show, segment);
         assertTile(show, segment, 70, 5);
@@ -203,116 +149,9 @@ class CacheTest {
   }
 
   @Test
-  void aDeadOriginCostsOneTimeoutInAllAndIsUsedAgainWhenItIsBack() throws IOException {
-    Show show = start(CacheLimits.PATIENCE, AMPLE, AMPLE);
-    origin1.manner = SILENT;
-    origin1.asked.clear();
-    long startNanos = System.nanoTime();
-
-    for (int segment = 0; segment < 40; segment++) {
-      assertBase(show, segment);
-    }
-
-    long probes = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-    assertThat(origin1.asked).hasSizeBetween(1, 1 + (int) probes);
-    origin1.manner = HONEST;
-    int[] next = {0};
-    await()
-        .until(
-            () -> {
-              show.tile(next[0] / 72 % 40, next[0]++ % 72, 1);
-              return meters.get("lumen.cache.source.down").tag("source", "o1").gauge().value() == 0;
-            });
-  }
-
-  @Test
-  void aNeighborStandsInForBothOrigins() throws IOException {
-    bothOrigins(SILENT);
-
-    Show show = start(CacheLimits.PATIENCE, AMPLE, AMPLE);
-
-    assertBase(show, 50);
-    assertThat(neighbor.askedFor("50/0.pack")).hasSize(1);
-  }
-
-  @Test
-  void aNeighborsRequestIsNeverPassedToANeighbor() throws IOException {
-    start(ENDLESS, AMPLE, AMPLE);
-    bothOrigins((_, _) -> failedFuture(new IOException("no route")));
-
-    assertThat(cache.index(SHOW.id, 9))
-        .failsWithin(Duration.ofSeconds(20))
-        .withThrowableThat()
-        .withMessageContaining("no route");
-    assertThat(neighbor.asked).isEmpty();
-  }
-
-  @Test
-  void aShowIsUnknownOnlyIfEveryOriginSaysSo() throws IOException {
-    open(ENDLESS, AMPLE, AMPLE);
-    origin1.manner = (_, _) -> failedFuture(Refusal.missing("wiped"));
-    origin2.manner = (_, _) -> failedFuture(new IOException("down"));
-    neighbor.manner = origin1.manner;
-
-    await().until(() -> cache.show(SHOW.id) == null && origin2.asked.size() > 1);
-    await().until(() -> cache.show(Digest.ZERO) == null && cache.unknown(Digest.ZERO));
-
-    assertThat(cache.unknown(SHOW.id)).isFalse();
-  }
-
-  @Test
-  void theBaseLayerIsKeptFarAheadAndACrowdGetsEveryLevel() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    for (int viewer = 1; viewer < ReadAhead.CROWD; viewer++) {
-      show.playing(10);
-    }
-    int last = 10 + ReadAhead.BASE_SEGMENTS;
-    await().until(() -> !fromOrigins(last + "/0.pack").isEmpty());
-    assertThat(fromOrigins("11/5.pack")).isEmpty();
-
-    show.playing(10);
-
-    await().until(() -> fetchedBytes("12/5.pack") == SHOW.files.get("12/5.pack").length);
-    assertThat(fromOrigins((last + 1) + "/index")).isEmpty();
-    assertBase(show, last);
-  }
-
-  @Test
-  void aFewViewersWithLargeSharesAreACrowd() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    cache.useShare(() -> Pieces.usualBytes(0.01) / 8);
-    for (int viewer = 1; viewer < 8; viewer++) {
-      show.playing(10);
-    }
-    await().until(() -> !fromOrigins("30/0.pack").isEmpty());
-    assertThat(fromOrigins("10/5.pack")).isEmpty();
-
-    show.playing(10);
-
-    await().until(() -> fetchedBytes("13/5.pack") == SHOW.files.get("13/5.pack").length);
-  }
-
-  @Test
-  void sharpTilesThatHangDoNotHoldUpTheBaseLayer() throws IOException {
-    Show show = start(ENDLESS, AMPLE, AMPLE);
-    bothOrigins(
-        (part, b) -> (FakeSource.file(part).endsWith("5.pack") ? SILENT : HONEST).apply(part, b));
-    for (int i = 0; i < 200; i++) {
-      int segment = i / 4;
-      soon(() -> show.index(segment));
-      assertThat(show.tile(segment, i % 4, 5)).isNull();
-      int asked = Math.min(i + 1, 96);
-      await().until(() -> sharpFetches() == asked);
-    }
-
-    assertBase(show, 60);
-    assertThat(sharpFetches()).isEqualTo(96);
-  }
-
-  @Test
   void memoryAndDiskStayWithinTheirLimits() throws IOException {
     Path stranger = Files.writeString(folder.resolve("notes.txt"), "not the cache's");
-    Show show = start(ENDLESS, 1_000_000, 1_500_000);
+    Show show = start(1_000_000, 1_500_000);
 
     for (int segment = 0; segment < 30; segment++) {
       cache.warm(SHOW.id, segment).join();
@@ -332,7 +171,7 @@ class CacheTest {
 
   @Test
   void sharpTilesCannotFlushTheBaseLayerOffASmallDisk() throws IOException {
-    Show show = start(ENDLESS, AMPLE, 2_000_000);
+    Show show = start(AMPLE, 2_000_000);
     assertBase(show, 99);
     for (int segment = 0; segment < 20; segment++) {
       for (int level = 1; level < 6; level++) {
@@ -342,14 +181,14 @@ class CacheTest {
     cache.close();
     everySource(SILENT);
 
-    assertBase(start(ENDLESS, AMPLE, 2_000_000), 99);
+    assertBase(start(AMPLE, 2_000_000), 99);
   }
 
   @Test
   void aDiskThatCannotBeWrittenCostsOnlyWarming() throws IOException {
     Files.writeString(folder.resolve(SHOW.id.toString()), "in the way");
 
-    Show show = start(ENDLESS, AMPLE, AMPLE);
+    Show show = start(AMPLE, AMPLE);
 
     assertBase(show, 0);
     assertThat(cache.warm(SHOW.id, 0))
@@ -358,20 +197,158 @@ class CacheTest {
         .withMessageContaining("cannot write to the disk cache");
   }
 
-  private void open(Duration patience, long memoryBytes, long diskBytes) throws IOException {
+  @Test
+  void aNeighborGetsAnyRangeOfAPack() throws IOException {
+    start(AMPLE, AMPLE);
+
+    for (int level : List.of(0, 3)) {
+      assertThat(cache.pack(SHOW.id, 7, level, 50, 1_400).join())
+          .isEqualTo(Arrays.copyOfRange(SHOW.files.get("7/" + level + ".pack"), 50, 1_400));
+    }
+  }
+
+  @Test
+  void readsThatHangDoNotStopPlay() throws Exception {
+    start(AMPLE, AMPLE);
+    warm(0, 20);
+    cache.close();
+    Show show = start(AMPLE, AMPLE);
+    await().until(() -> diskBytes() > 0);
+    for (int segment = 0; segment < 20; segment++) {
+      // Opening a pipe blocks, as a read from a stuck disk does.
+      Files.delete(file(segment + ".segment"));
+      new ProcessBuilder("mkfifo", file(segment + ".segment").toString()).start().waitFor();
+    }
+
+    for (int segment = 0; segment < 20; segment++) {
+      assertBase(show, segment);
+      assertTile(show, segment, 9, 2);
+    }
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeCostsOnlyWarming() throws IOException {
+    folder = Files.writeString(folder.resolve("file"), "in the way").resolve("cache");
+
+    assertBase(start(AMPLE, AMPLE), 0);
+    assertThat(cache.warm(SHOW.id, 0)).failsWithin(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void aLinkedFolderIsCountedAfterARestart(@TempDir Path elsewhere) throws IOException {
+    folder = Files.createSymbolicLink(folder.resolve("cache"), elsewhere);
+    start(AMPLE, AMPLE);
+    warm(0, 10);
+    cache.close();
+
+    open(AMPLE, 500_000);
+
+    await().until(() -> Files.notExists(file("0.segment")));
+    assertThat(file("manifest")).exists();
+  }
+
+  @Test
+  void nothingOfSomebodyElsesIsDeletedOrChanged(@TempDir Path elsewhere) throws IOException {
+    // The folder is an origin's too, and somebody has put a link where a segment would go.
+    for (String name : List.of("manifest", "catalog", "0/index", "notes.txt")) {
+      Files.createDirectories(file(name).getParent());
+      Files.writeString(file(name), "theirs");
+    }
+    Path target = Files.writeString(elsewhere.resolve("target"), "theirs");
+    Files.createSymbolicLink(file("1.segment"), target);
+
+    Show show = start(AMPLE, 300_000);
+    assertBase(show, 1);
+    warm(2, 6);
+    cache.forget(SHOW.id);
+    await().until(() -> Files.notExists(file("5.segment")));
+    cache.close();
+
+    assertThat(List.of("manifest", "catalog", "0/index", "notes.txt", "1.segment"))
+        .allSatisfy(name -> assertThat(file(name)).hasContent("theirs"));
+  }
+
+  @Test
+  void aForgottenShowLeavesTheDiskThoughItWasNeverOpened() throws IOException {
+    start(AMPLE, AMPLE);
+    warm(0, 3);
+    cache.close();
+    open(AMPLE, AMPLE);
+
+    cache.forget(SHOW.id);
+
+    await().untilAsserted(() -> assertThat(folder).isEmptyDirectory());
+  }
+
+  @Test
+  void aFolderThatIsEmptiedWhileItRunsIsFilledAgain() throws IOException {
+    Show show = start(1_000_000, AMPLE);
+    warm(0, 20);
+    Folders.delete(folder);
+
+    assertBase(show, 0);
+    assertTile(show, 1, 3, 4);
+    warm(0, 20);
+
+    assertAllOnDisk(20);
+  }
+
+  @Test
+  void twoSitesCanShareAFolder() throws IOException {
+    start(AMPLE, AMPLE);
+    Cache other = cache;
+    Show show = start(AMPLE, AMPLE);
+
+    for (int segment = 0; segment < 10; segment++) {
+      assertTile(show, segment, 70, 5);
+      int next = segment;
+      // In one process a lock is refused where between two it would be waited for.
+      await().ignoreExceptions().until(() -> other.warm(SHOW.id, next).join() > 0);
+      assertTile(show, segment, 3, 2);
+    }
+
+    assertAllOnDisk(10);
+  }
+
+  private void assertAllOnDisk(int segments) throws IOException {
+    caches.forEach(Cache::close);
+    everySource(SILENT);
+    Show show = start(AMPLE, AMPLE);
+    for (int segment = 0; segment < segments; segment++) {
+      assertBase(show, segment);
+      assertTile(show, segment, 70, 5);
+      assertTile(show, segment, 3, 2);
+    }
+  }
+
+  private void warm(int from, int until) {
+    for (int segment = from; segment < until; segment++) {
+      cache.warm(SHOW.id, segment).join();
+    }
+  }
+
+  private Path file(String name) {
+    return folder.resolve(SHOW.id + "/" + name);
+  }
+
+  private double diskBytes() {
+    return meters.get("lumen.cache.disk.bytes").gauge().value();
+  }
+
+  private void open(long memoryBytes, long diskBytes) throws IOException {
     meters = new SimpleMeterRegistry();
     cache =
         new Cache(
             folder,
-            new CacheLimits(memoryBytes, memoryBytes / 4, diskBytes, patience),
+            new CacheLimits(memoryBytes, memoryBytes / 4, diskBytes, 100, 1e6),
             Runnable::run,
             meters);
     cache.useSources(Map.of("o1", origin1, "o2", origin2), Map.of("s2", neighbor));
     caches.add(cache);
   }
 
-  private Show start(Duration patience, long memoryBytes, long diskBytes) throws IOException {
-    open(patience, memoryBytes, diskBytes);
+  private Show start(long memoryBytes, long diskBytes) throws IOException {
+    open(memoryBytes, diskBytes);
     return soon(() -> cache.show(SHOW.id));
   }
 
@@ -401,20 +378,6 @@ class CacheTest {
   private void everySource(Manner manner) {
     bothOrigins(manner);
     neighbor.manner = manner;
-  }
-
-  private List<Integer> fromOrigins(String file) {
-    return Stream.of(origin1, origin2).flatMap(origin -> origin.askedFor(file).stream()).toList();
-  }
-
-  private long sharpFetches() {
-    return Stream.concat(origin1.asked.stream(), origin2.asked.stream())
-        .filter(part -> FakeSource.file(part).endsWith("5.pack"))
-        .count();
-  }
-
-  private int fetchedBytes(String file) {
-    return fromOrigins(file).stream().mapToInt(Integer::intValue).sum();
   }
 
   private void rot(String name, int from, int until) throws IOException {

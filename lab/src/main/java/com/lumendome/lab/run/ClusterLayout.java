@@ -3,6 +3,7 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.run.net.Place;
+import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
@@ -20,9 +21,6 @@ import java.util.function.Function;
 
 /** Turns a scenario into a cluster file, keys, and the command that starts each node. */
 record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
-
-  /** Indexes do not shrink with the byte scale, so a cache cannot shrink without end either. */
-  private static final int LEAST_CACHE_MB = 64;
 
   ClusterFile write(Function<String, Place> places) throws IOException {
     Scenario.Backend backend = scenario.backend();
@@ -85,7 +83,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
   }
 
   private SiteSpec site(Scenario.Site site, Place place) {
-    Scenario.Cache cache = scenario.backend().cache();
+    CacheSizes cache = CacheSizes.of(scenario, site);
     return new SiteSpec(
         member(site.id(), Role.EDGE, place),
         place.viewers(),
@@ -95,18 +93,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         OptionalInt.of(site.capacity()),
         OptionalInt.empty(),
         site.neighbors(),
-        cache.memoryMb().orElse(memoryMb(site)),
-        cache.diskMb().orElse(scaledMb(site, SiteSpec.DEFAULT_CACHE_DISK_MB)));
-  }
-
-  /** A thin link gets a small cache, and with it a small JVM, so that many fit on a machine. */
-  private int memoryMb(Scenario.Site site) {
-    int megabytes = scaledMb(site, SiteSpec.DEFAULT_CACHE_MEMORY_MB);
-    boolean thin = scenario.scaledMbps(site) <= NodeLauncher.SMALL_LINK_MBPS;
-    return thin ? Math.min(megabytes, NodeLauncher.SMALL_CACHE_MB) : megabytes;
-  }
-
-  private int scaledMb(Scenario.Site site, int megabytes) {
-    return Math.max(LEAST_CACHE_MB, (int) (megabytes * scenario.byteScaleOf(site)));
+        cache.memoryMb(),
+        cache.diskMb());
   }
 }

@@ -22,6 +22,7 @@ final class Host implements Peers {
   private final Cluster cluster;
   private final Program program;
   private final Outages outages;
+  private final DiskQueue disk;
   private final SplittableRandom random;
   private final List<Fault> met = new ArrayList<>();
 
@@ -49,6 +50,7 @@ final class Host implements Peers {
     this.program = program;
     this.random = random;
     outages = new Outages(faults);
+    disk = new DiskQueue(faults);
     clock = NodeClock.random(random, cluster.weather().maxDrift());
     for (Fault fault : faults) {
       if (fault instanceof Fault.Rollback rollback) {
@@ -68,6 +70,10 @@ final class Host implements Peers {
 
   Outages outages() {
     return outages;
+  }
+
+  DiskQueue disk() {
+    return disk;
   }
 
   SplittableRandom random() {

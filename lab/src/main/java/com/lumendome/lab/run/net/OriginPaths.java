@@ -4,6 +4,9 @@ import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +19,19 @@ public final class OriginPaths implements AutoCloseable {
   private static final long QUEUE_US = Scenario.Site.USUAL_QUEUE_US;
 
   private static final int SEGMENT_BYTES = 1_448;
+
+  // A virtio header of 10 bytes, Ethernet's of 14, and IP's.
+  private static final int TYPE_AT = 10 + 12;
+  private static final int FROM_AT = 10 + 14 + 12;
+  private static final int TO_AT = FROM_AT + 4;
+  private static final short IPV4 = 0x0800;
+  private static final ValueLayout.OfShort TYPE =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfInt ADDRESS =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
+  /** 10.1.255.254, the hub's own address. */
+  private static final int RUNNER = 0x0a01fffe;
 
   private final List<TunDevice> devices = new ArrayList<>();
   private final List<PacketPump> pumps = new ArrayList<>();
@@ -40,8 +56,19 @@ public final class OriginPaths implements AutoCloseable {
     TunDevice hubEnd = new TunDevice(hubDevice, TunDevice.Kind.ETHERNET_BATCHES);
     SharedLink link = new SharedLink(bitsPerS, QUEUE_US);
     devices.addAll(List.of(originEnd, hubEnd));
-    pumps.add(new PacketPump(originEnd, hubEnd, (_, bytes, nowUs) -> arrival(link, bytes, nowUs)));
-    pumps.add(new PacketPump(hubEnd, originEnd, (_, _, nowUs) -> nowUs + oneWayUs));
+    PacketPump.Schedule down =
+        (packet, bytes, nowUs) -> isFar(packet, bytes, TO_AT) ? arrival(link, bytes, nowUs) : nowUs;
+    PacketPump.Schedule up =
+        (packet, bytes, nowUs) -> nowUs + (isFar(packet, bytes, FROM_AT) ? oneWayUs : 0);
+    pumps.add(new PacketPump(originEnd, hubEnd, down));
+    pumps.add(new PacketPump(hubEnd, originEnd, up));
+  }
+
+  /** ARP crosses no distance, and nor does what the runner and its crowds ask of an origin. */
+  private static boolean isFar(MemorySegment packet, int bytes, int addressAt) {
+    return bytes > addressAt + Integer.BYTES
+        && packet.get(TYPE, TYPE_AT) == IPV4
+        && packet.get(ADDRESS, addressAt) != RUNNER;
   }
 
   private long arrival(SharedLink link, int bytes, long nowUs) {

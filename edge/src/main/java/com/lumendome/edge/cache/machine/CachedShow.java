@@ -1,8 +1,9 @@
-package com.lumendome.edge.cache;
+package com.lumendome.edge.cache.machine;
 
 import com.lumendome.edge.site.Library;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -10,33 +11,58 @@ import org.jspecify.annotations.Nullable;
 
 /** The site's view of a show. A hit takes no lock; a miss is passed on once. */
 final class CachedShow implements Library.Show {
+  /** Tiles are expected at each bid, and a player bids at least twice a second. */
+  private static final long LEAD_MS = 800;
+
+  /** What a fetch takes on a connection that has been idle. */
+  private static final int LEAD_ROUND_TRIPS = 5;
+
   final Digest id;
 
-  /** Written by the cache's thread. */
+  /** Written by the machine's thread. */
   final AtomicReferenceArray<CachedSegment> segments;
 
   /** Segments whose index the site has missed and still waits for. */
   final Flags missed;
 
+  /** How many of its segments are in memory. The machine's thread only. */
+  int resident;
+
+  /** Set by the site's thread, and cleared by the machine's to see if it is set again. */
+  volatile boolean held;
+
+  volatile boolean gone;
+
   private final Catalog catalog;
   private final Memory memory;
+  private final CacheTime time;
+  private final LevelLimit levelLimit;
+  private final Remotes remotes;
   private final Demand demand;
-  private final ReadAhead readAhead;
 
-  CachedShow(Digest id, Catalog catalog, Memory memory, Demand demand) {
-    int length = catalog.manifest().segments();
+  CachedShow(Digest id, Catalog catalog, ShowLoader loader, ShowLoader.Tools tools) {
     this.id = id;
     this.catalog = catalog;
-    this.memory = memory;
-    this.demand = demand;
-    segments = new AtomicReferenceArray<>(length);
-    missed = new Flags(length);
-    readAhead = demand.readAheadFor(length);
+    memory = tools.memory();
+    time = tools.time();
+    remotes = tools.remotes();
+    levelLimit = tools.fetcher().levelLimit;
+    segments = new AtomicReferenceArray<>(catalog.manifest().segments());
+    missed = new Flags(segments.length());
+    demand = new Demand(this, loader, tools);
   }
 
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public boolean gone() {
+    if (!held) {
+      held = true;
+    }
+    return gone;
   }
 
   @Override
@@ -56,10 +82,22 @@ final class CachedShow implements Library.Show {
   }
 
   @Override
+  public int maxLevel(int segment) {
+    int limit = levelLimit.level();
+    CachedSegment cached = limit < Grid.TOP_LEVEL && has(segment) ? segments.get(segment) : null;
+    return cached == null || cached.whole ? Grid.TOP_LEVEL : limit;
+  }
+
+  @Override
   public void playing(int segment) {
     if (has(segment)) {
-      readAhead.playing(this, segment);
+      demand.playing(segment);
     }
+  }
+
+  @Override
+  public long expectLeadUs() {
+    return (LEAD_MS + LEAD_ROUND_TRIPS * remotes.roundTripMs()) * 1_000;
   }
 
   @Override
@@ -93,9 +131,9 @@ final class CachedShow implements Library.Show {
     }
     CachedSegment cached = segments.get(segment);
     if (cached != null) {
-      cached.touch(piece, demand.coarseNowMs());
+      cached.touch(piece, time.tickedAtMs());
     } else if (missed.raise(segment)) {
-      demand.missedIndex(this, segment);
+      demand.missedIndex(segment);
     }
     return cached;
   }

@@ -1,4 +1,4 @@
-package com.lumendome.edge.cache;
+package com.lumendome.edge.cache.machine;
 
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,15 +1,14 @@
-package com.lumendome.edge.cache;
+package com.lumendome.edge.cache.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.SlabsDoor;
+import com.lumendome.edge.cache.TestShow;
 import com.lumendome.media.Bytes;
-import com.lumendome.media.Catalog;
-import com.lumendome.media.Manifest;
+import com.lumendome.media.Payload;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,26 +16,25 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The test plays the cache's thread, and says when the readers have finished. */
 class MemoryTest {
-  private static final TestShow SHOW = new TestShow(1, 40);
+  private static final TestShow SHOW = CacheRig.SHOW;
   private static final int LIMIT = 1 << 20;
-  private static final CacheLimits LIMITS =
-      new CacheLimits(LIMIT, LIMIT / 4, 0, CacheLimits.PATIENCE);
+  private static final CacheLimits LIMITS = new CacheLimits(LIMIT, LIMIT / 4, 0, 1, 1);
   private static final int TILE_BYTES = 8_000;
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final List<Runnable> afterReaders = new ArrayList<>();
-  private final Memory memory = new Memory(LIMITS, afterReaders::add, meters);
+  private final CacheTime time = new CacheTime(0);
+  private final Memory memory = new Memory(LIMITS, SlabsDoor.open(afterReaders::add), time, meters);
   private CachedShow show;
   private CachedSegment segment;
 
   @Test
   void whatIsLentIsNotOverwrittenUntilItsReadersHaveFinished() {
     put(1, TILE_BYTES);
-    Bytes lent = Objects.requireNonNull(memory.lend(segment, 1));
+    Payload lent = Objects.requireNonNull(memory.lend(segment, 1));
 
     for (int piece = 2; piece < Pieces.IN_SEGMENT; piece++) {
       put(piece, TILE_BYTES);
@@ -53,7 +51,7 @@ class MemoryTest {
   void aTileInUseOutstaysThoseThatCameWithIt() {
     for (int piece = 1; piece < Pieces.IN_SEGMENT; piece++) {
       put(piece, TILE_BYTES);
-      segment.touch(1, CacheThread.nowMs() + 1_000);
+      segment.touch(1, time.nowMs() + 1_000);
       finishReading();
     }
 
@@ -68,7 +66,7 @@ class MemoryTest {
     int[] sizes = new int[Pieces.IN_SEGMENT];
     for (int step = 0; step < 2_000; step++) {
       int piece = random.nextInt(sizes.length);
-      segment.touch(random.nextInt(sizes.length), CacheThread.nowMs() + 1_000);
+      segment.touch(random.nextInt(sizes.length), time.nowMs() + 1_000);
       if (!segment.has(piece)) {
         sizes[piece] = 1 + random.nextInt(step % 10 == 0 ? 50_000 : 9_000);
         put(piece, sizes[piece]);
@@ -85,7 +83,7 @@ class MemoryTest {
   @Test
   void indexesTakeAtMostTwoThirdsAndAnEvictedOneKeepsNoPlace() {
     put(1, TILE_BYTES);
-    segment.usedAtMs = CacheThread.nowMs() - 1_000;
+    segment.usedAtMs = time.nowMs() - 1_000;
 
     int most = LIMIT * 2 / 3 / Memory.SEGMENT_BYTES;
     List<Integer> heldOnceFull = new ArrayList<>();
@@ -105,21 +103,13 @@ class MemoryTest {
 
   /** The show's lookups are not used, so nothing is ever fetched. */
   @BeforeEach
-  void open(@TempDir Path folder) throws IOException {
-    Manifest manifest = Manifest.decode(ByteBuffer.wrap(SHOW.files.get("manifest")));
-    Catalog catalog = Catalog.decode(manifest, ByteBuffer.wrap(SHOW.files.get("catalog")));
-    try (CacheThread thread = new CacheThread();
-        Disk disk = new Disk(folder, 0, meters)) {
-      Fetcher fetcher = new Fetcher(LIMITS, thread, thread, meters);
-      Loader loader = new Loader(thread, fetcher, memory, disk);
-      show = new CachedShow(SHOW.id, catalog, memory, new Demand(thread, loader, meters));
-    }
+  void open() {
+    show = (CachedShow) new CacheRig(false).open();
     segment = add(0);
   }
 
   private CachedSegment add(int number) {
-    CachedSegment added =
-        new CachedSegment(show, number, SHOW.indexes.get(number), new int[Pieces.IN_SEGMENT]);
+    CachedSegment added = new CachedSegment(show, number, SHOW.indexes.get(number));
     memory.add(added, Need.NOW);
     return added;
   }

@@ -1,25 +1,23 @@
-package com.lumendome.edge.cache;
+package com.lumendome.edge.cache.machine;
 
-import static com.lumendome.edge.cache.Slabs.NOWHERE;
+import static com.lumendome.edge.cache.machine.Slabs.NOWHERE;
 
-import com.lumendome.edge.cache.Slabs.Slab;
-import com.lumendome.edge.cache.Slabs.Tenant;
-import com.lumendome.media.Bytes;
+import com.lumendome.edge.cache.machine.Slabs.Slab;
+import com.lumendome.edge.cache.machine.Slabs.Tenant;
+import com.lumendome.media.Payload;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.ByteBuffer;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what is in memory within its limit. Pieces leave in the order they came, but one that was
  * used lately goes round again. A policy that admits by frequency would turn away exactly what was
- * read ahead. The cache's thread only, but for {@link #lend}.
+ * read ahead. The machine's thread only, but for {@link #lend}.
  */
 final class Memory {
   /** An index with its hash trees and tables, on the heap. */
@@ -50,19 +48,22 @@ final class Memory {
   private final long limitBytes;
   private final long heapBytes;
   private final long reserveBytes;
+  private final SlabPort port;
+  private final CacheTime time;
   private final Slabs slabs;
-  private final Set<CachedSegment> resident = new HashSet<>();
+  private final Set<CachedSegment> resident = new LinkedHashSet<>();
   private final AtomicLong bytes = new AtomicLong();
   private final Counter evictedBytes;
   private final Counter skippedBytes;
-  private long sweptAtMs = CacheThread.nowMs();
+  private long sweptAtMs;
 
   /** A segment, and its last use when it was looked at: a sort needs keys that stand still. */
   private record Use(CachedSegment segment, long atMs) {}
 
-  /** See {@link Slabs#Slabs} for {@code afterReaders}. */
-  Memory(CacheLimits limits, Executor afterReaders, MeterRegistry meters) {
-    slabs = new Slabs(limits.memoryBytes(), afterReaders);
+  Memory(CacheLimits limits, SlabPort port, CacheTime time, MeterRegistry meters) {
+    this.port = port;
+    this.time = time;
+    slabs = new Slabs(limits.memoryBytes(), port, time);
     limitBytes = Math.min(limits.memoryBytes(), slabs.maxBytes());
     heapBytes = Math.min(limits.heapBytes(), limitBytes / 2);
     reserveBytes =
@@ -73,16 +74,15 @@ final class Memory {
     skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");
   }
 
-  /** A piece where it lies, for a reader that {@code afterReaders} waits for. */
-  @Nullable Bytes lend(CachedSegment segment, int piece) {
+  /** A piece where it lies, for a reader that {@link SlabPort#afterReaders} waits for. */
+  @Nullable Payload lend(CachedSegment segment, int piece) {
     long place = segment.place(piece);
-    return place == NOWHERE ? null : slabs.read(place);
+    return place == NOWHERE ? null : slabs.read(place, segment.index, piece);
   }
 
   /** A piece that is in memory, for the caller to keep. */
-  Bytes copy(CachedSegment segment, int piece) {
-    Bytes lent = slabs.read(segment.place(piece));
-    return new Bytes(ByteBuffer.allocate(lent.length()).put(lent.buffer()).flip());
+  Payload copy(CachedSegment segment, int piece) {
+    return port.copy(slabs.read(segment.place(piece), segment.index, piece));
   }
 
   void add(CachedSegment segment, Need need) {
@@ -94,19 +94,20 @@ final class Memory {
           .toList()
           .forEach(use -> drop(use.segment()));
     }
-    segment.usedAtMs = CacheThread.nowMs() - (need.now() ? 0 : AHEAD_AGE_MS);
+    segment.usedAtMs = time.nowMs() - (need.now() ? 0 : AHEAD_AGE_MS);
     resident.add(segment);
+    segment.show.resident++;
     segment.show.segments.set(segment.number, segment);
     makeRoom();
   }
 
   /** Does nothing if the segment has been evicted meanwhile. */
-  void add(CachedSegment segment, Pieces which, List<Bytes> pieces) {
+  void add(CachedSegment segment, Pieces which, List<Payload> pieces) {
     if (!resident.contains(segment)) {
       return;
     }
     if (which.sharp()) {
-      segment.usedAtMs = CacheThread.nowMs();
+      segment.usedAtMs = time.nowMs();
     }
     for (int i = 0; i < pieces.size(); i++) {
       if (!put(segment, which.numbers()[i], pieces.get(i))) {
@@ -116,8 +117,13 @@ final class Memory {
     makeRoom();
   }
 
+  void drop(CachedShow show) {
+    resident.stream().filter(held -> held.show == show).toList().forEach(this::drop);
+    makeRoom();
+  }
+
   /** If the reserve has run out, a sharp tile is left out. The site will ask for it again. */
-  private boolean put(CachedSegment segment, int piece, Bytes content) {
+  private boolean put(CachedSegment segment, int piece, Payload content) {
     int length = content.length();
     boolean room =
         piece == Pieces.BASE
@@ -137,17 +143,19 @@ final class Memory {
   }
 
   private void empty(Slab slab) {
-    long lateMs = (slab.begunAtMs + CacheThread.nowMs()) / 2;
+    long lateMs = (slab.begunAtMs + time.nowMs()) / 2;
     long keepBytes = (long) (slabs.slabBytes() * KEPT_SHARE);
     long evicted = 0;
     for (Tenant tenant : slab.tenants) {
       CachedSegment segment = tenant.show().segments.get(tenant.segment());
-      for (int piece = 0; segment != null && piece < Pieces.IN_SEGMENT; piece++) {
+      for (int piece = 0; segment != null && piece < segment.placesKnown(); piece++) {
         long place = segment.place(piece);
         if (slab.holds(place)) {
           int length = Slabs.lengthOf(place);
           long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
-          if (usedAtMs > lateMs && length <= keepBytes && put(segment, piece, slabs.read(place))) {
+          if (usedAtMs > lateMs
+              && length <= keepBytes
+              && put(segment, piece, slabs.read(place, segment.index, piece))) {
             keepBytes -= length;
           } else {
             segment.place(piece, NOWHERE);
@@ -162,7 +170,7 @@ final class Memory {
 
   /** Drops the segments that have not been used for longer than any piece has stayed. */
   private void dropStaleIndexes() {
-    long nowMs = CacheThread.nowMs();
+    long nowMs = time.nowMs();
     if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
       sweptAtMs = nowMs;
       long staleMs = slabs.oldestMs() - BASE_GRACE_MS;
@@ -172,10 +180,11 @@ final class Memory {
 
   private void drop(CachedSegment segment) {
     resident.remove(segment);
+    segment.show.resident--;
     segment.show.segments.set(segment.number, null);
     // A fetch may still hold the segment, and its slabs will no longer find it.
     long evicted = SEGMENT_BYTES;
-    for (int piece = 0; piece < Pieces.IN_SEGMENT; piece++) {
+    for (int piece = 0; piece < segment.placesKnown(); piece++) {
       evicted += Slabs.lengthOf(segment.place(piece));
       segment.place(piece, NOWHERE);
     }

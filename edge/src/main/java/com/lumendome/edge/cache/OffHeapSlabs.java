@@ -1,0 +1,51 @@
+package com.lumendome.edge.cache;
+
+import com.lumendome.edge.cache.machine.SlabPort;
+import com.lumendome.media.Bytes;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/** Slabs outside the heap, so that a cache which turns over costs the collector nothing. */
+final class OffHeapSlabs implements SlabPort {
+  private final AtomicReferenceArray<ByteBuffer> buffers = new AtomicReferenceArray<>(MAX_SLABS);
+  private final Executor afterReaders;
+
+  OffHeapSlabs(Executor afterReaders) {
+    this.afterReaders = afterReaders;
+  }
+
+  @Override
+  public void allocate(int slab, int bytes) {
+    buffers.set(slab, ByteBuffer.allocateDirect(bytes));
+  }
+
+  @Override
+  public void free(int slab) {
+    buffers.set(slab, null);
+  }
+
+  @Override
+  public void write(int slab, int offset, Payload piece) {
+    ByteBuffer bytes = ((Bytes) piece).buffer();
+    buffers.get(slab).put(offset, bytes, bytes.position(), bytes.remaining());
+  }
+
+  @Override
+  public Bytes read(int slab, int offset, int length, SegmentIndex index, int piece) {
+    return new Bytes(buffers.get(slab).slice(offset, length));
+  }
+
+  @Override
+  public Bytes copy(Payload lent) {
+    return new Bytes(
+        ByteBuffer.allocate(lent.length()).put(((Bytes) lent).buffer().duplicate()).flip());
+  }
+
+  @Override
+  public void afterReaders(Runnable task) {
+    afterReaders.execute(task);
+  }
+}

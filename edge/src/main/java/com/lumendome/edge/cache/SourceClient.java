@@ -1,0 +1,115 @@
+package com.lumendome.edge.cache;
+
+import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.Answer.Reason;
+import com.lumendome.edge.cache.machine.SourcePort;
+import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Makes the machine's requests of {@link Source}s, and checks what they send. */
+final class SourceClient implements SourcePort, AutoCloseable {
+  /** One hashes about 1.5 GB a second. */
+  private static final int SHARP_VERIFIERS = 3;
+
+  private static final int BASE_VERIFIERS = 2;
+
+  /** Hashing this much takes about as long as waking another thread to do it. */
+  private static final int QUICK_BYTES = 32 << 10;
+
+  // What is in flight bounds their queues. The base layer does not wait in that of sharp tiles.
+  private final ExecutorService baseVerifiers = verifiers(BASE_VERIFIERS);
+  private final ExecutorService sharpVerifiers = verifiers(SHARP_VERIFIERS);
+
+  private final Map<String, Source> sources = new HashMap<>();
+  private final Executor machine;
+
+  SourceClient(Executor machine) {
+    this.machine = machine;
+  }
+
+  /** On the machine's thread. A fetch may still name a source that has left, so none is removed. */
+  void add(Map<String, Source> more) {
+    sources.putAll(more);
+  }
+
+  @Override
+  public void ask(String name, Wanted wanted, Consumer<Answer> reply) {
+    get(source(name), wanted)
+        .exceptionally(SourceClient::failed)
+        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+  }
+
+  @Override
+  public void ping(String name, Consumer<Boolean> reply) {
+    source(name)
+        .ping()
+        .handle((_, failure) -> failure == null || Failures.causeOf(failure) instanceof Refusal)
+        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+  }
+
+  private CompletableFuture<Answer> get(Source source, Wanted wanted) {
+    Function<String, CompletableFuture<byte[]>> file =
+        path -> source.get(Part.whole(wanted.show(), path));
+    return switch (wanted) {
+      case Wanted.ShowFiles(Digest show) ->
+          file.apply(Part.MANIFEST)
+              .thenCombineAsync(
+                  // Only the manifest says whether a show exists.
+                  file.apply(Part.CATALOG).exceptionallyCompose(SourceClient::notMissing),
+                  (manifest, catalog) -> Verifier.showFiles(show, manifest, catalog),
+                  baseVerifiers);
+      case Wanted.Head(_, int segment) ->
+          file.apply(segment + "/index")
+              .thenCombineAsync(file.apply(segment + "/0.pack"), Verifier::head, baseVerifiers);
+      case Wanted.Tiles tiles -> {
+        Part part = Part.of(tiles);
+        Executor verifier = tiles.which().sharp() ? sharpVerifiers : baseVerifiers;
+        yield source
+            .get(part)
+            .thenApplyAsync(
+                bytes -> Verifier.tiles(tiles, bytes),
+                part.length() > QUICK_BYTES ? verifier : machine);
+      }
+    };
+  }
+
+  private static CompletableFuture<byte[]> notMissing(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        Refusal.isMissing(failure) ? Refusal.unavailable("the catalog is missing") : failure);
+  }
+
+  private static Answer failed(Throwable failure) {
+    Reason reason =
+        switch (Failures.causeOf(failure)) {
+          case Refusal _ -> Refusal.isMissing(failure) ? Reason.MISSING : Reason.REFUSED;
+          case BadInputException _ -> Reason.WRONG_BYTES;
+          default -> Reason.UNREACHABLE;
+        };
+    return new Answer.Failed(reason, Failures.describe(failure));
+  }
+
+  private Source source(String name) {
+    return Objects.requireNonNull(sources.get(name), name);
+  }
+
+  private static ExecutorService verifiers(int count) {
+    return Executors.newFixedThreadPool(count, new DefaultThreadFactory("cache-verify", true));
+  }
+
+  @Override
+  public void close() {
+    baseVerifiers.shutdownNow();
+    sharpVerifiers.shutdownNow();
+  }
+}

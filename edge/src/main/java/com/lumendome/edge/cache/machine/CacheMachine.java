@@ -1,0 +1,193 @@
+package com.lumendome.edge.cache.machine;
+
+import com.lumendome.edge.site.Library;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's cache. The site's thread may use it as a {@link Library}. Everything else, the ports'
+ * replies too, comes on one thread through {@link #run} or {@link #tick}, and never from within a
+ * call to a port.
+ */
+public final class CacheMachine implements Library {
+  /**
+   * What a cache works with.
+   *
+   * @param inbox takes a task from the site's thread to the machine's
+   * @param notices takes what an operator should hear of
+   */
+  public record Ports(
+      SourcePort sources,
+      DiskPort disk,
+      SlabPort slabs,
+      Consumer<Runnable> inbox,
+      Consumer<String> notices,
+      MeterRegistry meters) {}
+
+  private record Wish(Digest show, int segment) {}
+
+  private static final int NO_SEGMENT = -1;
+
+  private final Consumer<Runnable> inbox;
+  private final CacheTime time;
+  private final Remotes remotes;
+  private final DiskTier disk;
+  private final Fetcher fetcher;
+  private final ShowTable shows;
+  private DoubleSupplier shareBytesPerSecond = () -> 0;
+
+  // What the site has asked for lately of shows that are not open. The site's thread only.
+  private final Set<Wish> wishes = new HashSet<>();
+  private long wishesSinceMs;
+
+  public CacheMachine(CacheLimits limits, Ports ports, long nowUs) {
+    inbox = ports.inbox();
+    time = new CacheTime(nowUs);
+    remotes = new Remotes(limits, ports, time);
+    disk = new DiskTier(limits, ports, remotes, time);
+    fetcher = new Fetcher(limits, ports, remotes, disk, time);
+    Memory memory = new Memory(limits, ports.slabs(), time, ports.meters());
+    shows =
+        new ShowTable(
+            new ShowLoader.Tools(
+                ports,
+                time,
+                remotes,
+                fetcher,
+                memory,
+                disk,
+                () -> shareBytesPerSecond.getAsDouble()));
+  }
+
+  /** Runs a reply, a task from the inbox, or a call of a method of this class. */
+  public void run(long nowUs, Runnable event) {
+    time.set(nowUs);
+    event.run();
+  }
+
+  /** Call it about every 25 ms. */
+  public void tick(long nowUs) {
+    time.set(nowUs);
+    time.tick();
+    remotes.tick();
+    disk.tick();
+    fetcher.tick();
+  }
+
+  /** Sets where to fetch from. It may be called again when the cluster changes. */
+  public void useSources(Collection<String> origins, Collection<String> neighbors) {
+    remotes.use(origins, neighbors);
+  }
+
+  /** The same for stores, which are tried before the origins. */
+  public void useStores(Collection<String> stores) {
+    remotes.useStores(stores);
+  }
+
+  /** Sets how to learn one viewer's share of the link, which decides how few make a crowd. */
+  public void useShare(DoubleSupplier bytesPerSecond) {
+    shareBytesPerSecond = bytesPerSecond;
+  }
+
+  @Override
+  public @Nullable Show show(Digest id) {
+    CachedShow show = shows.find(id);
+    if (show == null) {
+      wish(new Wish(id, NO_SEGMENT));
+    }
+    return show;
+  }
+
+  @Override
+  public void prepare(Digest id, int segment) {
+    wish(new Wish(id, segment));
+  }
+
+  @Override
+  public boolean unknown(Digest id) {
+    return shows.isUnknown(id);
+  }
+
+  /** For a neighbor, or the operator. */
+  public void catalog(Digest id, Waiter<Catalog> waiter) {
+    shows
+        .loader(id)
+        .open(Need.NEIGHBOR, waiter.after(show -> waiter.done().accept(show.catalog())));
+  }
+
+  /** For a neighbor. */
+  public void index(Digest id, int segment, Waiter<SegmentIndex> waiter) {
+    segment(id, segment, Need.NEIGHBOR, waiter.after(it -> waiter.done().accept(it.index)));
+  }
+
+  /** For a neighbor. */
+  public void pieces(Digest id, int segment, Pieces which, Waiter<List<Payload>> waiter) {
+    PieceLoader pieces = shows.loader(id).pieces;
+    segment(
+        id,
+        segment,
+        Need.NEIGHBOR,
+        waiter.after(it -> pieces.load(it, which, Need.NEIGHBOR, waiter)));
+  }
+
+  /** Puts one whole segment on disk, and tells its size. */
+  public void warm(Digest id, int segment, Waiter<Long> waiter) {
+    PieceLoader pieces = shows.loader(id).pieces;
+    Consumer<CachedSegment> store =
+        cached -> {
+          if (segment == 0) {
+            disk.store(cached.show.catalog());
+          }
+          pieces.load(
+              cached,
+              Pieces.ALL,
+              Need.AHEAD,
+              waiter.after(all -> disk.complete(cached, all, waiter)));
+        };
+    segment(id, segment, Need.AHEAD, waiter.after(store));
+  }
+
+  /** Drops a show from memory and disk. It opens again only if an origin still has it. */
+  public void forget(Digest id) {
+    shows.deny(id);
+    disk.delete(id);
+  }
+
+  /** From all remote sources, since the start. Any thread may ask. */
+  public long fetchedBytes() {
+    return fetcher.fetchedBytes.get();
+  }
+
+  private void segment(Digest id, int segment, Need need, Waiter<CachedSegment> waiter) {
+    ShowLoader loader = shows.loader(id);
+    loader.open(need, waiter.after(_ -> loader.segment(segment, need, waiter)));
+  }
+
+  private void wish(Wish wish) {
+    if (time.tickedAtMs() - wishesSinceMs >= Demand.RETRY_MS) {
+      wishesSinceMs = time.tickedAtMs();
+      wishes.clear();
+    }
+    if (!unknown(wish.show()) && wishes.add(wish)) {
+      inbox.accept(() -> grant(wish));
+    }
+  }
+
+  private void grant(Wish wish) {
+    ShowLoader loader = shows.loader(wish.show());
+    loader.open(Need.NOW, Waiter.nobody());
+    if (wish.segment() != NO_SEGMENT) {
+      loader.segment(wish.segment(), Need.NOW, Waiter.nobody());
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package com.lumendome.edge.cache.machine;
+
+import com.lumendome.edge.cache.machine.Answer.Failed;
+import com.lumendome.edge.cache.machine.Answer.Reason;
+import com.lumendome.edge.cache.machine.StoredFile.Name;
+import com.lumendome.edge.site.TokenBucket;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import io.micrometer.core.instrument.Counter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * The cache's second tier. Play never depends on it: a slow, hung, full or broken disk only sends
+ * more fetches to the other sources.
+ */
+final class DiskTier {
+  /** A read that takes longer than this and a round trip could have come from an origin. */
+  static final long PATIENCE_MS = 100;
+
+  /** Sharp tiles may fill half of it, so that the base layer is the last to be left out. */
+  static final long MAX_QUEUED_WRITE_BYTES = 64 << 20;
+
+  /** What a queued write is counted as, on top of its bytes: it keeps an index in memory. */
+  private static final int WRITE_OVERHEAD_BYTES = 8_192;
+
+  /**
+   * Sharp tiles may take half of the disk at once, and then the whole of it in this time. Any
+   * faster, they would be gone before they are wanted again, and take read-ahead and warmed shows
+   * along.
+   */
+  private static final double TURNOVER_S = 300;
+
+  private static final long NOTICE_EVERY_MS = 60_000;
+
+  private final DiskPace pace = new DiskPace();
+  private final DiskPort disk;
+  private final DiskLedger ledger;
+  private final Remotes remotes;
+  private final CacheTime time;
+  private final Consumer<String> notices;
+  private final boolean used;
+  private final TokenBucket sharpBytes;
+  private final Counter readBytes;
+  private final Counter skippedWrites;
+  private final Set<Digest> writingShows = new HashSet<>();
+  private long queuedBytes;
+  private long quietUntilMs;
+
+  DiskTier(CacheLimits limits, CacheMachine.Ports ports, Remotes remotes, CacheTime time) {
+    this.remotes = remotes;
+    this.time = time;
+    disk = ports.disk();
+    notices = ports.notices();
+    used = limits.diskBytes() > 0;
+    ledger = new DiskLedger(disk, limits.diskBytes(), ports.meters());
+    sharpBytes =
+        new TokenBucket(limits.diskBytes() / TURNOVER_S, limits.diskBytes() / 2.0, nowUs());
+    readBytes = ports.meters().counter("lumen.cache.disk.read.bytes");
+    skippedWrites = ports.meters().counter("lumen.cache.disk.writes.skipped");
+    ports.meters().gauge("lumen.cache.disk.slow", pace, it -> it.isSlow() ? 1 : 0);
+  }
+
+  void tick() {
+    pace.tick(time.nowMs());
+  }
+
+  boolean isSlow() {
+    return pace.isSlow();
+  }
+
+  boolean hasRoom(boolean lastResort) {
+    return pace.hasRoom(lastResort);
+  }
+
+  long patienceMs() {
+    return PATIENCE_MS + remotes.roundTripMs();
+  }
+
+  /** A fetch's pieces are all on disk, or none is. */
+  boolean mayHold(Wanted wanted) {
+    StoredFile file = ledger.use(Name.of(wanted));
+    if (file == null) {
+      return used && !ledger.isListed() && !(wanted instanceof Wanted.Tiles);
+    }
+    return !(wanted instanceof Wanted.Tiles tiles) || has(file, tiles.which().numbers()[0]);
+  }
+
+  /** Which of a segment's pieces are known to be there. The caller must not change it. */
+  BitSet piecesOf(Digest show, int segment) {
+    StoredFile file = ledger.use(new Name(show, segment));
+    return file == null || file.pieces() == null ? new BitSet(0) : file.pieces();
+  }
+
+  /** Whether the base layer can be had from here in good time, as far as is known. */
+  boolean securesBase(Digest show, int segment) {
+    StoredFile file = ledger.use(new Name(show, segment));
+    return !isSlow() && file != null && (file.pieces() == null || has(file, Pieces.BASE));
+  }
+
+  void read(Wanted wanted, Consumer<Answer> reply) {
+    DiskPace.Read read = pace.begin(time.nowMs() + patienceMs());
+    disk.read(
+        wanted,
+        answer -> {
+          pace.end(read);
+          readBytes.increment((double) answer.bytes());
+          if (answer instanceof Answer.Head head && head.file() != null) {
+            ledger.put(head.file());
+          } else if (answer instanceof Failed failed) {
+            distrust(wanted, failed.reason());
+          }
+          reply.accept(answer);
+        });
+  }
+
+  /** Stores a show's own files, which mends any that are there. */
+  void store(Catalog catalog) {
+    Digest show = catalog.manifest().id();
+    if (hasRoomFor(MAX_QUEUED_WRITE_BYTES) && writingShows.add(show)) {
+      long bytes = new Answer.ShowFiles(catalog).bytes();
+      disk.write(catalog, queued(bytes, Waiter.nobody()).andThen(_ -> writingShows.remove(show)));
+    }
+  }
+
+  /** Stores pieces, unless the disk is behind or turns over too fast. */
+  void offer(CachedSegment segment, Pieces which, List<Payload> pieces) {
+    if (!hasRoomFor(MAX_QUEUED_WRITE_BYTES / (which.sharp() ? 2 : 1))) {
+      return;
+    }
+    if (which.sharp() && !sharpBytes.take((double) Pieces.bytes(pieces), nowUs())) {
+      skippedWrites.increment();
+    } else {
+      write(segment, which, pieces, Waiter.nobody());
+    }
+  }
+
+  /** Stores a whole segment, and tells when it is there. */
+  void complete(CachedSegment segment, List<Payload> pieces, Waiter<Long> waiter) {
+    if (hasRoomFor(2 * MAX_QUEUED_WRITE_BYTES)) {
+      write(segment, Pieces.ALL, pieces, waiter);
+    } else {
+      waiter.failed().accept(new Failed(Reason.REFUSED, "the disk cache is too far behind"));
+    }
+  }
+
+  void delete(Digest show) {
+    ledger.delete(show);
+  }
+
+  private void write(
+      CachedSegment segment, Pieces which, List<Payload> pieces, Waiter<Long> waiter) {
+    if (ledger.use(Name.ofShow(segment.show.id)) == null) {
+      store(segment.show.catalog());
+    }
+    disk.write(segment.wanted(which), pieces, queued(Pieces.bytes(pieces), waiter));
+  }
+
+  /** Counts a write as queued, and returns what takes its reply. */
+  private Consumer<Answer> queued(long bytes, Waiter<Long> waiter) {
+    queuedBytes += bytes + WRITE_OVERHEAD_BYTES;
+    return answer -> {
+      queuedBytes -= bytes + WRITE_OVERHEAD_BYTES;
+      if (answer instanceof Answer.Written written) {
+        ledger.put(written.file());
+        waiter.done().accept(bytes);
+      } else if (answer instanceof Failed failed) {
+        waiter.failed().accept(writeFailed(failed, bytes));
+      }
+    };
+  }
+
+  private Failed writeFailed(Failed failed, long bytes) {
+    String cause = "cannot write to the disk cache: " + failed.cause();
+    skippedWrites.increment();
+    if (failed.reason() == Reason.DISK_FULL) {
+      ledger.giveUp(2 * (bytes + SegmentIndex.BYTES));
+    }
+    if (time.nowMs() >= quietUntilMs) {
+      notices.accept(cause);
+      quietUntilMs = time.nowMs() + NOTICE_EVERY_MS;
+    }
+    return new Failed(Reason.REFUSED, cause);
+  }
+
+  /** What could not be read is fetched elsewhere, and then written again. */
+  private void distrust(Wanted wanted, Reason reason) {
+    Name name = Name.of(wanted);
+    StoredFile file = ledger.use(name);
+    if (reason == Reason.MISSING) {
+      // Somebody has emptied the folder, so the show's own files need writing again too.
+      ledger.remove(name);
+      if (file != null) {
+        ledger.remove(Name.ofShow(name.show()));
+      }
+    } else if (file != null && file.pieces() != null && wanted instanceof Wanted.Tiles tiles) {
+      Arrays.stream(tiles.which().numbers()).forEach(file.pieces()::clear);
+    }
+  }
+
+  private boolean hasRoomFor(long mostQueuedBytes) {
+    if (used && queuedBytes >= mostQueuedBytes) {
+      skippedWrites.increment();
+    }
+    return used && queuedBytes < mostQueuedBytes;
+  }
+
+  private static boolean has(StoredFile file, int piece) {
+    return file.pieces() != null && file.pieces().get(piece);
+  }
+
+  private long nowUs() {
+    return time.nowMs() * 1_000;
+  }
+}

@@ -1,0 +1,63 @@
+package com.lumendome.edge.cache.machine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One thing on its way, however many wait for it. */
+final class Fetch<T> {
+  final Wanted wanted;
+  final boolean sharp;
+
+  /** About how large its answer is. */
+  final int bytes;
+
+  final List<Waiter<T>> waiters = new ArrayList<>(1);
+  Need need;
+
+  /** Whether it asks if a show still exists, to which no copy is an answer. */
+  boolean skipsCopies;
+
+  /** A check that only the machine can make. */
+  Predicate<Answer> right = _ -> true;
+
+  /** Takes the first right answer, or the last failure. */
+  Consumer<Answer> ended = _ -> {};
+
+  boolean fromDisk;
+
+  // The fetcher's account.
+  final List<Remote> asked = new ArrayList<>(2);
+  long queuedAtMs;
+  boolean started;
+  boolean askedDisk;
+  boolean awaitsDisk;
+  int unanswered;
+  int denials;
+  String lastFailure = "there is no source";
+
+  /** Whom it asked last, or null for the disk. */
+  @Nullable Remote waitingOn;
+
+  long askedAtMs;
+
+  /** When it is taken to the next source too. */
+  long dueAtMs;
+
+  Fetch(Wanted wanted, int bytes, Need need) {
+    this.wanted = wanted;
+    this.bytes = bytes;
+    this.need = need;
+    sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
+  }
+
+  void succeed(T value) {
+    waiters.forEach(waiter -> waiter.done().accept(value));
+  }
+
+  void fail(Answer.Failed failure) {
+    waiters.forEach(waiter -> waiter.failed().accept(failure));
+  }
+}

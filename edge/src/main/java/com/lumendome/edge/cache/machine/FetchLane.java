@@ -1,0 +1,100 @@
+package com.lumendome.edge.cache.machine;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fetches of one layer that wait for their turn. Those that are needed now go first. What may
+ * be in flight is the rate that a full site needs, times the round trip to its sources.
+ */
+final class FetchLane {
+  static final int MAX_QUEUED = 16_384;
+
+  /** A viewer who has just come needs about this many fetches a second, in each layer. */
+  private static final int FETCHES_A_VIEWER_SECOND = 4;
+
+  /** Answers are on the heap until they are checked. */
+  private static final long MAX_BYTES = 128 << 20;
+
+  /** However late the answers are, this part of the least window stays open. */
+  private static final int NARROWEST = 8;
+
+  /** For each tick: a lane that was halved is as wide as before after 200 ms. */
+  private static final double WIDENING = 1.09;
+
+  private final SequencedSet<Fetch<?>> now = new LinkedHashSet<>();
+  private final SequencedSet<Fetch<?>> ahead = new LinkedHashSet<>();
+  private final CacheLimits limits;
+  private final int leastFetches;
+  private final long leastBytes;
+  private double maxFetches;
+  private double maxBytes;
+  private double width = 1;
+  private int fetches;
+  private long bytes;
+  private long queuedBytes;
+
+  /** The least window covers the time that sources and the machine take, apart from the path. */
+  FetchLane(CacheLimits limits, int leastFetches, long leastBytes) {
+    this.limits = limits;
+    this.leastFetches = leastFetches;
+    this.leastBytes = leastBytes;
+    tick(0);
+  }
+
+  void tick(long roundTripMs) {
+    maxFetches = leastFetches + roundTripMs / 1e3 * FETCHES_A_VIEWER_SECOND * limits.viewers();
+    maxBytes = Math.min(MAX_BYTES, leastBytes + limits.linkBytesPerSecond() * roundTripMs / 1e3);
+    width = Math.min(1, width * WIDENING);
+  }
+
+  /** Lets half as much be in flight as is now. */
+  void narrow() {
+    double used = Math.max(fetches / maxFetches, bytes / maxBytes);
+    double least = Math.min(leastFetches / maxFetches, leastBytes / maxBytes) / NARROWEST;
+    width = Math.max(least, Math.min(width, used) / 2);
+  }
+
+  /** False if the queue is full. A fetch is added again when it comes to be needed now. */
+  boolean add(Fetch<?> fetch) {
+    SequencedSet<Fetch<?>> queue = fetch.need.now() ? now : ahead;
+    if (queue.size() >= MAX_QUEUED) {
+      return false;
+    }
+    queuedBytes += ahead.remove(fetch) ? 0 : fetch.bytes;
+    return queue.add(fetch);
+  }
+
+  /** Queued and in flight. */
+  long backlogBytes() {
+    return queuedBytes + bytes;
+  }
+
+  boolean hasUrgent() {
+    return !now.isEmpty();
+  }
+
+  /**
+   * The next fetch that may start, which counts as in flight until it has {@link #ended}. Reading
+   * ahead may use half of the window, so that a miss rarely has to queue.
+   */
+  @Nullable Fetch<?> take() {
+    double share = now.isEmpty() ? width / 2 : width;
+    SequencedSet<Fetch<?>> queue = now.isEmpty() ? ahead : now;
+    if (queue.isEmpty() || fetches >= maxFetches * share || bytes >= maxBytes * share) {
+      return null;
+    }
+    Fetch<?> fetch = queue.removeFirst();
+    fetch.started = true;
+    queuedBytes -= fetch.bytes;
+    fetches++;
+    bytes += fetch.bytes;
+    return fetch;
+  }
+
+  void ended(Fetch<?> fetch) {
+    fetches--;
+    bytes -= fetch.bytes;
+  }
+}

@@ -1,0 +1,123 @@
+package com.lumendome.edge.cache.machine;
+
+import com.lumendome.media.Payload;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Fetches ahead of one show's playheads: the base layer far ahead of anyone, and every level just
+ * ahead of a crowd. A lone viewer's sharp tiles come one by one, as the site expects them.
+ */
+final class ReadAhead {
+  /** How long the base layer outlasts the loss of every source. */
+  static final int BASE_SEGMENTS = 30;
+
+  /** A viewer who misses one base layer wants this many more within the next round trips. */
+  static final int BASES_AFTER_A_MISS = 3;
+
+  /** A whole segment weighs as much as what this many viewers of a full site are sent of it. */
+  static final int CROWD = 32;
+
+  /** The same, for viewers who are sent all that they want. */
+  static final int LEAST_CROWD = 5;
+
+  /** For each segment played. It spreads the cost of many viewers who join at different places. */
+  private static final int BASE_STEP = 3;
+
+  /** A crowd's first viewer is a segment ahead of its last, and bids for two more. */
+  private static final int CROWD_SEGMENTS = 4;
+
+  private static final long CROWD_WINDOW_MS = 4_000;
+
+  /** A base layer that was read ahead and then evicted is not read ahead again within this time. */
+  private static final long REREAD_MS = 2_000L * BASE_SEGMENTS;
+
+  private final CachedShow show;
+  private final ShowLoader loader;
+  private final ShowLoader.Tools tools;
+  private final BitSet baseRead = new BitSet();
+
+  /** For each segment that viewers have come to lately, how many. */
+  private final Map<Integer, Integer> arrivals = new HashMap<>();
+
+  ReadAhead(CachedShow show, ShowLoader loader, ShowLoader.Tools tools) {
+    this.show = show;
+    this.loader = loader;
+    this.tools = tools;
+  }
+
+  void playing(int segment) {
+    readBase(segment);
+    readForCrowd(segment);
+  }
+
+  void missedBase(int segment) {
+    for (int next = segment + 1; next <= segment + BASES_AFTER_A_MISS && show.has(next); next++) {
+      loadBase(next, Waiter.nobody());
+    }
+  }
+
+  private void readBase(int from) {
+    int steps = BASE_STEP;
+    for (int next = baseRead.nextClearBit(from);
+        next <= from + BASE_SEGMENTS && show.has(next) && steps-- > 0;
+        next = baseRead.nextClearBit(next)) {
+      int segment = next;
+      Runnable again = () -> baseRead.clear(segment);
+      baseRead.set(segment);
+      Waiter<List<Payload>> waiter =
+          new Waiter<>(
+              _ -> tools.time().after(REREAD_MS, again),
+              _ -> tools.time().after(Demand.RETRY_MS, again));
+      if (tools.disk().securesBase(show.id, segment)) {
+        waiter.done().accept(List.of());
+      } else {
+        loadBase(segment, waiter);
+      }
+    }
+  }
+
+  private void loadBase(int segment, Waiter<List<Payload>> waiter) {
+    loader.segment(
+        segment,
+        Need.AHEAD,
+        waiter.after(
+            cached -> {
+              if (cached.has(Pieces.BASE)) {
+                waiter.done().accept(List.of());
+              } else {
+                loader.pieces.load(cached, Pieces.BASE_LAYER, Need.AHEAD, waiter);
+              }
+            }));
+  }
+
+  /**
+   * A crowd is sent as many bytes as a whole segment weighs. At real size it must also be large
+   * enough to want most tiles; smaller tiles cost less than the requests that pick them out.
+   */
+  private int crowd(double byteScale) {
+    double forBytes = Pieces.usualBytes(byteScale) / tools.shareBytesPerSecond().getAsDouble();
+    return Math.clamp(Math.round(Math.max(forBytes, CROWD * byteScale)), LEAST_CROWD, CROWD);
+  }
+
+  private void readForCrowd(int from) {
+    int count = arrivals.merge(from, 1, Integer::sum);
+    if (count == 1) {
+      tools.time().after(CROWD_WINDOW_MS, () -> arrivals.remove(from));
+    }
+    if (count < crowd(show.catalog().manifest().byteScale())) {
+      return;
+    }
+    arrivals.put(from, Integer.MIN_VALUE);
+    for (int next = from; next < from + CROWD_SEGMENTS && show.has(next); next++) {
+      loader.segment(next, Need.AHEAD, Waiter.ifDone(this::loadWhole));
+    }
+  }
+
+  private void loadWhole(CachedSegment segment) {
+    segment.whole = true;
+    loader.pieces.request(segment, Pieces.ALL, Need.AHEAD);
+  }
+}

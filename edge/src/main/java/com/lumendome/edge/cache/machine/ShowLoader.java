@@ -1,0 +1,201 @@
+package com.lumendome.edge.cache.machine;
+
+import com.lumendome.edge.cache.machine.Answer.Failed;
+import com.lumendome.edge.cache.machine.Answer.Reason;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Brings one show's catalog and its segments' heads into memory, once however many ask. */
+final class ShowLoader {
+  static final Failed GONE = new Failed(Reason.MISSING, "the show has been taken down");
+
+  /** One file that every origin lacks must not set off a question for each miss of it. */
+  private static final long RECHECK_EVERY_MS = 1_000;
+
+  /** What every show is loaded with. */
+  record Tools(
+      CacheMachine.Ports ports,
+      CacheTime time,
+      Remotes remotes,
+      Fetcher fetcher,
+      Memory memory,
+      DiskTier disk,
+      DoubleSupplier shareBytesPerSecond) {}
+
+  final Digest id;
+  final PieceLoader pieces;
+
+  private final Tools tools;
+  private final ShowTable table;
+  private final Map<Integer, Fetch<CachedSegment>> heads = new HashMap<>();
+  private @Nullable Fetch<CachedShow> opening;
+  private @Nullable CachedShow show;
+  private long recheckAtMs;
+  private boolean closed;
+
+  ShowLoader(Digest id, Tools tools, ShowTable table) {
+    this.id = id;
+    this.tools = tools;
+    this.table = table;
+    pieces = new PieceLoader(tools, this::recheckAfter);
+  }
+
+  /** Whether nothing is loaded, loading or used since the last call. */
+  boolean isIdle() {
+    boolean idle =
+        opening == null && heads.isEmpty() && (show == null || (!show.held && show.resident == 0));
+    if (show != null) {
+      show.held = false;
+    }
+    return idle;
+  }
+
+  /** Drops what is in memory, and whatever is still on its way. */
+  void close() {
+    closed = true;
+    if (show != null) {
+      show.gone = true;
+      tools.memory().drop(show);
+    }
+  }
+
+  void open(Need need, Waiter<CachedShow> waiter) {
+    if (closed) {
+      waiter.failed().accept(GONE);
+    } else if (show != null) {
+      waiter.done().accept(show);
+    } else if (opening != null) {
+      opening.waiters.add(waiter);
+      tools.fetcher().join(opening, need);
+    } else {
+      Fetch<CachedShow> fetch = new Fetch<>(new Wanted.ShowFiles(id), 0, need);
+      fetch.skipsCopies = table.wasDenied(id);
+      fetch.waiters.add(waiter);
+      fetch.ended = answer -> opened(fetch, answer);
+      opening = fetch;
+      tools.fetcher().submit(fetch);
+    }
+  }
+
+  /** It may be called before the show is open, to save a round trip. */
+  void segment(int number, Need need, Waiter<CachedSegment> waiter) {
+    if (closed || (show != null && !show.has(number))) {
+      waiter.failed().accept(closed ? GONE : noSuchSegment(number));
+      return;
+    }
+    CachedSegment cached = show == null ? null : show.segments.get(number);
+    Fetch<CachedSegment> running = heads.get(number);
+    if (cached != null) {
+      waiter.done().accept(cached);
+    } else if (running != null) {
+      running.waiters.add(waiter);
+      tools.fetcher().join(running, need);
+    } else {
+      Fetch<CachedSegment> fetch = new Fetch<>(new Wanted.Head(id, number), headBytes(), need);
+      fetch.waiters.add(waiter);
+      fetch.right = answer -> show == null || fits(show, number, answer);
+      fetch.ended = answer -> headEnded(fetch, number, answer);
+      heads.put(number, fetch);
+      tools.fetcher().submit(fetch);
+    }
+  }
+
+  private int headBytes() {
+    double byteScale = show == null ? 1 : show.catalog().manifest().byteScale();
+    return SegmentIndex.BYTES + (int) (Grid.sphereBytes(Grid.BASE_LEVEL) * byteScale);
+  }
+
+  private void opened(Fetch<CachedShow> fetch, Answer answer) {
+    opening = null;
+    if (closed) {
+      fetch.fail(GONE);
+    } else if (answer instanceof Answer.ShowFiles(Catalog catalog)) {
+      CachedShow opened = new CachedShow(id, catalog, this, tools);
+      show = opened;
+      table.opened(opened);
+      if (!fetch.fromDisk) {
+        tools.disk().store(catalog);
+      }
+      fetch.succeed(opened);
+    } else if (answer instanceof Failed failed) {
+      if (failed.reason() == Reason.MISSING) {
+        table.deny(id);
+      }
+      fetch.fail(failed);
+    }
+  }
+
+  private void headEnded(Fetch<CachedSegment> fetch, int number, Answer answer) {
+    Consumer<Failed> fail =
+        failed -> {
+          heads.remove(number);
+          fetch.fail(failed);
+        };
+    if (answer instanceof Answer.Head head) {
+      open(fetch.need, new Waiter<>(opened -> keep(opened, fetch, number, head, fail), fail));
+    } else if (answer instanceof Failed failed) {
+      fail.accept(failed);
+      recheckAfter(failed);
+    }
+  }
+
+  private void keep(
+      CachedShow opened,
+      Fetch<CachedSegment> fetch,
+      int number,
+      Answer.Head head,
+      Consumer<Failed> fail) {
+    if (!fits(opened, number, head)) {
+      fail.accept(new Failed(Reason.REFUSED, "the index does not match its catalog"));
+      return;
+    }
+    CachedSegment segment = new CachedSegment(opened, number, head.index());
+    tools.memory().add(segment, fetch.need);
+    if (head.base() != null) {
+      tools.memory().add(segment, Pieces.BASE_LAYER, List.of(head.base()));
+      if (!fetch.fromDisk) {
+        tools.disk().offer(segment, Pieces.BASE_LAYER, List.of(head.base()));
+      }
+    }
+    heads.remove(number);
+    fetch.succeed(segment);
+  }
+
+  private static boolean fits(CachedShow show, int number, Answer answer) {
+    return !(answer instanceof Answer.Head head)
+        || (show.has(number) && head.index().digest().equals(show.catalog().indexDigest(number)));
+  }
+
+  /** Every origin lacks a part of the show. Only if they lack its manifest too has it gone. */
+  private void recheckAfter(Failed failed) {
+    if (failed.reason() != Reason.MISSING
+        || show == null
+        || closed
+        || tools.time().nowMs() < recheckAtMs) {
+      return;
+    }
+    recheckAtMs = Long.MAX_VALUE;
+    Fetch<CachedShow> fetch = new Fetch<>(new Wanted.ShowFiles(id), 0, Need.NOW);
+    fetch.skipsCopies = true;
+    fetch.ended =
+        answer -> {
+          recheckAtMs = tools.time().nowMs() + RECHECK_EVERY_MS;
+          if (!closed && answer instanceof Failed denial && denial.reason() == Reason.MISSING) {
+            table.deny(id);
+          }
+        };
+    tools.fetcher().submit(fetch);
+  }
+
+  private static Failed noSuchSegment(int number) {
+    return new Failed(Reason.MISSING, "the show has no segment " + number);
+  }
+}

@@ -1,0 +1,19 @@
+package com.lumendome.edge.cache.machine;
+
+import java.util.function.Consumer;
+
+/** Who is told how a load ends. */
+public record Waiter<T>(Consumer<T> done, Consumer<Answer.Failed> failed) {
+  static <T> Waiter<T> nobody() {
+    return ifDone(_ -> {});
+  }
+
+  static <T> Waiter<T> ifDone(Consumer<T> done) {
+    return new Waiter<>(done, _ -> {});
+  }
+
+  /** Waits for something that this one needs first. If that fails, so does this. */
+  <U> Waiter<U> after(Consumer<U> next) {
+    return new Waiter<>(next, failed);
+  }
+}

@@ -1,0 +1,84 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.HUNG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.site.Library.Show;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A disk that is slow, hung or full costs fetches, and nothing else. */
+class BadDiskTest {
+  private final CacheRig rig = new CacheRig(true);
+
+  @Test
+  void aGoodDiskSparesTheOrigins() {
+    Show show = rig.open();
+
+    IntStream.range(0, 100).forEach(segment -> rig.soon(() -> show.tile(segment, 5, 3)));
+
+    assertThat(rig.fromOrigins()).isEmpty();
+  }
+
+  @Test
+  void aHungDiskIsWaitedForOnceAndBrieflyAndIsUsedAgainWhenItIsWell() {
+    Show show = rig.open();
+    rig.diskDelayMs = 5_000;
+
+    assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2 * Fetcher.BASE_DISK_PATIENCE_MS);
+    rig.pass(DiskTier.PATIENCE_MS);
+    for (int segment = 5; segment < 50; segment += 5) {
+      int next = segment;
+      assertThat(rig.waitMs(() -> show.tile(next, 1, 1))).isLessThan(10);
+    }
+    assertThat(rig.diskReads).hasSizeLessThan(DiskPace.MOST_READS / 8);
+
+    rig.diskDelayMs = 1;
+    rig.pass(5_000);
+    rig.soon(() -> show.base(60));
+    rig.pass(10);
+    int fetches = rig.fromOrigins().size();
+    IntStream.range(70, 100).forEach(segment -> rig.soon(() -> show.base(segment)));
+    assertThat(rig.fromOrigins()).hasSize(fetches);
+  }
+
+  @Test
+  void aSlowDiskStillServesWhenNothingElseDoes() {
+    Show show = rig.open();
+    rig.diskDelayMs = 2_500;
+    rig.bothOrigins(origin -> origin.dead = true);
+    rig.neighbor.dead = true;
+
+    assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2_510);
+    assertThat(rig.waitMs(() -> show.base(50))).isLessThan(2_510);
+  }
+
+  @Test
+  void anOriginThatComesBackIsNotKeptWaitingByAHungDisk() {
+    Show show = rig.open();
+    rig.diskDelayMs = HUNG;
+    rig.bothOrigins(origin -> origin.answers = _ -> CacheRig.SILENCE);
+    rig.neighbor.answers = _ -> CacheRig.SILENCE;
+    show.base(0);
+    rig.pass(1_000);
+
+    rig.origin2.answers = CacheRig::truth;
+
+    assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2 * Fetcher.PATIENCE_MS);
+  }
+
+  @Test
+  void aFullDiskGoesOnTakingWhatIsNew() {
+    CacheRig cold = new CacheRig(false);
+    cold.diskRoomFiles = 10;
+    Show show = cold.open();
+
+    for (int segment = 0; segment < 100; segment++) {
+      int next = segment;
+      cold.soon(() -> show.base(next));
+      cold.pass(10);
+    }
+
+    assertThat(cold.files.keySet()).anyMatch(name -> name.segment() > 90);
+  }
+}

@@ -1,0 +1,224 @@
+package com.lumendome.edge.cache.machine;
+
+import com.lumendome.edge.cache.SlabsDoor;
+import com.lumendome.edge.cache.TestShow;
+import com.lumendome.edge.cache.machine.Answer.Failed;
+import com.lumendome.edge.cache.machine.Answer.Reason;
+import com.lumendome.edge.cache.machine.StoredFile.Name;
+import com.lumendome.edge.site.Library;
+import com.lumendome.media.Bytes;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A cache in virtual time, with two origins, a neighbor and a disk whose ways a test sets. */
+final class CacheRig implements SourcePort, DiskPort {
+  static final TestShow SHOW = new TestShow(1, 100);
+  static final Digest ID = SHOW.id;
+  static final Catalog CATALOG =
+      Catalog.decode(
+          Manifest.decode(ByteBuffer.wrap(SHOW.files.get("manifest"))),
+          ByteBuffer.wrap(SHOW.files.get("catalog")));
+  static final long HUNG = 1_000_000;
+  static final Failed DENIED = new Failed(Reason.MISSING, "404");
+  static final Failed SILENCE = new Failed(Reason.UNREACHABLE, "no route");
+
+  private static final long STALL_MS = 1_500;
+
+  /** A source. It is silent for what {@code hangsOn} matches, until its request is given up. */
+  static final class Far {
+    final List<Wanted> asked = new ArrayList<>();
+    long delayMs = 1;
+    int pings;
+    int mostPings;
+    boolean dead;
+    Predicate<Wanted> hangsOn = _ -> false;
+    Function<Wanted, Answer> answers = CacheRig::truth;
+  }
+
+  final Far origin1 = new Far();
+  final Far origin2 = new Far();
+  final Far neighbor = new Far();
+  final Far store = new Far();
+  final MeterRegistry meters = new SimpleMeterRegistry();
+  final Map<Name, StoredFile> files = new LinkedHashMap<>();
+  final List<Wanted> diskReads = new ArrayList<>();
+  final CacheMachine cache;
+  long diskDelayMs = 1;
+  int diskRoomFiles = Integer.MAX_VALUE;
+  long nowMs;
+
+  private final Map<String, Far> sources =
+      Map.of("o1", origin1, "o2", origin2, "s2", neighbor, "store", store);
+  private final TreeMap<Long, List<Runnable>> events = new TreeMap<>();
+
+  /** A warm disk holds the whole show. */
+  CacheRig(boolean warm) {
+    BitSet all = new BitSet();
+    all.set(0, Pieces.IN_SEGMENT);
+    for (int segment = -1; warm && segment < SHOW.indexes.size(); segment++) {
+      put(new StoredFile(new Name(ID, segment), 200_000, all));
+    }
+    Consumer<Runnable> inbox = task -> after(1, task);
+    cache =
+        new CacheMachine(
+            new CacheLimits(1 << 26, 1 << 24, 1 << 30, 2_000, 1.25e9),
+            new CacheMachine.Ports(
+                this, this, SlabsDoor.open(inbox::accept), inbox, _ -> {}, meters),
+            0);
+    cache.useSources(List.of("o1", "o2"), List.of("s2"));
+  }
+
+  static Answer truth(Wanted wanted) {
+    if (!wanted.show().equals(ID)) {
+      return DENIED;
+    }
+    return switch (wanted) {
+      case Wanted.ShowFiles _ -> new Answer.ShowFiles(CATALOG);
+      case Wanted.Head(_, int segment) ->
+          new Answer.Head(SHOW.indexes.get(segment), piece(segment, Pieces.BASE), null);
+      case Wanted.Tiles tiles ->
+          new Answer.Tiles(
+              Arrays.stream(tiles.which().numbers())
+                  .mapToObj(piece -> piece(tiles.segment(), piece))
+                  .toList());
+    };
+  }
+
+  static Payload piece(int segment, int piece) {
+    SegmentIndex index = SHOW.indexes.get(segment);
+    byte[] pack = SHOW.files.get(segment + "/" + Pieces.level(piece) + ".pack");
+    return new Bytes(ByteBuffer.wrap(pack))
+        .slice(Pieces.offset(index, piece), Pieces.size(index, piece));
+  }
+
+  void bothOrigins(Consumer<Far> change) {
+    List.of(origin1, origin2).forEach(change);
+  }
+
+  List<Wanted> fromOrigins() {
+    return Stream.concat(origin1.asked.stream(), origin2.asked.stream()).toList();
+  }
+
+  Library.Show open() {
+    return soon(() -> cache.show(ID));
+  }
+
+  void pass(long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; ) {
+      nowMs++;
+      events.getOrDefault(nowMs, List.of()).forEach(event -> cache.run(nowMs * 1_000, event));
+      events.remove(nowMs);
+      if (nowMs % 25 == 0) {
+        cache.tick(nowMs * 1_000);
+      }
+    }
+  }
+
+  /** Asks as the site does: again and again, until it is there. */
+  <T> T soon(Supplier<@Nullable T> lookup) {
+    for (int waitedMs = 0; waitedMs < 20_000; waitedMs++, pass(1)) {
+      T found = lookup.get();
+      if (found != null) {
+        return found;
+      }
+    }
+    throw new AssertionError("it has not come in 20 s");
+  }
+
+  long waitMs(Supplier<@Nullable Object> lookup) {
+    long startMs = nowMs;
+    soon(lookup);
+    return nowMs - startMs;
+  }
+
+  @Override
+  public void ask(String name, Wanted wanted, Consumer<Answer> reply) {
+    Far source = Objects.requireNonNull(sources.get(name));
+    source.asked.add(wanted);
+    boolean silent = source.dead || source.hangsOn.test(wanted);
+    Answer answer = silent ? SILENCE : source.answers.apply(wanted);
+    after(silent ? STALL_MS : source.delayMs, () -> reply.accept(answer));
+  }
+
+  @Override
+  public void ping(String name, Consumer<Boolean> reply) {
+    Far source = Objects.requireNonNull(sources.get(name));
+    boolean answers = !source.dead;
+    source.mostPings = Math.max(source.mostPings, ++source.pings);
+    after(
+        answers ? source.delayMs : STALL_MS,
+        () -> {
+          source.pings--;
+          reply.accept(answers);
+        });
+  }
+
+  @Override
+  public void list(Consumer<List<StoredFile>> reply) {
+    after(diskDelayMs, () -> reply.accept(List.copyOf(files.values())));
+  }
+
+  @Override
+  public void read(Wanted wanted, Consumer<Answer> reply) {
+    diskReads.add(wanted);
+    after(
+        diskDelayMs,
+        () -> reply.accept(files.containsKey(Name.of(wanted)) ? truth(wanted) : DENIED));
+  }
+
+  @Override
+  public void write(Catalog catalog, Consumer<Answer> reply) {
+    after(diskDelayMs, () -> reply.accept(put(new StoredFile(Name.ofShow(ID), 4_000, null))));
+  }
+
+  @Override
+  public void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply) {
+    BitSet held = new BitSet();
+    Arrays.stream(where.which().numbers()).forEach(held::set);
+    StoredFile file =
+        new StoredFile(Name.of(where), SegmentIndex.BYTES + Pieces.bytes(pieces), held);
+    after(diskDelayMs, () -> reply.accept(put(file)));
+  }
+
+  @Override
+  public void delete(Name name) {
+    after(diskDelayMs, () -> files.remove(name));
+  }
+
+  @Override
+  public void delete(Digest show) {
+    after(diskDelayMs, files::clear);
+  }
+
+  private Answer put(StoredFile file) {
+    if (files.size() >= diskRoomFiles) {
+      return new Failed(Reason.DISK_FULL, "no space left on device");
+    }
+    files.put(file.name(), file);
+    return new Answer.Written(file);
+  }
+
+  private void after(long delayMs, Runnable event) {
+    events.computeIfAbsent(nowMs + delayMs, _ -> new ArrayList<>()).add(event);
+  }
+}

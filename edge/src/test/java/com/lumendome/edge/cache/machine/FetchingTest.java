@@ -1,0 +1,232 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.DENIED;
+import static com.lumendome.edge.cache.machine.CacheRig.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.site.Library.Show;
+import com.lumendome.media.Payload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What is fetched, and from whom. */
+class FetchingTest {
+  private final CacheRig rig = new CacheRig(false);
+
+  @Test
+  void aCrowdThatWantsOneColdSegmentCostsOneFetch() {
+    Show show = rig.open();
+    rig.bothOrigins(origin -> origin.delayMs = 100);
+    List<Payload> forNeighbor = new ArrayList<>();
+    rig.cache.pieces(ID, 7, Pieces.BASE_LAYER, Waiter.ifDone(forNeighbor::addAll));
+
+    assertThat(rig.soon(() -> show.base(7))).isEqualTo(CacheRig.piece(7, Pieces.BASE));
+    assertThat(forNeighbor).containsExactly(CacheRig.piece(7, Pieces.BASE));
+    assertThat(rig.fromOrigins()).containsOnlyOnce(new Wanted.Head(ID, 7));
+    assertThat(tiles()).isEmpty();
+  }
+
+  @Test
+  void aCrowdThatWantsOneColdTileCostsOneFetch() {
+    Show show = rig.open();
+    rig.soon(() -> show.index(7));
+    rig.bothOrigins(origin -> origin.delayMs = 100);
+
+    assertThat(rig.waitMs(() -> show.tile(7, 3, 2))).isGreaterThan(100);
+    assertThat(tiles()).containsExactly(List.of(7, Pieces.piece(3, 2)));
+  }
+
+  @Test
+  void aLoneViewerCostsOnlyTheTilesThatTheSiteExpects() {
+    Show show = rig.open();
+    rig.soon(() -> show.index(3));
+
+    List.of(30, 31, 71).forEach(tile -> show.expect(3, tile, 4));
+    rig.pass(50);
+
+    assertThat(show.tile(3, 71, 4)).isEqualTo(CacheRig.piece(3, Pieces.piece(71, 4)));
+    assertThat(tiles())
+        .containsExactlyElementsOf(
+            Stream.of(30, 31, 71).map(tile -> List.of(3, Pieces.piece(tile, 4))).toList());
+  }
+
+  @Test
+  void aDeadOriginCostsOneTimeoutInAllAndIsUsedAgainWhenItIsBack() {
+    Show show = rig.open();
+    rig.origin1.dead = true;
+
+    long waitedMs = IntStream.range(0, 40).mapToLong(n -> rig.waitMs(() -> show.base(n))).sum();
+
+    assertThat(waitedMs).isBetween(Fetcher.PATIENCE_MS, 2 * Fetcher.PATIENCE_MS);
+    rig.pass(3_000);
+    rig.origin1.dead = false;
+    rig.pass(3_000);
+    rig.origin1.asked.clear();
+    rig.soon(() -> show.base(60));
+    assertThat(rig.origin1.asked).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void anOriginThatAnswersOnlyPingsStaysPassedOver() {
+    Show show = rig.open();
+    rig.origin1.hangsOn = _ -> true;
+    IntStream.range(0, 2).forEach(segment -> rig.soon(() -> show.base(segment)));
+
+    for (int segment = 10; segment < 60; segment += 5) {
+      int next = segment;
+      rig.pass(700);
+      assertThat(rig.waitMs(() -> show.base(next))).isLessThan(10);
+    }
+  }
+
+  @Test
+  void aNeighborStandsInForBothOrigins() {
+    rig.bothOrigins(origin -> origin.dead = true);
+    Show show = rig.open();
+
+    rig.soon(() -> show.base(50));
+
+    assertThat(rig.neighbor.asked).containsOnlyOnce(new Wanted.Head(ID, 50));
+  }
+
+  @Test
+  void aNeighborsRequestIsNeverPassedToANeighbor() {
+    rig.open();
+    rig.bothOrigins(origin -> origin.dead = true);
+    List<Answer.Failed> failures = new ArrayList<>();
+
+    rig.cache.index(ID, 9, new Waiter<>(_ -> {}, failures::add));
+    rig.pass(3_000);
+
+    assertThat(failures).singleElement().asString().contains("no route");
+    assertThat(rig.neighbor.asked).isEmpty();
+  }
+
+  @Test
+  void aStoreComesFirstAndItsDenialAloneMeansNothing() {
+    rig.cache.useStores(List.of("store"));
+    Show show = rig.open();
+    rig.soon(() -> show.base(1));
+    assertThat(rig.fromOrigins()).isEmpty();
+
+    rig.store.answers = _ -> DENIED;
+
+    rig.soon(() -> show.base(50));
+    assertThat(show.gone()).isFalse();
+  }
+
+  @Test
+  void theBaseLayerIsKeptFarAheadAndACrowdGetsEveryLevel() {
+    Show show = rig.open();
+    int last = 10 + ReadAhead.BASE_SEGMENTS;
+    IntStream.range(1, ReadAhead.CROWD).forEach(_ -> show.playing(10));
+    rig.pass(100);
+    assertThat(rig.fromOrigins())
+        .contains(new Wanted.Head(ID, last))
+        .doesNotContain(new Wanted.Head(ID, last + 1));
+    assertThat(tiles()).isEmpty();
+
+    show.playing(10);
+    rig.pass(100);
+
+    assertThat(tiles()).hasSize(4 * (Pieces.IN_SEGMENT - 1)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFewViewersWithLargeSharesAreACrowd() {
+    Show show = rig.open();
+    rig.cache.useShare(() -> Pieces.usualBytes(0.01) / 8);
+    IntStream.range(1, 8).forEach(_ -> show.playing(10));
+    rig.pass(100);
+    assertThat(tiles()).isEmpty();
+
+    show.playing(10);
+    rig.pass(100);
+
+    assertThat(tiles()).contains(List.of(13, Pieces.IN_SEGMENT - 1));
+  }
+
+  @Test
+  void sharpTilesThatHangDoNotHoldUpTheBaseLayer() {
+    Show show = rig.open();
+    IntStream.range(0, 50).forEach(segment -> rig.soon(() -> show.index(segment)));
+    rig.bothOrigins(origin -> origin.hangsOn = wanted -> wanted instanceof Wanted.Tiles);
+    for (int i = 0; i < 180; i++) {
+      show.tile(i / 4, i % 4, 5);
+      rig.pass(1);
+    }
+
+    assertThat(rig.waitMs(() -> show.base(60))).isLessThan(5);
+    assertThat(tiles()).as("the window is full").hasSizeBetween(96, 110);
+  }
+
+  @Test
+  void aColdStartTakesOneRoundTrip() {
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+
+    rig.cache.prepare(ID, 42);
+    Show show = rig.open();
+
+    assertThat(rig.nowMs).isLessThan(160);
+    assertThat(show.base(42)).isEqualTo(CacheRig.piece(42, Pieces.BASE));
+  }
+
+  @Test
+  void anIndexThatCameBeforeItsCatalogIsStillHeldAgainstIt() {
+    rig.origin1.answers = FetchingTest::nextSegmentInstead;
+    rig.origin2.answers = rig.origin1.answers;
+    rig.cache.prepare(ID, 42);
+    rig.pass(1);
+    rig.bothOrigins(origin -> origin.hangsOn = wanted -> wanted instanceof Wanted.Head);
+
+    Show show = rig.open();
+
+    assertThat(rig.soon(() -> show.base(42))).isEqualTo(CacheRig.piece(42, Pieces.BASE));
+  }
+
+  @Test
+  void whatIsInFlightGrowsWithTheRoundTripAndConnectionsAreKeptForIt() {
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.pass(3_000);
+    Show show = rig.open();
+
+    IntStream.range(0, 100).forEach(show::base);
+    rig.pass(155);
+
+    assertThat(IntStream.range(0, 100)).allMatch(segment -> show.base(segment) != null);
+    assertThat(rig.origin1.mostPings).isEqualTo(150);
+  }
+
+  @Test
+  void aLateAnswerNarrowsTheSharpLane() {
+    Show show = rig.open();
+    IntStream.range(0, 50).forEach(segment -> rig.soon(() -> show.index(segment)));
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.soon(() -> show.base(70));
+
+    IntStream.range(0, 50).forEach(segment -> show.tile(segment, 0, 5));
+    rig.pass(5);
+
+    assertThat(tiles()).hasSizeBetween(12, 14);
+  }
+
+  private static Answer nextSegmentInstead(Wanted wanted) {
+    return CacheRig.truth(
+        wanted instanceof Wanted.Head head ? new Wanted.Head(ID, head.segment() + 1) : wanted);
+  }
+
+  /** Each sharp tile that the origins were asked for, as its segment and its piece. */
+  private List<List<Integer>> tiles() {
+    List<List<Integer>> tiles = new ArrayList<>();
+    for (Wanted wanted : rig.fromOrigins()) {
+      if (wanted instanceof Wanted.Tiles some) {
+        Arrays.stream(some.which().numbers()).forEach(n -> tiles.add(List.of(some.segment(), n)));
+      }
+    }
+    return tiles;
+  }
+}
