@@ -1,42 +1,121 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.lab.viewer.Line;
+import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.SourcePort;
+import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.lab.sim.ConnectionPool.Connection;
+import com.lumendome.lab.sim.Outages.Way;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** How long a site's fetches from the origins take. Neighbors are not a source here. */
-final class OriginPath {
-  /** No origin can be reached, so the site must ask again. */
-  static final long FAILED = Long.MAX_VALUE;
+/** Carries the requests of one start of a site to origins and neighbors, and the answers back. */
+final class OriginPath implements SourcePort {
+  /** As an edge's own. */
+  private static final long STALL_US = 1_500_000;
 
-  /** A site gives an origin this long, and then avoids it. */
-  private static final long PATIENCE_US = 200_000;
+  private static final Answer SILENCE = new Answer.Failed(Answer.Reason.UNREACHABLE, "no answer");
+  private static final Answer PONG = new Answer.Tiles(List.of());
 
-  private static final double MBPS = 10_000;
-
+  private final World world;
   private final Host site;
-  private final List<Outages> origins;
-  private final Line line;
+  private final Consumer<Runnable> machine;
+  private final Map<String, ConnectionPool> pools = new HashMap<>();
 
-  OriginPath(Host site, List<Outages> origins, double byteScale) {
+  /** Takes what hands a reply to the site's cache. */
+  OriginPath(World world, Host site, Consumer<Runnable> machine) {
+    this.world = world;
     this.site = site;
-    this.origins = origins;
-    line = new Line(MBPS * byteScale);
+    this.machine = machine;
   }
 
-  long nowUs() {
-    return site.lane().nowUs();
+  @Override
+  public void ask(String source, Wanted wanted, Consumer<Answer> reply) {
+    Host host = world.host(source);
+    boolean neighbor = world.edges().containsKey(source);
+    // The smaller of two files comes no later than the larger, but needs a connection too.
+    int requests = wanted instanceof Wanted.Tiles ? 1 : 2;
+    new Request(host, neighbor ? 0 : rttUs(), requests, reply)
+        .send(
+            neighbor
+                ? back -> world.edge(source).serve(wanted, back)
+                : back -> world.origin(source).serve(host, wanted, back));
   }
 
-  /** When bytes that are asked for now will be here, or {@link #FAILED}. */
-  long fetch(int bytes) {
-    long nowUs = nowUs();
-    if (!site.outages().answers(nowUs) || origins.stream().noneMatch(o -> o.answers(nowUs))) {
-      return FAILED;
+  @Override
+  public void ping(String source, Consumer<Boolean> reply) {
+    new Request(world.host(source), rttUs(), 1, answer -> reply.accept(answer.equals(PONG)))
+        .send(back -> back.accept(PONG));
+  }
+
+  private long rttUs() {
+    return world.scenario().backend().originLink().rttUs();
+  }
+
+  private final class Request {
+    private final Host source;
+    private final long rttUs;
+    private final ConnectionPool pool;
+    private final List<Connection> connections = new ArrayList<>(2);
+    private final int life = site.life();
+    private @Nullable Consumer<Answer> reply;
+
+    Request(Host source, long rttUs, int requests, Consumer<Answer> reply) {
+      this.source = source;
+      this.rttUs = rttUs;
+      this.reply = reply;
+      pool = pools.computeIfAbsent(source.name(), _ -> new ConnectionPool(rttUs));
+      for (int i = 0; i < requests; i++) {
+        connections.add(pool.take(site.lane().nowUs()));
+      }
     }
-    Outages first = origins.get(site.random().nextInt(origins.size()));
-    boolean hangs = !first.answers(nowUs) && first.answers(nowUs - PATIENCE_US);
-    return line.carry(Line.wireBytes(bytes), nowUs)
-        + 2 * Cluster.DELAY_US
-        + (hangs ? PATIENCE_US : 0);
+
+    /** {@code serve} runs in the source's process. */
+    void send(Consumer<Consumer<Answer>> serve) {
+      long nowUs = site.lane().nowUs();
+      long atUs = nowUs + Cluster.DELAY_US + rttUs / 2;
+      site.later(nowUs + STALL_US + rttUs, () -> end(SILENCE));
+      if (passes(site, source, nowUs)) {
+        site.lane().post(source.lane(), atUs, () -> source.run(() -> serve.accept(this::answer)));
+      }
+    }
+
+    /** On the source's lane. */
+    private void answer(Answer answer) {
+      long nowUs = source.lane().nowUs();
+      if (passes(source, site, nowUs)) {
+        source.lane().post(site.lane(), nowUs + Cluster.DELAY_US + rttUs / 2, () -> arrive(answer));
+      }
+    }
+
+    private void arrive(Answer answer) {
+      Consumer<Answer> waiting = reply;
+      reply = null;
+      if (waiting != null && site.life() == life) {
+        int roundTrips = connections.getLast().furtherRoundTrips(answer.bytes());
+        connections.getFirst().furtherRoundTrips(0);
+        site.later(
+            site.lane().nowUs() + roundTrips * rttUs,
+            () -> {
+              connections.forEach(connection -> pool.release(connection, site.lane().nowUs()));
+              machine.accept(() -> waiting.accept(answer));
+            });
+      }
+    }
+
+    private void end(Answer failure) {
+      Consumer<Answer> waiting = reply;
+      reply = null;
+      if (waiting != null) {
+        machine.accept(() -> waiting.accept(failure));
+      }
+    }
+  }
+
+  private static boolean passes(Host from, Host to, long atUs) {
+    return !from.outages().cut(Way.TO_CLUSTER, atUs) && !to.outages().cut(Way.FROM_CLUSTER, atUs);
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.cache.machine.Pieces;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
@@ -15,6 +16,12 @@ import java.util.Objects;
  */
 record Phantom(SegmentIndex index, int level, int start, int length) implements Payload {
   private static final int GARBLED = -1;
+
+  /** One of a cache's {@link Pieces}. */
+  static Phantom of(SegmentIndex index, int piece) {
+    return new Phantom(
+        index, Pieces.level(piece), Pieces.offset(index, piece), Pieces.size(index, piece));
+  }
 
   @Override
   public Phantom slice(int offset, int length) {

@@ -1,13 +1,18 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.Pieces;
+import com.lumendome.edge.cache.machine.Wanted;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.Synthesizer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -54,6 +59,22 @@ final class PhantomShow {
       indexes.compareAndSet(segment, null, build(segment));
     }
     return indexes.get(segment);
+  }
+
+  /** What a source that has the whole show answers. */
+  Answer answer(Wanted wanted) {
+    return switch (wanted) {
+      case Wanted.ShowFiles _ -> new Answer.ShowFiles(catalog);
+      case Wanted.Head(_, int segment) when segment < 0 || segment >= segments() ->
+          new Answer.Failed(Answer.Reason.MISSING, "no such segment");
+      case Wanted.Head(_, int segment) ->
+          new Answer.Head(index(segment), Phantom.of(index(segment), Pieces.BASE), null);
+      case Wanted.Tiles tiles ->
+          new Answer.Tiles(
+              Arrays.stream(tiles.which().numbers())
+                  .<Payload>mapToObj(piece -> Phantom.of(tiles.index(), piece))
+                  .toList());
+    };
   }
 
   /** Writes what the checker needs of an origin's folder. */

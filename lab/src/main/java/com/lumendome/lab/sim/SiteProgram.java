@@ -1,5 +1,7 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.Wanted;
 import com.lumendome.edge.server.RecordFile;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
@@ -8,6 +10,7 @@ import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
+import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.viewer.Line;
 import com.lumendome.node.PeerMachine;
@@ -20,9 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An edge: the production site, a model of its cache, and its link to the viewers. */
+/** An edge: the production site and cache, and its link to the viewers. */
 final class SiteProgram implements Program, SiteLog {
   private final World world;
   private final Scenario.Site spec;
@@ -32,15 +36,19 @@ final class SiteProgram implements Program, SiteLog {
   private final Line writes;
   private final EdgeCpu cpu;
   private final List<GrantTimes> starts = new ArrayList<>();
+  private final PhantomDisk disk;
   private @Nullable Site site;
+  private @Nullable SimulatedCache cache;
   private @Nullable RecordFile log;
   private boolean sawPackets;
+  private int viewers;
   private int peakViewers;
   private long overload;
 
   SiteProgram(World world, Scenario.Site spec, @Nullable Path runFolder) {
     this.world = world;
     this.spec = spec;
+    disk = new PhantomDisk(world);
     this.runFolder = runFolder;
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
     link = new SharedLink(linkMbps * 1e6, spec.queueUs());
@@ -96,21 +104,38 @@ final class SiteProgram implements Program, SiteLog {
             world.seatMap(),
             scenario.backend().traceStores());
     log = runFolder == null ? null : openLog(runFolder, config);
-    List<Outages> origins =
-        scenario.backend().origins().stream().map(name -> world.host(name).outages()).toList();
-    ModelLibrary library =
-        new ModelLibrary(
-            world.published(),
-            new OriginPath(host, origins, scenario.byteScaleOf(spec)),
-            scenario.backend().cache().warm() && starts.isEmpty());
+    if (scenario.backend().cache().warm() && starts.isEmpty()) {
+      scenario.viewers().stream()
+          .filter(viewer -> viewer.site().equals(spec.id()))
+          .map(Scenario.Viewer::show)
+          .distinct()
+          .forEach(show -> disk.warm(world.show(show)));
+    }
+    cache = new SimulatedCache(world, spec, host, disk);
+    cache.machine().useShare(() -> config.wireBytesPerSecond() / Math.max(1, viewers));
     starts.add(new GrantTimes(spec.id()));
     site =
         new Site(
             config,
-            new Site.Ports(library, host, this, world.settings().policy().allocator()),
+            new Site.Ports(cache.machine(), host, this, world.settings().policy().allocator()),
             host.clockUs());
     site.steer(new SteeringConfig(scenario.steering(), OptionalInt.empty()));
-    return cpu.driving(site, host.lane());
+    return cache.beside(cpu.driving(site, host.lane()));
+  }
+
+  /** Answers a neighbor's fetch. */
+  void serve(Wanted wanted, Consumer<Answer> reply) {
+    Objects.requireNonNull(cache).serve(wanted, reply);
+  }
+
+  @Override
+  public void backUp(Fault.Rollback rollback) {
+    disk.backUp(rollback);
+  }
+
+  @Override
+  public void replaceDisk(Fault fault) {
+    disk.replace(fault);
   }
 
   @Override
@@ -146,6 +171,7 @@ final class SiteProgram implements Program, SiteLog {
 
   @Override
   public void admitted(String viewer, boolean asOverload, int viewers, long nowUs) {
+    this.viewers = viewers;
     peakViewers = Math.max(peakViewers, viewers);
     overload += asOverload ? 1 : 0;
   }
@@ -183,5 +209,6 @@ final class SiteProgram implements Program, SiteLog {
     }
     log = null;
     site = null;
+    cache = null;
   }
 }

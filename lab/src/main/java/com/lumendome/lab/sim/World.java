@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
-import com.lumendome.node.PeerMachine;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.SeatMap;
 import java.nio.file.Path;
@@ -41,12 +40,11 @@ final class World {
   private final Map<String, PhantomShow> shows = new LinkedHashMap<>();
   private final Map<Digest, PhantomShow> published = new HashMap<>();
   private final Map<String, SiteProgram> edges = new LinkedHashMap<>();
+  private final Map<String, OriginProgram> origins = new HashMap<>();
   private final Map<String, StoreProgram> stores = new LinkedHashMap<>();
 
   /** Takes the folder in which sites keep their logs, or null if they keep none. */
   World(Scenario scenario, Settings settings, Assets assets, @Nullable Path runFolder) {
-    scenario.backend().originLink().refuse("a simulation");
-    Fault.SlowDisk.refuse(scenario.faults(), "a simulation");
     this.scenario = scenario;
     this.settings = settings;
     this.assets = assets;
@@ -119,6 +117,10 @@ final class World {
     return Objects.requireNonNull(edges.get(site), site);
   }
 
+  OriginProgram origin(String name) {
+    return Objects.requireNonNull(origins.get(name), name);
+  }
+
   Map<String, SiteProgram> edges() {
     return edges;
   }
@@ -155,11 +157,15 @@ final class World {
     }
     List<List<String>> groups = scenario.backend().traceStores();
     for (String name : groups.stream().flatMap(List::stream).toList()) {
+      Fault.SlowDisk.refuse(faults.getOrDefault(name, List.of()), "a simulated trace store");
       StoreProgram store = new StoreProgram(groups);
       stores.put(name, store);
       add(name, store, startUs);
     }
-    scenario.backend().origins().forEach(name -> add(name, _ -> new Idle(), -WARM_UP_US));
+    for (String name : scenario.backend().origins()) {
+      origins.put(name, new OriginProgram(this));
+      add(name, origin(name), -WARM_UP_US);
+    }
     add("the history uploader", history, startUs + Host.BOOT_US);
   }
 
@@ -168,14 +174,5 @@ final class World {
     Host host = new Host(name, engine.newLane(), cluster, program, own, random.split());
     cluster.add(host);
     host.bootAt(bootUs);
-  }
-
-  /** An origin runs nothing here: sites look only at when it is out. */
-  private record Idle() implements PeerMachine {
-    @Override
-    public void receive(String from, byte[] message, long nowUs) {}
-
-    @Override
-    public void tick(long nowUs) {}
   }
 }

@@ -1,0 +1,33 @@
+package com.lumendome.lab.sim;
+
+import com.lumendome.edge.cache.machine.SlabPort;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import java.util.function.Consumer;
+
+/** A cache's memory, with no bytes. Takes what runs a task after the site's tick. */
+record PhantomSlabs(Consumer<Runnable> afterTick) implements SlabPort {
+  @Override
+  public void allocate(int slab, int bytes) {}
+
+  @Override
+  public void free(int slab) {}
+
+  @Override
+  public void write(int slab, int offset, Payload piece) {}
+
+  @Override
+  public Payload read(int slab, int offset, int length, SegmentIndex index, int piece) {
+    return Phantom.of(index, piece);
+  }
+
+  @Override
+  public Payload copy(Payload lent) {
+    return lent;
+  }
+
+  @Override
+  public void afterReaders(Runnable task) {
+    afterTick.accept(task);
+  }
+}
