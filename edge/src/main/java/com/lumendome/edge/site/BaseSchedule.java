@@ -39,11 +39,13 @@ final class BaseSchedule {
     this.budget = budget;
   }
 
-  void sendDue(List<Stream> all) {
+  /** Only viewers with next to nothing in hand may use the tick's last {@code keptBytes}. */
+  void sendDue(List<Stream> all, long keptBytes) {
     sort(all);
     for (int i = 0; i < count && budget.left() > 0; i++) {
       Stream stream = stream(i);
-      if (order[i] >> INDEX_BITS > (DUE_US + Grid.SEGMENT_US) / 1_000) {
+      long latestUs = budget.left() > keptBytes ? DUE_US + Grid.SEGMENT_US : EMPTY_US;
+      if (order[i] >> INDEX_BITS > latestUs / 1_000) {
         break;
       }
       if (isDue(stream) && stream.mayDrawDueBase()) {

@@ -22,11 +22,12 @@ final class Clearing implements Market {
     this.base = new BaseSchedule(budget);
   }
 
-  /** Sends the base layer that is due, and more only as far as the CPU allows. */
+  /** Sends the base layer that is urgent, and more only as far as the CPU allows. */
   void run(List<Stream> streams, long tickNowUs) {
     withheldBytes = (long) (budget.left() * (1 - cpu.tickShare()));
     nowUs = tickNowUs;
-    base.sendDue(streams);
+    // More at once than the CPU can write would only hold up everybody's beats.
+    base.sendDue(streams, (long) (budget.left() * (1 - cpu.lastingShare())));
     // If the tick runs out among the tiles under way, the next one starts with other viewers.
     rotation = streams.isEmpty() ? 0 : (rotation + streams.size() / 3 + 1) % streams.size();
     for (int i = 0; i < streams.size(); i++) {
@@ -34,6 +35,8 @@ final class Clearing implements Market {
     }
     allocator.clear(this);
     base.readAhead(bytesLeft(), nowUs);
+    cpu.spent(
+        (budget.baseBytes() + budget.grantedBytes()) * 1e6 / tickUs() / budget.bytesPerSecond());
   }
 
   long droppedTiles() {

@@ -13,12 +13,23 @@ final class CpuLimit {
   /** A backlog is worked off over this time, by selling less meanwhile. */
   private static final double CATCH_UP_US = 100_000;
 
-  /** What the lasting share loses in a tick that is {@link #CATCH_UP_US} or more behind. */
-  private static final double FALL = 0.04;
+  /**
+   * What is sent while writes are behind is what the CPU can write. The lasting share falls towards
+   * this part of it and no further, so that working a backlog off does not make it overshoot.
+   */
+  private static final double TARGET = 0.97;
 
-  /** From the base layer's quarter to the whole link in 6 s. */
-  private static final double RISE = 0.003;
+  /** The part of the way that it goes in a tick with a whole {@link #CATCH_UP_US} of backlog. */
+  private static final double FALL = 0.3;
 
+  /** What it gains in a tick at first, and again for each half second without a backlog. */
+  private static final double RISE = 0.001;
+
+  private static final double HALF_SECOND_TICKS = 20;
+  private static final int SMOOTHING_TICKS = 16;
+
+  private double sent = 1;
+  private long calmTicks;
   private double lasting = 1;
   private double share = 1;
   private long shortTicks;
@@ -29,10 +40,20 @@ final class CpuLimit {
    * @param behindUs how long the oldest burst that is not yet written has waited
    */
   void tick(long behindUs) {
-    double backlog = behindUs < BEHIND_US ? 0 : Math.min(1, behindUs / CATCH_UP_US);
-    lasting = backlog > 0 ? lasting * (1 - FALL * backlog) : Math.min(1, lasting + RISE);
+    double backlog = Math.clamp((behindUs - BEHIND_US) / CATCH_UP_US, 0, 1);
+    if (backlog > 0) {
+      calmTicks = 0;
+      lasting -= Math.max(0, lasting - TARGET * sent) * FALL * backlog;
+    } else {
+      lasting = Math.min(1, lasting + RISE * (1 + calmTicks++ / HALF_SECOND_TICKS));
+    }
     share = lasting * (1 - backlog);
     shortTicks += share < 1 ? 1 : 0;
+  }
+
+  /** Call it after each clearing, with the share of the tick that it spent. */
+  void spent(double tickShare) {
+    sent += (tickShare - sent) / SMOOTHING_TICKS;
   }
 
   /** What the site can keep up, which sets the price. */
