@@ -130,6 +130,7 @@ final class OwnLink implements Dialer {
     private final long delayUs;
     private Dialer.@Nullable Connection socket;
     private boolean open = true;
+    private boolean hasBid;
 
     private Connection(int number, long delayUs) {
       this.number = number;
@@ -140,6 +141,7 @@ final class OwnLink implements Dialer {
     public void send(ViewerMessage message) {
       Dialer.Connection to = socket;
       if (open && to != null) {
+        hasBid |= message instanceof ViewerMessage.Bid;
         witness.sent(number, message, nowUs);
         depart(delayUs, () -> to.send(message));
       }
@@ -174,6 +176,9 @@ final class OwnLink implements Dialer {
       addInOrder(arrivals, arrival);
       switch (message) {
         case SiteMessage.Welcome _, SiteMessage.Goodbye _ -> addInOrder(urgent, arrival);
+        case SiteMessage.MoveTo _ -> addInOrder(urgent, arrival);
+        // The first base layer makes the player leave its old site, and bid here.
+        case SiteMessage.BasePiece _ when !hasBid -> addInOrder(urgent, arrival);
         case null -> addInOrder(urgent, arrival);
         default -> {}
       }

@@ -2,13 +2,17 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.SiteTally;
 import com.lumendome.media.Pose;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +24,8 @@ final class RegrantTimer implements Witness {
   private static final int NONE = -1;
 
   private final SiteTally tally;
-  private final long roundTripUs;
+  private final ToLongFunction<String> roundTripToUs;
+  private final Map<Integer, Long> roundTripsUs = new HashMap<>();
   private final ArrayDeque<Departure> awaitingOutcome = new ArrayDeque<>();
 
   /** Waits that the last beat ended. The message after it tells whether the outcome was a grant. */
@@ -32,9 +37,14 @@ final class RegrantTimer implements Witness {
 
   private record Departure(long atUs, int bid) {}
 
-  RegrantTimer(SiteTally tally, long roundTripUs) {
+  RegrantTimer(SiteTally tally, ToLongFunction<String> roundTripToUs) {
     this.tally = tally;
-    this.roundTripUs = roundTripUs;
+    this.roundTripToUs = roundTripToUs;
+  }
+
+  @Override
+  public void dialed(int connection, String site, Hello hello, long nowUs) {
+    roundTripsUs.put(connection, roundTripToUs.applyAsLong(site));
   }
 
   @Override
@@ -72,7 +82,8 @@ final class RegrantTimer implements Witness {
       seated = connection;
     }
     while (!awaitingOutcome.isEmpty() && awaitingOutcome.getFirst().bid() <= beat.echo()) {
-      answeredUs.add(nowUs - awaitingOutcome.removeFirst().atUs() - roundTripUs);
+      answeredUs.add(
+          nowUs - awaitingOutcome.removeFirst().atUs() - roundTripsUs.getOrDefault(connection, 0L));
     }
   }
 

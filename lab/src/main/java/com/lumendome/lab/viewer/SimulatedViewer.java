@@ -131,9 +131,7 @@ public final class SimulatedViewer {
   private static Witness witnesses(Stage stage, Role role) {
     Scenario.Viewer viewer = role.viewer();
     SiteTally home = stage.scores().site(viewer.site());
-    SteeringTimer steering =
-        new SteeringTimer(
-            stage.scores(), viewer.site(), site -> stage.scenario().roundTripUs(viewer, site));
+    SteeringTimer steering = new SteeringTimer(stage, viewer);
     List<Witness> all = new ArrayList<>();
     all.add(
         viewer.linkMbps() < SLOW_LINK_MBPS
@@ -141,7 +139,7 @@ public final class SimulatedViewer {
             : new Scorer(role.indexes(), home.quality(), stage.scores().timeline())
                 .alsoTo(steering::scored));
     all.add(steering);
-    all.add(new RegrantTimer(home, viewer.rttUs()));
+    all.add(new RegrantTimer(home, site -> stage.scenario().roundTripUs(viewer, site)));
     all.add(new ReadyTimer(home, viewer.joinUs()));
     all.add(new MoveTimer(stage.scores()));
     if (stage.record() != null) {

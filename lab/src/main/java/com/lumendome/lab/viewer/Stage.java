@@ -2,6 +2,8 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.scenario.Scenario;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteAt a site's id, by its WebSocket URL
  * @param networkDelayUs the one-way delay that the sockets already have, which a viewer leaves out
  *     of the delay that it adds
+ * @param siteClocks by incarnation
  */
 public record Stage(
     Scenario scenario,
@@ -20,4 +23,15 @@ public record Stage(
     @Nullable RecordFile record,
     UnaryOperator<String> addressOf,
     UnaryOperator<String> siteAt,
-    long networkDelayUs) {}
+    long networkDelayUs,
+    Map<Long, SiteClock> siteClocks) {
+  public Stage(
+      Scenario scenario,
+      Scores scores,
+      @Nullable RecordFile record,
+      UnaryOperator<String> addressOf,
+      UnaryOperator<String> siteAt,
+      long networkDelayUs) {
+    this(scenario, scores, record, addressOf, siteAt, networkDelayUs, new HashMap<>());
+  }
+}

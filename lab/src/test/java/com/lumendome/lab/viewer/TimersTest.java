@@ -29,11 +29,12 @@ class TimersTest {
       new SiteMessage.BasePiece(0, 0, new Bytes(ByteBuffer.allocate(1)));
 
   private final Scores scores = new Scores();
-  private final RegrantTimer regrants = new RegrantTimer(scores.site("A"), 2_000);
+  private final RegrantTimer regrants = new RegrantTimer(scores.site("A"), _ -> 2_000);
   private final MoveTimer moves = new MoveTimer(scores);
 
   @Test
   void aRegrantRunsFromThePoseToTheFirstOutcomeOfItsBidLessTheRoundTrip() {
+    regrants.dialed(0, "A", hello(0), 0);
     regrants.arrived(0, beat(0, Standing.SEATED), 0);
     regrants.sent(0, bid(1, 0), 0);
     regrants.posed(new Pose(14.9, 0), 1_000);
@@ -48,6 +49,7 @@ class TimersTest {
 
   @Test
   void anEmptyOutcomeIsNoGrantAndALostSeatIsNoOutcome() {
+    regrants.dialed(0, "A", hello(0), 0);
     regrants.arrived(0, beat(0, Standing.SEATED), 0);
     regrants.sent(0, bid(1, 0), 0);
     for (int bid = 2; bid <= 3; bid++) {
