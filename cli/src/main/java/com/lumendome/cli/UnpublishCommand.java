@@ -46,6 +46,10 @@ final class UnpublishCommand implements Callable<Integer> {
           titles.entrySet().stream()
               .map(version -> "Unpublished " + version.getKey() + named(version.getValue()) + "\n")
               .collect(Collectors.joining());
+      if (!titles.containsKey(show.toLowerCase(Locale.ROOT))
+          && cluster.origins().stream().anyMatch(origin -> delivery.down().contains(origin.id()))) {
+        done += "If an origin that is down has another version, repeat this once it is back.\n";
+      }
       return AccessReport.print(
           delivery,
           done + "Connections ended: " + delivery.connectionsEnded() + ".",

@@ -10,18 +10,24 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.http.ByteRange;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.ops.StarterFile;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.origin.PackRangesDoor;
 import com.lumendome.player.headset.TicketTextDoor;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -35,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -107,10 +114,44 @@ final class TextTargets {
     Tickets tickets = new Tickets(keys, InstantSource.system());
     Ticket genuine = tickets.verify(jwt);
     Consumer<String> check =
-        text -> assertThat(tickets.verify(text)).as("all that was ever signed").isEqualTo(genuine);
+        text -> {
+          try {
+            assertThat(tickets.verify(text)).as("all that was ever signed").isEqualTo(genuine);
+          } catch (NewerKeyException refusal) {
+            throw new BadInputException(refusal.getMessage(), refusal);
+          }
+        };
     String[] parts = jwt.split("\\.", -1);
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+    AccessRules rules =
+        AccessRules.ofKeys(Map.of(genuine.keyId(), new AccessRules.KeyUse("0".repeat(64), 9)))
+            .merge(AccessRules.ofViewer("bob", 7))
+            .merge(
+                AccessRules.ofShows(Map.of("1".repeat(64), new AccessRules.Listing(3, true, "a"))));
+    TicketJudge judge = new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty());
+    String pass = judge.pass(judge.admit(jwt)).orElseThrow();
+    String[] passParts = pass.split("\\.", -1);
+    Consumer<String> admit =
+        text -> {
+          try {
+            assertThat(judge.admit(text).ticket()).isEqualTo(genuine);
+          } catch (Denial denial) {
+            throw new BadInputException(denial.getMessage(), denial);
+          }
+        };
     return List.of(
+        new Target("pass", utf8(pass), input -> admit.accept(new String(input, UTF_8))),
+        new Target(
+            "pass-claims",
+            List.of(Base64.getUrlDecoder().decode(passParts[1])),
+            input ->
+                admit.accept(
+                    passParts[0] + "." + base64.encodeToString(input) + "." + passParts[2])),
+        new Target(
+            "access-rules",
+            List.of(Json.write(rules)),
+            input ->
+                assertThat(rules.merge(Json.read(input, AccessRules.class)).keys()).isNotEmpty()),
         new Target("ticket", utf8(jwt), input -> check.accept(new String(input, UTF_8))),
         new Target(
             "ticket-header",

@@ -52,6 +52,9 @@ final class AccessRulesFile implements AutoCloseable {
 
   /** Completes once the rules as they are now are on disk. */
   synchronized CompletableFuture<Void> save() {
+    if (writer.isShutdown()) {
+      return CompletableFuture.failedFuture(new IOException("the node is stopping"));
+    }
     if (waiting == null) {
       waiting = CompletableFuture.runAsync(this::write, writer);
     }
@@ -81,7 +84,9 @@ final class AccessRulesFile implements AutoCloseable {
 
   @Override
   public void close() {
-    writer.shutdown();
+    synchronized (this) {
+      writer.shutdown();
+    }
     try {
       writer.awaitTermination(1, TimeUnit.SECONDS);
     } catch (InterruptedException e) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Each origin's wall clock, as last heard, carried forward on this node's monotonic clock. A ticket
@@ -31,6 +32,10 @@ final class OriginClocks {
   void hear(String origin, Reading reading, long askedMs, long nowMs) {
     Heard heard = new Heard(reading.nowMs - nowMs, askedMs - reading.ageMs);
     byOrigin.merge(origin, heard, (old, _) -> old.atMs > heard.atMs ? old : heard);
+  }
+
+  void keepOnly(Predicate<String> isOrigin) {
+    byOrigin.keySet().removeIf(isOrigin.negate());
   }
 
   Map<String, Reading> readings(long nowMs) {

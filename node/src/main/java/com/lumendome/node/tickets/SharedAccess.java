@@ -3,7 +3,6 @@ package com.lumendome.node.tickets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
@@ -138,10 +137,10 @@ public final class SharedAccess implements AutoCloseable {
     return oldSiteAtMs.get() > nowMs() - OLD_SITE_MEMORY_MS;
   }
 
-  /** That origin's wall clock. */
+  /** That origin's wall clock. For one that has left the cluster, the slowest stands in. */
   Optional<Instant> timeAt(String origin) {
     hearOwnClock();
-    return clocks.of(origin, nowMs());
+    return hasRole(origin, Role.ORIGIN) ? clocks.of(origin, nowMs()) : slowestOriginTime();
   }
 
   Optional<Instant> slowestOriginTime() {
@@ -234,6 +233,7 @@ public final class SharedAccess implements AutoCloseable {
       AccessState state =
           Json.read(node.client().get(partner, path, STALL_MS).join(), AccessState.class);
       state.clocks().forEach((origin, reading) -> clocks.hear(origin, reading, askedMs, nowMs()));
+      clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
       if (state.oldSiteAgeMs() != null) {
         oldSiteAtMs.accumulateAndGet(askedMs - state.oldSiteAgeMs(), Math::max);
       }
@@ -243,12 +243,16 @@ public final class SharedAccess implements AutoCloseable {
       mergedTags.put(partner, state.tag());
     } catch (RuntimeException e) {
       unanswered.increment();
-      boolean isSite =
-          node.cluster().find(partner).map(Member::role).equals(Optional.of(Role.EDGE));
-      if (isSite && e.getCause() instanceof HttpError error && error.status() == 404) {
+      if (hasRole(partner, Role.EDGE)
+          && e.getCause() instanceof HttpError error
+          && error.status() == 404) {
         oldSiteAtMs.accumulateAndGet(askedMs, Math::max);
       }
     }
+  }
+
+  private boolean hasRole(String id, Role role) {
+    return node.membership().find(id).filter(member -> member.role() == role).isPresent();
   }
 
   private boolean isOrigin() {

@@ -1,6 +1,7 @@
 package com.lumendome.node.tickets;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
@@ -63,6 +64,17 @@ public record TicketJudge(
   public static TicketJudge of(Tickets tickets, SharedAccess access) {
     return new TicketJudge(
         tickets, access.caughtUpRules(), access::timeAt, access.slowestOriginTime());
+  }
+
+  /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
+  public static void rehearse(Tickets tickets) {
+    tickets.rehearse();
+    Ticket ticket = new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0);
+    String secret = AccessRules.viewerKey(ticket.viewer());
+    String pass = Pass.seal(secret.repeat(8), ticket, secret);
+    if (Pass.parse(pass).filter(parsed -> parsed.isSealedWith(secret)).isEmpty()) {
+      throw new IllegalStateException("a pass does not fit its own seal");
+    }
   }
 
   /** Takes a ticket or a pass. Throws {@link Denial}. */

@@ -1,0 +1,68 @@
+package com.lumendome.bench;
+
+import com.lumendome.media.Digest;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.files.Folders;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.TicketJudge;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
+
+/** What a ticket and a pass cost a site. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.MICROSECONDS)
+@Warmup(iterations = 4, time = 1)
+@Measurement(iterations = 3, time = 1)
+@Fork(1)
+public class TicketBenchmark {
+  private final TicketJudge judge;
+  private final TicketJudge.Admitted admitted;
+  private final String pass;
+
+  public TicketBenchmark() throws IOException {
+    Path folder = Files.createTempDirectory("lumen-tickets");
+    Keys keys = new Keys(LocalCluster.create(folder.resolve("cluster.yaml"), 1).settings().keys());
+    TicketIssuer issuer = new TicketIssuer(keys, InstantSource.system());
+    AccessRules rules =
+        AccessRules.ofKeys(Map.of(issuer.keyId(), new AccessRules.KeyUse("0".repeat(64), 0)));
+    Tickets tickets = new Tickets(keys, InstantSource.system());
+    Folders.delete(folder);
+    judge = new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty());
+    admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
+    pass = judge.pass(admitted).orElseThrow();
+  }
+
+  @Benchmark
+  public Object checkTicket() {
+    return judge.admit(admitted.signed());
+  }
+
+  @Benchmark
+  public Object checkPass() {
+    return judge.admit(pass);
+  }
+
+  @Benchmark
+  public Object sealPass() {
+    return judge.pass(admitted);
+  }
+}
