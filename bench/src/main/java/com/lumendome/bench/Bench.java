@@ -1,5 +1,6 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.nginx.FanOut;
 import com.lumendome.bench.nginx.Joins;
 import com.lumendome.bench.nginx.Nginx;
 import com.lumendome.bench.waits.Waits;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       Registrars.class,
       PeerHealing.class,
       OriginLoad.class,
+      FanOut.class,
       Variants.class,
       Cheaters.class,
       TraceStores.class,

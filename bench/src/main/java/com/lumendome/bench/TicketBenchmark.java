@@ -2,6 +2,7 @@ package com.lumendome.bench;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketIssuer;
@@ -9,6 +10,7 @@ import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,17 +40,25 @@ public class TicketBenchmark {
   private final TicketJudge.Admitted admitted;
   private final String pass;
 
-  public TicketBenchmark() throws IOException {
-    Path folder = Files.createTempDirectory("lumen-tickets");
-    Keys keys = new Keys(LocalCluster.create(folder.resolve("cluster.yaml"), 1).settings().keys());
+  public TicketBenchmark() {
+    Keys keys = freshKeys();
     TicketIssuer issuer = new TicketIssuer(keys, InstantSource.system());
     AccessRules rules =
         AccessRules.ofKeys(Map.of(issuer.keyId(), new AccessRules.KeyUse("0".repeat(64), 0)));
     Tickets tickets = new Tickets(keys, InstantSource.system());
-    Folders.delete(folder);
+    Folders.delete(AtomicFiles.folderOf(keys.folder()));
     judge = new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty());
     admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
     pass = judge.pass(admitted).orElseThrow();
+  }
+
+  private static Keys freshKeys() {
+    try {
+      Path folder = Files.createTempDirectory("lumen-tickets");
+      return new Keys(LocalCluster.create(folder.resolve("cluster.yaml"), 1).settings().keys());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Benchmark

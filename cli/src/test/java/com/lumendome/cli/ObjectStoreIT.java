@@ -1,12 +1,17 @@
 package com.lumendome.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.lab.run.os.LocalNginx;
 import com.lumendome.media.Pose;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.StoreSpec.Bucket;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
@@ -24,7 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster whose shows are in a real S3 server. */
+/** A cluster whose shows are in a real S3 server, with nginx before it as a cache. */
 class ObjectStoreIT {
   private static final Duration WAIT = Duration.ofSeconds(60);
   private static final int AHEAD = 30;
@@ -33,18 +38,35 @@ class ObjectStoreIT {
   @TempDir static Path folder;
   private static Path file;
   private static Minio minio;
+  private static LocalNginx nginx;
   private static LiveCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
+    assumeTrue(Minio.isInstalled("nginx"), "nginx is not on the PATH; .ci/run installs it");
     minio = new Minio(folder.resolve("minio"));
     STARTED.push(minio);
+    int cachePort = LocalCluster.freePorts(1);
+    Path root = Path.of(System.getProperty("lumen.root"));
+    int storePort = minio.bucket.endpoint().getPort();
+    nginx =
+        new LocalNginx(
+            folder.resolve("nginx"),
+            cachePort,
+            LocalNginx.cacheConfiguration(root, cachePort, storePort, "/lumen/shows/"));
+    STARTED.push(nginx);
     Path club = folder.resolve("club");
     int port = LocalCluster.freePorts(LocalCluster.ports(1));
     Launched.lumen(folder, "init", club, "--port", port, "--sites", 1, "--byte-scale", "0.02")
         .exitsWith(0);
     file = club.resolve("cluster.yaml");
-    Files.writeString(file, minio.setting() + Files.readString(file));
+    Files.writeString(
+        file,
+        minio.setting()
+            + "show_urls: ['http://127.0.0.1:"
+            + cachePort
+            + "']\n"
+            + Files.readString(file));
     assertThat(lumen(2, "publish", "encore")).contains("origin/s3.json: no such file");
     Minio.giveKeyTo(club.resolve("keys"));
     cluster = new LiveCluster(club, Launched.lumen(club, "up", "cluster.yaml"));
@@ -83,16 +105,21 @@ class ObjectStoreIT {
   }
 
   @Test
-  void aShowIsSoldPlayedUnpublishedAndPublishedAgain() throws Exception {
+  void aShowPlaysThroughTheCacheIsUnpublishedAndThenPlaysThroughTheOrigins() throws Exception {
     String id = id(lumen(0, "publish", "encore", "--seconds", "20"));
     playSharply("encore");
+    assertThat(fetched("store:1")).isPositive();
+    assertThat(folder.resolve("nginx/cache")).isNotEmptyDirectory();
 
     lumen(0, "unpublish", "encore");
     assertThat(lumen(0, "shows")).doesNotContain("encore");
     await().atMost(WAIT).until(() -> minio.count(id) == 0);
 
+    nginx.close();
+    double fromOrigins = fetched("origin1") + fetched("origin2");
     lumen(0, "publish", "encore", "--seconds", "20");
     playSharply("encore");
+    assertThat(fetched("origin1") + fetched("origin2")).isGreaterThan(fromOrigins);
   }
 
   /** An origin would pass that on as status 404, which ends viewings. */
@@ -122,6 +149,17 @@ class ObjectStoreIT {
                     .filter(frame -> frame.segment() > 0 && frame.tiles().get(AHEAD).level() > 0)
                     .isPresent();
               });
+    }
+  }
+
+  private static double fetched(String source) throws IOException {
+    String name = "lumen_cache_fetched_bytes_total{source=\"" + source + "\"} ";
+    try (OperatorClient operator = new OperatorClient(ClusterFile.read(file), WAIT)) {
+      return new String(operator.call("s1", "GET", "/metrics", new byte[0]), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith(name))
+          .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+          .sum();
     }
   }
 

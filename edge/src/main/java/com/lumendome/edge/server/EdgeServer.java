@@ -4,6 +4,7 @@ import static com.lumendome.edge.server.Answers.await;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.cache.StoreSources;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
@@ -16,6 +17,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -31,6 +33,7 @@ public final class EdgeServer {
 
   private final Node node;
   private final Cache cache;
+  private final StoreSources stores;
   private final SiteDriver driver;
   private final Drain drain;
   private final ViewerMeters meters;
@@ -56,6 +59,7 @@ public final class EdgeServer {
                 plan.cacheLimits(),
                 outbox::afterWrites,
                 node.metrics()));
+    stores = node.own(new StoreSources());
     useSources(node.cluster());
     SiteLog record =
         recordFolder == null
@@ -73,7 +77,9 @@ public final class EdgeServer {
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
     new NeighborRoutes(cache, config.wireBytesPerSecond()).addTo(node.routes());
-    NodeTickets tickets = node.own(new NodeTickets(node, SharedAccess.install(node)));
+    SharedAccess access = SharedAccess.install(node);
+    NodeTickets tickets = node.own(new NodeTickets(node, access));
+    UnpublishedShows.install(access, cache);
     new Warmer(cache).addTo(node.routes());
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
@@ -118,7 +124,7 @@ public final class EdgeServer {
     Rehearsal.play(
         allocator,
         node.membership().viewerTls(),
-        node.tickets()::rehearse,
+        () -> TicketJudge.rehearse(node.tickets()),
         node.dataFolder().resolve("rehearsal"),
         over);
   }
@@ -137,6 +143,7 @@ public final class EdgeServer {
   }
 
   private void useSources(ClusterFile cluster) {
+    cache.useStores(stores.sources(cluster.settings().store().urls()));
     cache.useSources(
         NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList(), true),
         NodeSource.all(node.client(), cluster.site(node.id()).neighbors(), false));

@@ -143,7 +143,11 @@ class AccessTest {
     String ticket = ticket("ann", 600);
     TestViewer watching = connect("s1", ticket);
     next(Welcome.class, watching);
-    stop("origin1");
+    start("s2");
+    await().atMost(WAIT).until(() -> isWarm("s1"));
+    await().atMost(WAIT).until(() -> isWarm("s2"));
+    stop("origin1", "s2");
+    assertThat(cachedFiles("s2")).isPositive();
 
     new AccessClient(cluster, operator)
         .send(
@@ -152,7 +156,8 @@ class AccessTest {
                     Map.of(show.toString(), new AccessRules.Listing(serial, true, "encore"))),
             1);
     assertThat(next(Goodbye.class, watching).reason()).isEqualTo(Reason.UNKNOWN_SHOW);
-    start("origin1");
+    start("origin1", "s2");
+    await().ignoreExceptions().atMost(WAIT).until(() -> cachedFiles("s1") + cachedFiles("s2") == 0);
     assertThat(new OriginClient(cluster, operator).shows()).isEmpty();
     await().ignoreExceptions().atMost(WAIT).until(() -> packsIn("shows") == 0);
     assertRefused("s1", ticket, Reason.UNKNOWN_SHOW, "unpublished");
@@ -217,6 +222,18 @@ class AccessTest {
 
   private Digest publishEncore() throws IOException {
     return new Publisher(cluster.settings().shows()).publish("encore", 1, 6, 0.01, _ -> {}).id();
+  }
+
+  private boolean isWarm(String site) throws IOException {
+    return operator.post(site, "/v1/warm/" + show, Map.of(), Warmer.Progress.class).done() == 6;
+  }
+
+  private long cachedFiles(String site) throws IOException {
+    try (var files = Files.walk(folder.resolve("data/" + site + "/cache"))) {
+      return files
+          .filter(file -> Files.isRegularFile(file) && file.toString().contains(show.toString()))
+          .count();
+    }
   }
 
   private long packsIn(String name) throws IOException {

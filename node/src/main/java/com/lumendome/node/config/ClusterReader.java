@@ -30,6 +30,7 @@ final class ClusterReader {
                 "keys",
                 "data",
                 "shows",
+                "show_urls",
                 "s3",
                 "security",
                 "byte_scale",

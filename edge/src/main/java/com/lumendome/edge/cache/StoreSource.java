@@ -1,0 +1,110 @@
+package com.lumendome.edge.cache;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A static HTTP server, a bucket or a cache. It gets plain requests, with at most one range each.
+ *
+ * @param base the folder that holds the shows, with no '/' at its end
+ */
+record StoreSource(HttpClient client, URI base) implements Source {
+  /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
+  static final Duration STALL = Duration.ofSeconds(2);
+
+  private static final int WHOLE_ANSWER_S = 10;
+
+  /** Three times the largest pack. */
+  private static final int MAX_BODY_BYTES = 32 << 20;
+
+  /** Bytes between two ranges that cost less to fetch and drop than a request of their own. */
+  private static final int GAP_BYTES = 16 << 10;
+
+  @Override
+  public CompletableFuture<byte[]> get(Part part) {
+    if (part.isWhole()) {
+      return send(request(part, part.path())).thenApply(HttpResponse::body);
+    }
+    byte[] all = new byte[part.length()];
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    List<Part.Range> ranges = part.ranges();
+    for (int first = 0, at = 0; first < ranges.size(); ) {
+      int last = first;
+      while (last + 1 < ranges.size() && isNear(ranges.get(last), ranges.get(last + 1))) {
+        last++;
+      }
+      List<Part.Range> run = ranges.subList(first, last + 1);
+      requests.add(fetch(part, run, all, at));
+      at += run.stream().mapToInt(Part.Range::length).sum();
+      first = last + 1;
+    }
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> all);
+  }
+
+  /** Has no body, and asks for nothing that a cache would have to fetch from behind it. */
+  @Override
+  public CompletableFuture<?> ping() {
+    return send(HttpRequest.newBuilder(URI.create(base + "/ping")).HEAD());
+  }
+
+  private static boolean isNear(Part.Range one, Part.Range next) {
+    int gap = next.offset() - one.offset() - one.length();
+    return one.level() == next.level() && gap >= 0 && gap <= GAP_BYTES;
+  }
+
+  /** A body that is too short is padded with zeros, which the cache then finds to be wrong. */
+  private CompletableFuture<?> fetch(Part part, List<Part.Range> run, byte[] all, int at) {
+    int from = run.getFirst().offset();
+    int until = run.getLast().offset() + run.getLast().length();
+    return send(request(part, part.pack(run.getFirst()))
+            .header("range", "bytes=" + from + "-" + (until - 1)))
+        .thenAccept(
+            answer -> {
+              // A server may ignore the range, and send the whole file.
+              int start = answer.statusCode() == 206 ? from : 0;
+              byte[] body = answer.body();
+              body = body.length < until - start ? Arrays.copyOf(body, until - start) : body;
+              int filled = at;
+              for (Part.Range range : run) {
+                System.arraycopy(body, range.offset() - start, all, filled, range.length());
+                filled += range.length();
+              }
+            });
+  }
+
+  private HttpRequest.Builder request(Part part, String file) {
+    return HttpRequest.newBuilder(URI.create(base + "/" + part.show() + "/" + file));
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest.Builder request) {
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        client.sendAsync(
+            request.timeout(STALL).build(),
+            BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_BODY_BYTES));
+    return exchange
+        .copy()
+        .orTimeout(WHOLE_ANSWER_S, SECONDS)
+        .whenComplete((_, _) -> exchange.cancel(true))
+        .thenApply(StoreSource::accepted);
+  }
+
+  private static HttpResponse<byte[]> accepted(HttpResponse<byte[]> answer) {
+    return switch (answer.statusCode()) {
+      case 200, 206 -> answer;
+      // S3 says 403 for a missing object to a caller that may not list the bucket.
+      case 403, 404, 410 -> throw Refusal.missing("status " + answer.statusCode());
+      default -> throw Refusal.unavailable("status " + answer.statusCode());
+    };
+  }
+}

@@ -1,0 +1,175 @@
+package com.lumendome.edge.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.edge.cache.machine.CacheLimits;
+import com.lumendome.edge.site.Library;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.origin.Publisher;
+import com.lumendome.origin.Shelf;
+import com.lumendome.origin.ShowFolder;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A static server on loopback, which misbehaves in the way that a path's first part names. */
+class StoreSourceTest {
+  private static final Duration WAIT = Duration.ofSeconds(30);
+
+  enum Way {
+    RIGHT,
+    NO_RANGES,
+    WRONG_BYTES,
+    WRONG_PACKS,
+    SHORT,
+    ERROR_PAGE,
+    STATUS_301,
+    STATUS_403,
+    STATUS_404,
+    STATUS_503,
+    SILENT,
+    STOPS_HALF_WAY
+  }
+
+  @TempDir Path folder;
+
+  private final StoreSources http = new StoreSources();
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private Digest show;
+  private ShowFolder files;
+
+  @BeforeEach
+  void start() throws IOException {
+    show = new Publisher(folder).publish("encore", 1, 2, 0.05, _ -> {}).id();
+    files = new Shelf(folder).folder(show);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    over.complete(null);
+    http.close();
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whateverAStoreDoesTheSiteGetsTheRightBytesAndKeepsTheShow(Way way) throws IOException {
+    try (Cache cache =
+        new Cache(
+            folder.resolve("cache"),
+            new CacheLimits(64 << 20, 8 << 20, 0, 100, 1e8),
+            Runnable::run,
+            new SimpleMeterRegistry())) {
+      cache.useStores(http.sources(List.of(url(way))));
+      cache.useSources(Map.of("origin1", http.source(url(Way.RIGHT))), Map.of());
+
+      Library.Show open = soon(() -> cache.unknown(show) ? null : cache.show(show));
+      SegmentIndex index = files.readIndex(1);
+      assertThat(soon(() -> open.gone() ? null : open.base(1)).digest())
+          .isEqualTo(Digest.of(Files.readAllBytes(files.pack(1, 0))));
+      for (int level = 1; level < Grid.LEVELS; level++) {
+        int wanted = level;
+        assertThat(soon(() -> open.gone() ? null : open.tile(1, 40, wanted)).digest())
+            .isEqualTo(index.tileDigest(40, level));
+      }
+    }
+    assertThat(asked).anyMatch(path -> path.startsWith("/" + way + "/" + show));
+  }
+
+  @Test
+  void nearRangesShareARequestAndAllComeEndToEnd() throws Exception {
+    List<Part.Range> ranges =
+        List.of(
+            new Part.Range(2, 10, 5),
+            new Part.Range(5, 90, 3),
+            new Part.Range(5, 900, 7),
+            new Part.Range(5, 400_000, 9));
+    ByteArrayOutputStream right = new ByteArrayOutputStream();
+    for (Part.Range range : ranges) {
+      right.write(Files.readAllBytes(files.pack(1, range.level())), range.offset(), range.length());
+    }
+
+    for (Way way : List.of(Way.RIGHT, Way.NO_RANGES)) {
+      assertThat(http.source(url(way)).get(new Part(show, "1", ranges)).get())
+          .isEqualTo(right.toByteArray());
+    }
+    assertThat(asked).hasSize(2 * 3);
+  }
+
+  private URI url(Way way) {
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/" + way);
+  }
+
+  private static <T> T soon(Callable<T> value) {
+    return await()
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(WAIT)
+        .until(value, Objects::nonNull);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      asked.add(exchange.getRequestURI().getPath());
+      String[] path = exchange.getRequestURI().getPath().split("/", 3);
+      Way way = Way.valueOf(path[1]);
+      Path file = folder.resolve(path[2]);
+      if (way.name().startsWith("STATUS_") || !Files.exists(file)) {
+        int status = Files.exists(file) ? Integer.parseInt(way.name().substring(7)) : 404;
+        exchange.sendResponseHeaders(status, -1);
+        return;
+      }
+      byte[] body = Files.readAllBytes(file);
+      String range = way == Way.NO_RANGES ? null : exchange.getRequestHeaders().getFirst("range");
+      if (range != null) {
+        String[] ends = range.split("[=-]", -1);
+        body = Arrays.copyOfRange(body, Integer.parseInt(ends[1]), Integer.parseInt(ends[2]) + 1);
+      }
+      switch (way) {
+        case WRONG_BYTES -> body[body.length / 2] ^= 1;
+        case WRONG_PACKS -> body[0] ^= (byte) (path[2].endsWith(".pack") ? 1 : 0);
+        case SHORT -> body = Arrays.copyOf(body, body.length / 2);
+        case ERROR_PAGE -> body = new byte[] {'<', 'p', '>'};
+        case SILENT -> over.join();
+        default -> {}
+      }
+      exchange.sendResponseHeaders(range == null ? 200 : 206, body.length);
+      exchange.getResponseBody().write(body, 0, body.length / 2);
+      exchange.getResponseBody().flush();
+      if (way == Way.STOPS_HALF_WAY) {
+        over.join();
+      }
+      exchange.getResponseBody().write(body, body.length / 2, body.length - body.length / 2);
+    }
+  }
+}
