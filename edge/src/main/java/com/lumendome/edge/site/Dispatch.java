@@ -10,6 +10,9 @@ final class Dispatch {
   private static final Comparator<Stream> BY_GRANT =
       Comparator.comparingLong(stream -> stream.session.outbox.grantNumber());
 
+  private static final Comparator<Stream> BY_WAIT =
+      Comparator.comparingLong(stream -> stream.session.turnNumber);
+
   private final LinkBudget budget;
   private final SiteLog log;
   private final Neighborhood neighborhood;
@@ -18,11 +21,20 @@ final class Dispatch {
   private final List<Stream> others = new ArrayList<>();
   private final List<Stream> holders = new ArrayList<>();
 
+  private long turns;
+
   Dispatch(LinkBudget budget, SiteLog log, Neighborhood neighborhood, TraceDesk traces) {
     this.budget = budget;
     this.log = log;
     this.neighborhood = neighborhood;
     this.traces = traces;
+  }
+
+  /** An urgent bid has come. The site hears a tick's bids in order, but all at one time. */
+  void turned(Session session) {
+    if (!session.outbox.prompted()) {
+      session.turnNumber = ++turns;
+    }
   }
 
   void run(List<Stream> streams, long nowUs) {
@@ -43,7 +55,8 @@ final class Dispatch {
     holders.clear();
     log.tick(budget.fromUs(), budget.untilUs(), budget.baseBytes(), budget.grantedBytes());
     // The link needs the whole tick to carry the bursts, so viewers whose heads are turning go
-    // first.
+    // first, and of those, the ones that have waited longest.
+    prompted.sort(BY_WAIT);
     flush(prompted, nowUs);
     flush(others, nowUs);
   }

@@ -48,6 +48,9 @@ public final class Session {
   /** When its head last left a bid behind. */
   long turnedAtUs = Long.MIN_VALUE / 2;
 
+  /** Its place in line for an answer; see {@link Dispatch#turned}. */
+  long turnNumber;
+
   private long bidAtUs;
 
   Session(

@@ -138,6 +138,9 @@ public final class Site implements PeerMachine {
           session.seat =
               seats.claim(session.viewer, session.hello.counter(), session.hello.nonce(), nowUs);
         }
+        if (bid.urgent()) {
+          dispatch.turned(session);
+        }
         session.take(bid, nowUs);
       }
     }
