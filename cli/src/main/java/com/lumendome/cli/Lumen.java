@@ -2,6 +2,8 @@ package com.lumendome.cli;
 
 import com.lumendome.check.BadRecordException;
 import com.lumendome.media.BadInputException;
+import com.lumendome.lab.policy.PolicyException;
+import com.lumendome.media.Excerpt;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
@@ -88,7 +90,7 @@ public final class Lumen {
 
   private static int badOption(ParameterException e, String[] args) {
     PrintWriter err = e.getCommandLine().getErr();
-    err.println("lumen: " + e.getMessage());
+    err.println("lumen: " + Excerpt.of(String.valueOf(e.getMessage())));
     UnmatchedArgumentException.printSuggestions(e, err);
     err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
     return BAD_INPUT;
@@ -118,10 +120,10 @@ public final class Lumen {
   }
 
   private static int failed(Throwable e, CommandLine command) {
-    command.getErr().println("lumen: " + describe(e));
+    command.getErr().println("lumen: " + Excerpt.of(describe(e)));
     if (System.getenv("LUMEN_DEBUG") != null) {
       e.printStackTrace(command.getErr());
     }
-    return e instanceof BadInputException || e instanceof BadRecordException ? BAD_INPUT : FAILED;
+    return e instanceof BadInputException || e instanceof BadRecordException || e instanceof PolicyException ? BAD_INPUT : FAILED;
   }
 }

@@ -73,7 +73,7 @@ class SimulationTest {
     Quality oracle =
         new Story(30).viewers(20, "A").policy(new OraclePolicy()).simulation().measure().quality();
 
-    assertThat(told.view().turnDb()).isNotEqualTo(blind.view().turnDb());
+    assertThat(told.view().worst5Db()).isGreaterThan(blind.view().worst5Db() + 0.1);
     assertThat(oracle.view().turnDb()).isGreaterThan(told.view().turnDb());
     assertThat(oracle.view().meanDb()).isGreaterThan(told.view().meanDb());
   }

@@ -109,7 +109,10 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** The same for a head that leans this far to its right. */
   public void look(Pose pose, double rollDeg) {
-    newLook.set(new Look(pose, lens.rolled(rollDeg)));
+    if (newLook.getAndSet(new Look(pose, lens.rolled(rollDeg))) == null) {
+      // At once, since a pose that waited for the next cycle would distort the head's speed.
+      thread.execute(this::cycle);
+    }
   }
 
   public void look(Quaternion orientation) {

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Expected tile shares when the gaze is known only to a normal error. Each pair of errors is
+ * Expected tile shares when the gaze is known only to a normal error. The error is half as large in pitch as in yaw. It is
  * rounded to one of a few tables of 75 kB, made on first use and shared by every player in the
  * process.
  */
@@ -16,10 +16,7 @@ final class BlurredViewport {
   private static final int STEP_DEG = 5;
   private static final int YAWS = 360 / STEP_DEG;
   private static final int PITCHES = 180 / STEP_DEG + 1;
-  private static final double[] YAW_ERRORS_DEG = {
-    1, 3, 5, 7.5, 10, 13, 17, 22, 28, 36, 46, 60, 80, 110
-  };
-  private static final double[] PITCH_ERRORS_DEG = {1, 3.5, 6, 10, 15, 22};
+  private static final double[] ERRORS_DEG = {1, 3, 5, 7.5, 10, 13, 17, 22, 30, 40, 55};
 
   /** Half a step moves a corner of the view by 3 degrees. */
   private static final int ROLL_STEP_DEG = 6;
@@ -37,7 +34,7 @@ final class BlurredViewport {
   private final double[][][] sharp = new double[PITCHES][Grid.ROWS][YAWS];
 
   private final AtomicReferenceArray<ShareTable> tables =
-      new AtomicReferenceArray<>(YAW_ERRORS_DEG.length * PITCH_ERRORS_DEG.length);
+      new AtomicReferenceArray<>(ERRORS_DEG.length);
 
   private BlurredViewport(Lens lens) {
     this.lens = lens;
@@ -74,30 +71,23 @@ final class BlurredViewport {
   void add(
       double yawDeg,
       double pitchDeg,
-      double yawErrorDeg,
-      double pitchErrorDeg,
+      double errorDeg,
       double weight,
       float[] sum) {
-    int yawLevel = nearest(YAW_ERRORS_DEG, yawErrorDeg);
-    int pitchLevel = nearest(PITCH_ERRORS_DEG, pitchErrorDeg);
-    int index = yawLevel * PITCH_ERRORS_DEG.length + pitchLevel;
-    ShareTable table = tables.get(index);
+    int level = nearestLevel(errorDeg);
+    ShareTable table = tables.get(level);
     if (table == null) {
       // Threads that race here make equal tables.
-      table =
-          new ShareTable(
-              STEP_DEG,
-              pitch ->
-                  blurYaw(
-                      blurPitch(pitch, PITCH_ERRORS_DEG[pitchLevel]), YAW_ERRORS_DEG[yawLevel]));
-      tables.set(index, table);
+      double blurDeg = ERRORS_DEG[level];
+      table = new ShareTable(STEP_DEG, pitch -> blurYaw(blurPitch(pitch, blurDeg / 2), blurDeg));
+      tables.set(level, table);
     }
     table.add(yawDeg, pitchDeg, (float) weight, sum);
   }
 
-  private static int nearest(double[] levels, double value) {
+  private static int nearestLevel(double errorDeg) {
     int level = 0;
-    while (level + 1 < levels.length && value * 2 > levels[level] + levels[level + 1]) {
+    while (level + 1 < ERRORS_DEG.length && errorDeg * 2 > ERRORS_DEG[level] + ERRORS_DEG[level + 1]) {
       level++;
     }
     return level;

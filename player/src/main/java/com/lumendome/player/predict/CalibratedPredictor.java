@@ -25,9 +25,12 @@ public final class CalibratedPredictor implements Predictor {
   private static final int COARSE_MS = 250;
   private static final int COARSE_UNTIL_MS = 1_000;
 
-  private static final long MIN_REBID_US = 90_000;
+  // A forecast is replaced when it is off by the first after this long, or by the second at once.
+  private static final long MIN_REBID_US = 60_000;
+  private static final double SURPRISE_DEG = 5;
+  private static final double GREAT_SURPRISE_DEG = 15;
 
-  /** While the crowd turns, each moment without a turn is news too. */
+  /** While the crowd turns, each moment without a turn is lensChanged too. */
   private static final long SURGE_REBID_US = 150_000;
 
   /** A playhead that runs this far ahead of the clock has been moved by a seek. */
@@ -35,7 +38,7 @@ public final class CalibratedPredictor implements Predictor {
 
   private final HeadMotion head = new HeadMotion();
   private final Haunts haunts = new Haunts();
-  private final Outlook outlook = new Outlook();
+  private final Outlook outlook = new Outlook(haunts);
   private final Deferral deferral = new Deferral();
   private final float[] shares = new float[Grid.TILES];
 
@@ -44,13 +47,13 @@ public final class CalibratedPredictor implements Predictor {
   private long predictedPositionUs;
   private Drift predicted = new Drift(head);
   private BlurredViewport view = BlurredViewport.STANDARD;
-  private boolean news;
+  private boolean lensChanged;
 
   @Override
   @SuppressWarnings("ReferenceEquality") // a view that will do is kept
   public void lens(Lens lens) {
     BlurredViewport through = view.through(lens);
-    news |= through != view;
+    lensChanged |= through != view;
     view = through;
   }
 
@@ -63,7 +66,7 @@ public final class CalibratedPredictor implements Predictor {
     observedAtUs = nowUs;
     observedPositionUs = positionUs;
     head.observe(nowUs, pose);
-    news |= outlook.observe(positionUs, pose);
+    outlook.observe(positionUs, pose);
   }
 
   @Override
@@ -73,15 +76,15 @@ public final class CalibratedPredictor implements Predictor {
     double watchedS = Math.clamp((positionUs - predictedPositionUs) / 1e6, 0, 0.5);
     haunts.watched(segment, head.pose(), watchedS);
     predictedPositionUs = positionUs;
-    predicted = drift();
-    news = false;
+    predicted = new Drift(head);
+    lensChanged = false;
 
     Forecast forecast =
         new Forecast(
             positionUs,
             waitUs,
             predicted,
-            outlook.prospects(positionUs, head.pose()),
+            outlook.prospects(positionUs, predicted.end()),
             haunts,
             view);
     int endMs = Math.min((segment + 1 + SEGMENTS_AHEAD) * SEGMENT_MS, Playhead.MAX_POSITION_MS);
@@ -101,15 +104,10 @@ public final class CalibratedPredictor implements Predictor {
   /** A head that does as foretold needs no new bid, however fast it moves. */
   @Override
   public boolean stale(long sinceLastBidUs) {
-    return news
+    return lensChanged
         || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(observedPositionUs))
-        || (sinceLastBidUs >= MIN_REBID_US && predicted.belied(drift(), sinceLastBidUs / 1e6));
-  }
-
-  /** The last step of a turn that stopped dead still shows speed, which would overshoot. */
-  private Drift drift() {
-    Drift drift = new Drift(head);
-    return outlook.justStopped(observedPositionUs) ? drift.withoutYaw() : drift;
+        || predicted.surpriseDeg(new Drift(head), sinceLastBidUs / 1e6)
+ > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
   }
 
   @Override

@@ -8,7 +8,7 @@ import com.lumendome.media.Grid;
  */
 final class Deferral {
   /** Time enough to bid again and be served. */
-  private static final int SOON_MS = 300;
+  private static final int SOON_MS = 175;
 
   /** How much a tile's share may grow after that, and still be bid for now. */
   private static final float MAX_GROWTH = 2;

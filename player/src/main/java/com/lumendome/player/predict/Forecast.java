@@ -41,25 +41,21 @@ final class Forecast {
     Arrays.fill(shares, 0);
     double fromS = (waitUs + fromUs - positionUs) / 1e6;
     double untilS = (waitUs + untilUs - positionUs) / 1e6;
-    Gaze drifting = new Gaze(drift, fromS, untilS);
+    Gaze gaze = new Gaze(drift, fromS, untilS);
     double unturned = 1;
-    double lost = 0;
     for (Prospect open : prospects) {
       Prospect prospect = open.seenFrom(fromUs / Grid.SEGMENT_US * Grid.SEGMENT_US, unturned);
-      Gaze gaze = prospect.underWay() ? new Gaze(drift.withoutYaw(), fromS, untilS) : drifting;
-      double turned = addStages(prospect, gaze, fromUs, untilUs, shares);
-      unturned -= turned;
-      lost += turned * gaze.lost;
+      unturned -= addStages(prospect, gaze, fromUs, untilUs, shares);
     }
-    drifting.add(0, 0, unturned, shares);
-    haunts.add((int) (fromUs / Grid.SEGMENT_US), lost + unturned * drifting.lost, shares);
+    gaze.add(0, 0, 0, unturned, shares);
+    haunts.add((int) (fromUs / Grid.SEGMENT_US), gaze.lost, shares);
   }
 
   /** Adds each stage of a turn by the time that it is expected to last; returns their weight. */
   private double addStages(
       Prospect prospect, Gaze gaze, long fromUs, long untilUs, float[] shares) {
     double sizeDeg = Math.abs(prospect.turnDeg());
-    int stages = (int) Math.ceil(sizeDeg / STAGE_DEG);
+    int stages = Math.max(1, (int) Math.ceil(sizeDeg / STAGE_DEG));
     double stageDeg = sizeDeg / stages;
     double turned = timeBeyond(prospect, 0, fromUs, untilUs);
     double beyond = turned;
@@ -67,10 +63,10 @@ final class Forecast {
       double further = timeBeyond(prospect, (stage + 1) * stageDeg, fromUs, untilUs);
       double done = (stage + 0.5) / stages;
       double variance = stageDeg * stageDeg / 12 + Math.pow(done * prospect.scatterDeg(), 2);
-      gaze.add(done * prospect.turnDeg(), variance, beyond - further, shares);
+      gaze.add(done * prospect.turnDeg(), done * prospect.riseDeg(), variance, beyond - further, shares);
       beyond = further;
     }
-    gaze.add(prospect.turnDeg(), Math.pow(prospect.scatterDeg(), 2), beyond, shares);
+    gaze.add(prospect.turnDeg(), prospect.riseDeg(), Math.pow(prospect.scatterDeg(), 2), beyond, shares);
     return turned;
   }
 
@@ -88,7 +84,6 @@ final class Forecast {
     final double yawDeg;
     final double pitchDeg;
     final double yawVariance;
-    final double pitchErrorDeg;
     final double lost;
 
     Gaze(Drift drift, double fromS, double untilS) {
@@ -98,14 +93,13 @@ final class Forecast {
       yawDeg = drift.yawDeg(middleS);
       pitchDeg = drift.pitchDeg(middleS);
       yawVariance = errorDeg * errorDeg + sweptDeg * sweptDeg / 12;
-      pitchErrorDeg = errorDeg / 2;
       lost = drift.lost(middleS);
     }
 
-    void add(double turnDeg, double turnVariance, double weight, float[] shares) {
+    void add(double turnDeg, double riseDeg, double turnVariance, double weight, float[] shares) {
       if (weight > NEGLIGIBLE) {
         double errorDeg = Math.sqrt(yawVariance + turnVariance);
-        view.add(yawDeg + turnDeg, pitchDeg, errorDeg, pitchErrorDeg, weight * (1 - lost), shares);
+        view.add(yawDeg + turnDeg, pitchDeg + riseDeg, errorDeg, weight * (1 - lost), shares);
       }
     }
   }

@@ -5,6 +5,7 @@ import static com.lumendome.media.Grid.TILES;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Viewport;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,17 @@ final class Haunts {
   /** The part of its time that even a viewer like the crowd spends looking anywhere. */
   private static final double STRAYING = 0.1;
 
+  private static final int MAX_PITCH_DEG = 85;
+  private static final int PITCH_STEP_DEG = 5;
+
+  /** What a view scores if a fifth of the crowd had just that view. */
+  private static final double MIN_FIT = 0.45;
+
   private static final float[] HORIZON = new float[TILES];
 
   static {
     for (int yawDeg = 0; yawDeg < 360; yawDeg += 30) {
-      BlurredViewport.STANDARD.add(yawDeg, 0, 30, 15, 30.0 / 360, HORIZON);
+      BlurredViewport.STANDARD.add(yawDeg, 0, 30, 30.0 / 360, HORIZON);
     }
   }
 
@@ -54,6 +61,28 @@ final class Haunts {
     }
     trust.weigh(
         Math.pow(STRAYING + (1 - STRAYING) * crowdFit / horizonFit, OUTCOMES_PER_S * seconds));
+  }
+
+  /**
+   * The pitch at which the crowd looked at this yaw: that of the view which is most like its
+   * shares. Empty if the segment's map is not here, or few looked that way.
+   */
+  OptionalDouble pitchDeg(int segment, double yawDeg) {
+    float[] crowd = crowd(segment);
+    OptionalDouble best = OptionalDouble.empty();
+    double bestFit = 0;
+    for (int pitchDeg = -MAX_PITCH_DEG; crowd != null && pitchDeg <= MAX_PITCH_DEG; pitchDeg += PITCH_STEP_DEG) {
+      Viewport.STANDARD.shares(yawDeg, pitchDeg, view);
+      double fit = 0;
+      for (int tile = 0; tile < TILES; tile++) {
+        fit += Math.sqrt(view[tile] * crowd[tile]);
+      }
+      if (fit > bestFit) {
+        bestFit = fit;
+        best = OptionalDouble.of(pitchDeg);
+      }
+    }
+    return bestFit >= MIN_FIT ? best : OptionalDouble.empty();
   }
 
   /** Adds shares that come to {@code weight} in all. */

@@ -11,11 +11,21 @@ final class HeadMotion {
   /** A longer step is a loss of tracking, which says nothing of the speed now. */
   private static final long MAX_STEP_US = 300_000;
 
+  /** Added to both speeds of a ratio, or a still head's noise would pass for growth. */
+  private static final double NOISE_SPEED = 5;
+
+  // A turn ends under either: this speed, or this part of its top speed.
+  private static final double REST_SPEED = 15;
+  private static final double REST_PART = 0.15;
+
   private Pose pose = Pose.FRONT;
   private Pose stepPose = Pose.FRONT;
   private long stepUs = Long.MIN_VALUE / 2;
   private double yawSpeed;
   private double pitchSpeed;
+  private double growthPerS;
+  private double turnedDeg;
+  private double topSpeed = REST_SPEED;
 
   void observe(long nowUs, Pose latest) {
     pose = latest;
@@ -24,12 +34,24 @@ final class HeadMotion {
       return;
     }
     double seconds = sinceUs / 1e6;
+    double lastYawSpeed = yawSpeed;
+    double lastPitchSpeed = pitchSpeed;
+    double lastSpeed = speed();
     yawSpeed = Pose.wrapDeg(latest.yawDeg() - stepPose.yawDeg()) / seconds;
     pitchSpeed = (latest.pitchDeg() - stepPose.pitchDeg()) / seconds;
     if (sinceUs > MAX_STEP_US || speed() > Turn.MAX_DEG_PER_S) {
       yawSpeed = 0;
       pitchSpeed = 0;
     }
+    double speed = speed();
+    growthPerS = Math.log((speed + NOISE_SPEED) / (lastSpeed + NOISE_SPEED)) / seconds;
+    boolean reversed = lastYawSpeed * yawSpeed + lastPitchSpeed * pitchSpeed < 0;
+    if (reversed || speed < Math.max(REST_SPEED, REST_PART * topSpeed)) {
+      turnedDeg = 0;
+      topSpeed = REST_SPEED;
+    }
+    turnedDeg += speed * seconds;
+    topSpeed = Math.max(topSpeed, speed);
     stepPose = latest;
     stepUs = nowUs;
   }
@@ -44,6 +66,16 @@ final class HeadMotion {
 
   double pitchSpeed() {
     return pitchSpeed;
+  }
+
+  /** How fast the logarithm of the speed rises. */
+  double growthPerS() {
+    return growthPerS;
+  }
+
+  /** How far the turn under way has come, in seconds at its top speed. */
+  double turnedS() {
+    return turnedDeg / topSpeed;
   }
 
   double speed() {

@@ -1,16 +1,19 @@
 package com.lumendome.player.predict;
 
+import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Surge;
 import com.lumendome.media.Turn;
 import com.lumendome.media.TurnFinder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The large turns that lie ahead of one viewer: the crowd's surges, as far as the viewer has been
- * joining them, and the rest of the turn that it is making. All times are media times.
+ * The crowd's surges that lie ahead of one viewer, as far as the viewer has been joining them. All
+ * times are media times.
  */
 final class Outlook {
   /** Many more than a few seconds of maps can hold. Past it, new surges are ignored. */
@@ -34,21 +37,32 @@ final class Outlook {
   /** Even if every earlier viewer turned, the next may not. */
   private static final double MAX_SHARE = 0.95;
 
-  /** A turn that goes this far past its expected end is left to the drift. */
-  private static final double OVERSHOOT_DEG = 10;
+  /** A map counts only the turns that were alike, which leaves out about one in six. */
+  private static final double ALL_PER_ALIKE = 1.2;
 
-  /** As long as the head's measured speed may lag. */
-  private static final long STOPPING_US = 50_000;
+  /** A map's turns leave out their slow ends. */
+  private static final double WHOLE_PER_FAST = 1.05;
+
+  /** A turn is timed as if made at top speed throughout, and shows this long before that start. */
+  private static final long FORESEEN_US = 140_000;
+
+  /** This long after a surge's last turn starts, heads are at its place. */
+  private static final long ARRIVED_US = 900_000;
 
   /** The surges that the viewer has yet to join or miss. */
   private final List<Surge> pending = new ArrayList<>();
 
+  /** Of pending surges, once found. */
+  private final Map<Surge, Double> pitchesDeg = new HashMap<>();
+
   private final Trust trust = new Trust(FIRST_TRUST);
   private final TurnFinder finder = new TurnFinder();
-  private final Habits habits = new Habits();
+  private final Haunts haunts;
   private @Nullable Turn lastTurn;
-  private boolean inFastTurn;
-  private long stoppedUs = Long.MIN_VALUE / 2;
+
+  Outlook(Haunts haunts) {
+    this.haunts = haunts;
+  }
 
   /** The maps of neighboring segments may each report the same surge. */
   void expect(Surge surge) {
@@ -65,26 +79,16 @@ final class Outlook {
     lastTurn = null;
   }
 
-  /** Returns whether a fast turn has just started or ended. */
-  boolean observe(long positionUs, Pose pose) {
+  void observe(long positionUs, Pose pose) {
     Turn ended = finder.add(positionUs, pose.yawDeg());
     if (ended != null && ended.large()) {
       pending.removeIf(surge -> settledBy(ended, surge));
-      habits.turned(ended);
       lastTurn = ended;
-      stoppedUs = ended.fast() ? positionUs : stoppedUs;
     }
     Turn turn = finder.current();
     if (turn == null && !pending.isEmpty()) {
       pending.removeIf(surge -> missed(surge, positionUs));
     }
-    boolean wasInFastTurn = inFastTurn;
-    inFastTurn = turn != null && turn.fast();
-    return inFastTurn != wasInFastTurn;
-  }
-
-  boolean justStopped(long positionUs) {
-    return positionUs >= stoppedUs && positionUs - stoppedUs < STOPPING_US;
   }
 
   /** Whether a surge has begun that the viewer may yet join. */
@@ -92,57 +96,47 @@ final class Outlook {
     return !pending.isEmpty() && pending.stream().anyMatch(s -> s.startUs() < positionUs);
   }
 
-  /** The turns that may happen from now on. Their chances add up to 1 or less. */
-  List<Prospect> prospects(long positionUs, Pose pose) {
+  /** The turns that a head may make from its next rest. Their chances add up to 1 or less. */
+  List<Prospect> prospects(long positionUs, Pose rest) {
     Turn turn = finder.current();
-    Prospect rest = turn == null ? null : restOf(turn, positionUs);
-    if (rest != null) {
-      return List.of(rest);
+    if (turn != null && turn.fast()) {
+      return List.of();
     }
+    long seenUs = positionUs + FORESEEN_US;
     List<Prospect> prospects = new ArrayList<>();
     double left = 1;
     for (Surge surge : pending) {
       long fromUs = surge.startUs() - SLACK_US;
       long untilUs = surge.endUs() + SLACK_US;
-      double chance = share(surge) * trust.chance();
+      double chance = Math.min(MAX_SHARE, ALL_PER_ALIKE * surge.share() * trust.chance());
       // Bayes' rule: the viewer has not turned in the part that is past.
-      double past = Math.clamp((double) (positionUs - fromUs) / (untilUs - fromUs), 0, 1);
+      double past = Math.clamp((double) (seenUs - fromUs) / (untilUs - fromUs), 0, 1);
       double ahead = left * chance * (1 - past) / (1 - chance * past);
       if (ahead > 0 && surge.isRush(trust.chance())) {
         left -= ahead;
         prospects.add(
             new Prospect(
                 ahead,
-                Math.max(fromUs, positionUs),
+                Math.max(fromUs, seenUs),
                 untilUs,
-                surge.turnFromDeg(pose.yawDeg()),
+                WHOLE_PER_FAST * surge.turnFromDeg(rest.yawDeg()),
+                riseDeg(surge, rest),
                 surge.scatterDeg(),
-                surge.speedDegPerS(),
-                false));
+                surge.speedDegPerS()));
       }
     }
     return prospects;
   }
 
-  /** The rest of a turn under way, if a surge or a habit says how far it goes. */
-  private @Nullable Prospect restOf(Turn turn, long positionUs) {
-    double sizeDeg = turn.fast() ? habits.sizeDeg(turn) : 0;
-    double scatterDeg = Habits.SCATTER_PART * sizeDeg;
-    double speed = turn.speedDegPerS();
-    for (Surge surge : pending) {
-      if (joins(turn, surge) && trust.chance() > 0.5) {
-        sizeDeg = Math.abs(surge.turnFromDeg(turn.fromYawDeg()));
-        scatterDeg = surge.scatterDeg();
-        speed = Math.max(speed, surge.speedDegPerS());
-      }
+  /** A surge says nothing of pitch, but the shares of the segment after it do. */
+  private double riseDeg(Surge surge, Pose from) {
+    int segment = (int) ((surge.endUs() + ARRIVED_US) / Grid.SEGMENT_US);
+    double yawDeg = surge.fromYawDeg() + surge.turnDeg();
+    if (!pitchesDeg.containsKey(surge)) {
+      pitchesDeg.keySet().retainAll(pending);
+      haunts.pitchDeg(segment, yawDeg).ifPresent(pitchDeg -> pitchesDeg.put(surge, pitchDeg));
     }
-    double leftDeg = sizeDeg - Math.abs(turn.sizeDeg());
-    if (sizeDeg == 0 || leftDeg < -scatterDeg - OVERSHOOT_DEG) {
-      return null;
-    }
-    // A turn that is still going has some way left, even if it was expected to be over.
-    double restDeg = Math.copySign(Math.max(leftDeg, 1 + scatterDeg / 2), turn.sizeDeg());
-    return new Prospect(1, positionUs, positionUs, restDeg, scatterDeg, speed, true);
+    return pitchesDeg.getOrDefault(surge, from.pitchDeg()) - from.pitchDeg();
   }
 
   private boolean settledBy(Turn turn, Surge surge) {

@@ -1,20 +1,20 @@
 package com.lumendome.player.predict;
 
 /**
- * A turn that the viewer may make, or is making.
+ * A turn that the viewer may make.
  *
  * @param chance that it starts between {@code fromUs} and {@code untilUs}, at any moment alike
- * @param turnDeg what is left of it, positive to the right
- * @param underWay it has started, so the head's speed is its doing
+ * @param turnDeg positive to the right
+ * @param riseDeg positive up
  */
 record Prospect(
     double chance,
     long fromUs,
     long untilUs,
     double turnDeg,
+    double riseDeg,
     double scatterDeg,
-    double speedDegPerS,
-    boolean underWay) {
+    double speedDegPerS) {
 
   /** The power to which the odds of a turn are raised, for the segments after it. */
   private static final double COMMITMENT = 4;
@@ -31,7 +31,7 @@ record Prospect(
     double power = (fromUs + untilUs) / 2 + LAG_US > segmentStartUs ? 1 : COMMITMENT;
     double yes = Math.pow(chance, power);
     double committed = Math.min(left, yes / (yes + Math.pow(1 - chance, power)));
-    return new Prospect(committed, fromUs, untilUs, turnDeg, scatterDeg, speedDegPerS, underWay);
+    return new Prospect(committed, fromUs, untilUs, turnDeg, riseDeg, scatterDeg, speedDegPerS);
   }
 
   /** The chance that the head has turned at least this far by a moment. */

@@ -16,6 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CalibratedPredictorTest {
@@ -128,16 +129,46 @@ class CalibratedPredictorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 700})
-  void learnsHowFarThisViewersFastTurnsGo(int turnMs) {
-    for (int second = 1; second <= 4; second++) {
-      moveUntil(second * 1_000L, 0);
-      moveUntil(second * 1_000L + turnMs, 250);
+  @CsvSource({"60, 600", "120, 800", "-170, 1200"})
+  void knowsWhereATurnEndsOnceItHasPassedItsTopSpeed(double turnDeg, int turnMs) {
+    for (int ms = 0; ms <= 0.6 * turnMs; ms += 30) {
+      double done = (double) ms / turnMs;
+      observe(ms, turnDeg * (done - Math.sin(2 * Math.PI * done) / (2 * Math.PI)), 0);
     }
-    moveUntil(5_900, 0);
-    double endDeg = yawDeg - turnMs / 4.0;
-    moveUntil(5_960, -250);
-    assertThat(shareNear(endDeg, 7_500)).isGreaterThan(0.8);
+    double[] middle = middle(2_500);
+    assertThat(Pose.wrapDeg(middle[0] - turnDeg)).isCloseTo(0, within(15.0));
+  }
+
+  @Test
+  void takesASurgesPitchFromWhereTheCrowdLooksAfterIt() {
+    announce(2, 120);
+    float[] shares = new float[Grid.TILES];
+    Viewport.STANDARD.addShares(120, 40, 0.7f, shares);
+    Viewport.STANDARD.addShares(0, 0, 0.3f, shares);
+    moveUntil(1_500, 0);
+    assertThat(middle(3_500)[1]).isCloseTo(0, within(2.0));
+    predictor.crowdMap(3, new CrowdMap(shares, List.of()).encode(3));
+    assertThat(middle(3_500)[1]).isCloseTo(40, within(6.0));
+  }
+
+  /** The yaw and pitch of the middle of what is bid for a moment. */
+  private double[] middle(long atMs) {
+    Window window = bid().stream().filter(w -> w.endMs() > atMs).findFirst().orElseThrow();
+    double right = 0;
+    double ahead = 0;
+    double up = 0;
+    for (int tile = 0; tile < Grid.TILES; tile++) {
+      double yaw = Math.toRadians(tile % Grid.COLUMNS * 30 - 165);
+      int row = tile / Grid.COLUMNS;
+      double pitch = Math.toRadians(75 - row * 30);
+      right += window.share(tile) * Math.cos(pitch) * Math.sin(yaw);
+      ahead += window.share(tile) * Math.cos(pitch) * Math.cos(yaw);
+      up += window.share(tile) * Math.sin(pitch);
+    }
+    return new double[] {
+      Math.toDegrees(Math.atan2(right, ahead)),
+      Math.toDegrees(Math.atan2(up, Math.hypot(right, ahead)))
+    };
   }
 
   @Test
