@@ -11,7 +11,7 @@ import com.lumendome.protocol.ViewerMessage.Bid;
  */
 final class Appraiser {
   /** A lot is due this part of its sending time early, or it would finish late on a slow link. */
-  private static final double HEAD_START = 0.75;
+  private static final double HEAD_START = 0.6;
 
   /**
    * Who still wants tiles of the segment on screen has turned, and is having a bad second: 1.3x.
@@ -86,7 +86,7 @@ final class Appraiser {
     double rate = Math.max(0, linkRate - ladder.baseBytes());
     long leadUs = lot.startUs() - fromUs;
     if (!lot.bought) {
-      lot.reserveStep = curve.lowestStepWithin(OwnLink.steadyBytes(rate));
+      lot.reserveStep = curve.lowestStepWithin(rate);
     }
     int timelyStep = curve.lowestStepWithin(OwnLink.timelyBytes(rate, leadUs));
     lot.floorStep = Math.max(floor, Math.max(lot.reserveStep, timelyStep));

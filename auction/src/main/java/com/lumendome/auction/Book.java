@@ -1,6 +1,7 @@
 package com.lumendome.auction;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.Pose;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ final class Book {
   /** Longer than a slow link needs for the tile under way. */
   private static final long STUCK_US = 200_000;
 
+  private static final double TURNING_DEG_PER_US = 50e-6;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   final Bidder bidder;
@@ -32,7 +35,11 @@ final class Book {
   /** It is still offered tiles, but its demand does not count in the price until it takes one. */
   boolean stuck;
 
+  /** From 0 for a still head to 1 for one that is turning, and whose bid will soon be outdated. */
+  double unrest;
+
   private @Nullable Bid bid;
+  private long bidAtUs;
   private int epoch;
   private long reviewAtUs;
   private long refusingSinceUs = NEVER;
@@ -63,6 +70,10 @@ final class Book {
     }
     if (latest.playhead().epoch() != epoch) { // it has sought
       withdraw(desk.appraiser());
+    }
+    if (latest != bid) {
+      unrest = bid == null ? 0 : unrest(bid.pose(), latest.pose(), nowUs - bidAtUs);
+      bidAtUs = nowUs;
     }
     bid = latest;
     epoch = latest.playhead().epoch();
@@ -114,6 +125,13 @@ final class Book {
     for (Lot lot : lots) {
       retire(lot, appraiser);
     }
+  }
+
+  private static double unrest(Pose before, Pose now, long betweenUs) {
+    double movedDeg =
+        Math.abs(Pose.wrapDeg(now.yawDeg() - before.yawDeg()))
+            + Math.abs(now.pitchDeg() - before.pitchDeg());
+    return Math.min(1, movedDeg / (TURNING_DEG_PER_US * Math.max(1, betweenUs)));
   }
 
   private void list(Lot lot, Bid latest, Desk desk, long fromUs, long nowUs) {

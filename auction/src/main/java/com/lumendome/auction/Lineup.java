@@ -10,8 +10,16 @@ final class Lineup {
   /** Nothing is sent earlier than this before its segment starts. */
   private static final long MAX_LEAD_US = 1_400_000;
 
+  /**
+   * A turning head lets still ones go first, as if it were due up to this much later, so that it
+   * buys on a fresher bid. It gives up at most the slack that it has beyond {@link #KEPT_SLACK_US}.
+   */
+  private static final long MAX_YIELD_US = 300_000;
+
+  private static final long KEPT_SLACK_US = 100_000;
+
   private static final long RANK_US = 4_000;
-  private static final int RANKS = Price.STEPS + (int) (MAX_LEAD_US / RANK_US) + 1;
+  private static final int RANKS = Price.STEPS + (int) ((MAX_LEAD_US + MAX_YIELD_US) / RANK_US) + 1;
 
   /** The rank of the lots that are not sold in this tick. */
   private static final int UNSOLD = RANKS;
@@ -22,7 +30,8 @@ final class Lineup {
   private static final int TOP_STEP = 2;
   private static final int MARGIN_STEPS = 3;
   private static final int RESERVE_STEP = 4;
-  private static final int TERMS = 5;
+  private static final int YIELD_US = 5;
+  private static final int TERMS = 6;
 
   private final int[] starts = new int[UNSOLD + 2];
   private Lot[] lots = new Lot[0];
@@ -51,6 +60,7 @@ final class Lineup {
     // A share of the lots buys one step below the price.
     terms[at + MARGIN_STEPS] = lot.served ? Lot.REOPEN_STEPS : -1;
     terms[at + RESERVE_STEP] = lot.reserveStep;
+    terms[at + YIELD_US] = (long) (lot.book.unrest * MAX_YIELD_US);
   }
 
   void remove(Lot lot) {
@@ -102,7 +112,8 @@ final class Lineup {
         || OwnLink.canWait((int) terms[at + RESERVE_STEP], price, slackUs)) {
       return UNSOLD;
     }
-    return leadUs <= 0 ? Math.max(0, Price.STEPS - top) : Price.STEPS + (int) (slackUs / RANK_US);
+    long turnUs = slackUs + Math.clamp(slackUs - KEPT_SLACK_US, 0, terms[at + YIELD_US]);
+    return leadUs <= 0 ? Math.max(0, Price.STEPS - top) : Price.STEPS + (int) (turnUs / RANK_US);
   }
 
   private void grow() {

@@ -4,24 +4,16 @@ import com.lumendome.media.Grid;
 
 /** What a viewer's own link allows, whatever the site could send. All rates are bytes a second. */
 final class OwnLink {
-  /** Of what the base layer leaves. The rest is for turns. */
-  private static final double STEADY_SHARE = 0.9;
-
   /** Earlier lots take some of the time until a segment starts. */
   private static final double LEAD_SHARE = 0.8;
 
   /** A view is better filled at a low level within this than sharply, and half of it late. */
-  private static final double LATE_SHARE = 0.125;
+  private static final double LATE_SHARE = 0.14;
 
   /** Room for a turn to go first, and for the next bid to ask for more. */
-  private static final long SPARE_US = 250_000;
+  private static final long SPARE_US = 200_000;
 
   private OwnLink() {}
-
-  /** The most that a segment may cost if the next ones are to cost as much. */
-  static double steadyBytes(double rate) {
-    return rate * STEADY_SHARE;
-  }
 
   /**
    * The most that can still be of use to a segment, if it starts so soon (or started: negative).

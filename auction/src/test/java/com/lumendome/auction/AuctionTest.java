@@ -61,6 +61,19 @@ class AuctionTest {
   }
 
   @Test
+  void aTurningHeadIsSoldItsNextSegmentAfterStillOnes() {
+    Viewer turning = site.join("ann", _ -> view(24, 12, 1));
+    Viewer still = site.join("bob", _ -> view(24, 12, 1));
+    turning.degPerBid = 30;
+    fill();
+    site.run(4_500);
+    assertThat(still.level(4, 30)).isPositive();
+    assertThat(turning.level(4, 30)).isZero();
+    site.run(500);
+    assertThat(turning.level(4, 30)).isPositive();
+  }
+
+  @Test
   void aSlowLinkIsSoldNoMoreThanItCarries() {
     Viewer slow = site.join("ann", _ -> view(24, 12, 1));
     slow.linkBytesPerSecond = BASE + 300_000;

@@ -73,6 +73,8 @@ class FakeSite implements BareMarket {
     IntFunction<float[]> sharesByBid;
     double linkBytesPerSecond = 1e8;
     int maxLevel = Grid.TOP_LEVEL;
+    double degPerBid;
+    double yawDeg;
     long bytes;
     long lateBytes;
     private Bid bid;
@@ -84,6 +86,7 @@ class FakeSite implements BareMarket {
 
     void rebid() {
       int number = (int) (nowUs / 250_000) + 1;
+      yawDeg += degPerBid;
       int positionMs = (int) Math.max(0, reachUs() / 1_000);
       List<Window> windows =
           IntStream.range(0, 2)
@@ -91,7 +94,14 @@ class FakeSite implements BareMarket {
               .toList();
       Playhead playhead = new Playhead(0, positionMs, 0, positionMs / 1_000);
       bid =
-          new Bid(number, false, playhead, new LinkReport(0, 0, 0), maxLevel, Pose.FRONT, windows);
+          new Bid(
+              number,
+              false,
+              playhead,
+              new LinkReport(0, 0, 0),
+              maxLevel,
+              new Pose(yawDeg, 0),
+              windows);
     }
 
     @Override

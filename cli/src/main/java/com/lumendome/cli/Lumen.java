@@ -1,8 +1,8 @@
 package com.lumendome.cli;
 
 import com.lumendome.check.BadRecordException;
-import com.lumendome.media.BadInputException;
 import com.lumendome.lab.policy.PolicyException;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;
@@ -124,6 +124,10 @@ public final class Lumen {
     if (System.getenv("LUMEN_DEBUG") != null) {
       e.printStackTrace(command.getErr());
     }
-    return e instanceof BadInputException || e instanceof BadRecordException || e instanceof PolicyException ? BAD_INPUT : FAILED;
+    return e instanceof BadInputException
+            || e instanceof BadRecordException
+            || e instanceof PolicyException
+        ? BAD_INPUT
+        : FAILED;
   }
 }

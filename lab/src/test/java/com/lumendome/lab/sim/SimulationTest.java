@@ -68,11 +68,13 @@ class SimulationTest {
 
   @Test
   void historyReachesThePlayersAndTheOracleBeatsBoth() {
-    Quality blind = new Story(30).viewers(20, "A").simulation().measure().quality();
-    Quality told = new Story(30).viewers(20, "A").history(20).simulation().measure().quality();
-    Quality oracle =
-        new Story(30).viewers(20, "A").policy(new OraclePolicy()).simulation().measure().quality();
+    // 12.5 Mbps a viewer. On a full site of so few, history's gain is within the noise.
+    Story story = new Story(30).viewers(20, "A").admitting(50);
+    Quality blind = story.simulation().measure().quality();
+    Quality told = story.history(20).simulation().measure().quality();
+    Quality oracle = story.policy(new OraclePolicy()).simulation().measure().quality();
 
+    assertThat(told.view().turnDb()).isGreaterThan(blind.view().turnDb());
     assertThat(told.view().worst5Db()).isGreaterThan(blind.view().worst5Db() + 0.1);
     assertThat(oracle.view().turnDb()).isGreaterThan(told.view().turnDb());
     assertThat(oracle.view().meanDb()).isGreaterThan(told.view().meanDb());

@@ -8,9 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Expected tile shares when the gaze is known only to a normal error. The error is half as large in pitch as in yaw. It is
- * rounded to one of a few tables of 75 kB, made on first use and shared by every player in the
- * process.
+ * Expected tile shares when the gaze is known only to a normal error. The error is half as large in
+ * pitch as in yaw. It is rounded to one of a few tables of 75 kB, made on first use and shared by
+ * every player in the process.
  */
 final class BlurredViewport {
   private static final int STEP_DEG = 5;
@@ -68,12 +68,7 @@ final class BlurredViewport {
   }
 
   /** Adds {@code weight} times each tile's expected share to {@code sum}. */
-  void add(
-      double yawDeg,
-      double pitchDeg,
-      double errorDeg,
-      double weight,
-      float[] sum) {
+  void add(double yawDeg, double pitchDeg, double errorDeg, double weight, float[] sum) {
     int level = nearestLevel(errorDeg);
     ShareTable table = tables.get(level);
     if (table == null) {
@@ -87,7 +82,8 @@ final class BlurredViewport {
 
   private static int nearestLevel(double errorDeg) {
     int level = 0;
-    while (level + 1 < ERRORS_DEG.length && errorDeg * 2 > ERRORS_DEG[level] + ERRORS_DEG[level + 1]) {
+    while (level + 1 < ERRORS_DEG.length
+        && errorDeg * 2 > ERRORS_DEG[level] + ERRORS_DEG[level + 1]) {
       level++;
     }
     return level;

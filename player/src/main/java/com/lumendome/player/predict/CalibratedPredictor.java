@@ -107,7 +107,7 @@ public final class CalibratedPredictor implements Predictor {
     return lensChanged
         || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(observedPositionUs))
         || predicted.surpriseDeg(new Drift(head), sinceLastBidUs / 1e6)
- > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
+            > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
   }
 
   @Override

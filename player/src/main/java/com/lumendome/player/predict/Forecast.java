@@ -63,10 +63,12 @@ final class Forecast {
       double further = timeBeyond(prospect, (stage + 1) * stageDeg, fromUs, untilUs);
       double done = (stage + 0.5) / stages;
       double variance = stageDeg * stageDeg / 12 + Math.pow(done * prospect.scatterDeg(), 2);
-      gaze.add(done * prospect.turnDeg(), done * prospect.riseDeg(), variance, beyond - further, shares);
+      gaze.add(
+          done * prospect.turnDeg(), done * prospect.riseDeg(), variance, beyond - further, shares);
       beyond = further;
     }
-    gaze.add(prospect.turnDeg(), prospect.riseDeg(), Math.pow(prospect.scatterDeg(), 2), beyond, shares);
+    gaze.add(
+        prospect.turnDeg(), prospect.riseDeg(), Math.pow(prospect.scatterDeg(), 2), beyond, shares);
     return turned;
   }
 

@@ -71,7 +71,9 @@ final class Haunts {
     float[] crowd = crowd(segment);
     OptionalDouble best = OptionalDouble.empty();
     double bestFit = 0;
-    for (int pitchDeg = -MAX_PITCH_DEG; crowd != null && pitchDeg <= MAX_PITCH_DEG; pitchDeg += PITCH_STEP_DEG) {
+    for (int pitchDeg = -MAX_PITCH_DEG;
+        crowd != null && pitchDeg <= MAX_PITCH_DEG;
+        pitchDeg += PITCH_STEP_DEG) {
       Viewport.STANDARD.shares(yawDeg, pitchDeg, view);
       double fit = 0;
       for (int tile = 0; tile < TILES; tile++) {
