@@ -23,6 +23,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Peer links](peer-links.md) | Drop a stuck connection and dial again, without waiting for TCP |
 | [Trace store engine](trace-store-engine.md) | RocksDB with our own replication, not a replicated store |
 | [Trace replication](trace-replication.md) | A stream for each start of a store, for forwarding and repair alike |
+| [Final delete](final-delete.md) | A store votes only when caught up or proved intact; groups are noted in the stores; a purge rewrites the files |
 | [Edge cache](edge-cache.md) | Cache single tiles, off the heap, and fetch whole packs only for a crowd |
 | [Edge JVM](edge-jvm.md) | The edge's threads, collector and warm-up |
 | [Node start-up](node-start-up.md) | The quick compiler alone for a small edge, and no AOT cache |

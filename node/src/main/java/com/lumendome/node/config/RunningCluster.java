@@ -53,7 +53,7 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
               settings,
               edited.origins().stream().map(this::member).toList(),
               groups("registrar_groups", ClusterFile::registrarGroups, ClusterFile::registrarIds),
-              groups("trace_groups", ClusterFile::traceGroups, ClusterFile::traceIds),
+              traceGroups(),
               edited.sites().stream()
                   .map(site -> site.id().equals(id) ? own(site) : site)
                   .toList());
@@ -77,6 +77,14 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
               running.member(id).role() == Role.ORIGIN
                   ? keep("s3", file -> file.settings().store().s3())
                   : edited.settings().store().s3()));
+    }
+
+    /** Origins and registrars have nothing that rests on them. */
+    private List<List<Member>> traceGroups() {
+      Role role = running.member(id).role();
+      return role == Role.ORIGIN || role == Role.REGISTRAR
+          ? edited.traceGroups()
+          : groups("trace_groups", ClusterFile::traceGroups, ClusterFile::traceIds);
     }
 
     private List<List<Member>> groups(

@@ -14,6 +14,8 @@ import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,9 +40,10 @@ class GroupChangesTest {
 
   @Test
   void aNewGroupSavesNothingUntilItHasTheDeletesOfTwoOldStores() {
+    restart(NEW_ON_TOP, "c");
     group.cut.addAll(List.of("a>c", "b>c"));
     assertThat(group.await(group.saveAt("a", delete("ann")))).isEqualTo(SAVED);
-    restart(NEW_ON_TOP, "d", "e", "f", "c");
+    restart(NEW_ON_TOP, "d", "e", "f");
     assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(RETRY);
     assertThat(group.health("d").obstacle()).contains("the deletes of a,b,c");
 
@@ -48,6 +51,16 @@ class GroupChangesTest {
     restart(NEW_ON_TOP, "a");
     assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
     assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aDeleteWithAnOlderFileFailsFromTheMomentThatANewGroupSaves() {
+    group.lose =
+        (to, message) -> ABC.contains(to) && TraceCodec.decode(message) instanceof TombstoneReply;
+    group.regroup(Group.TWO);
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(SAVED);
+    assertThat(deleteAsTheCommandDoes(Group.ONE, "ann")).isFalse();
+    assertThat(deleteAsTheCommandDoes(Group.TWO, "ann")).isTrue();
   }
 
   @Test
@@ -131,9 +144,14 @@ class GroupChangesTest {
       newest = step % 30 == 10 ? any(files) : newest;
       List<List<String>> file = group.random.nextInt(8) == 0 ? any(files) : newest;
       String store = any(any(file));
-      String viewer = "v" + group.random.nextInt(30);
-      group.cut.clear();
-      group.cut.add(any(all) + ">" + any(all));
+      // Chunks aim at the last delete, which is the least likely to have reached everybody.
+      String viewer = "v" + tried.size();
+      if (step % 6 == 0) {
+        String alone = any(all);
+        group.cut.clear();
+        (DEF.contains(alone) ? DEF : List.of("a", "b", "c", "g"))
+            .forEach(peer -> group.cut.add(peer + ">" + alone));
+      }
       switch (group.random.nextInt(6)) {
         case 0, 1 -> group.restart(store, file);
         case 2 -> {
@@ -150,6 +168,7 @@ class GroupChangesTest {
           }
         }
         default -> {
+          viewer = "v" + (tried.size() - group.random.nextInt(2));
           Entry.Chunk chunk = Chunks.of(viewer, step);
           if (group.stores.containsKey(store) && group.await(group.saveAt(store, chunk)) == SAVED) {
             assertThat(deleted).doesNotContain(viewer);
