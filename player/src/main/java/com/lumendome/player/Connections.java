@@ -154,10 +154,6 @@ final class Connections {
     standby = connection.equals(standby) ? null : standby;
   }
 
-  void closeAttempts(Predicate<SiteConnection> unwanted) {
-    attempts.stream().filter(unwanted).toList().forEach(this::close);
-  }
-
   void closeAll() {
     all().forEach(this::close);
   }

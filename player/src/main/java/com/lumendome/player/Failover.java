@@ -48,7 +48,7 @@ final class Failover {
   }
 
   /** Returns why the player must stop for good, if it must. */
-  @Nullable PlayerException tick(long nowUs) {
+  @Nullable PlayerException tick(long inHandUs, long nowUs) {
     for (var late = search.overdue(nowUs); late != null; late = search.overdue(nowUs)) {
       failed(late, late.state == State.OPENING ? "no answer" : "no video", nowUs);
     }
@@ -60,7 +60,7 @@ final class Failover {
       verdict = objections.verdict(isWelcome(nowUs), book.size(), nowUs);
     }
     if (verdict == null) {
-      standby.tick(policy.tick(nowUs), nowUs);
+      standby.tick(policy.tick(inHandUs, nowUs), nowUs);
       search.tick(nowUs);
       servedAtUs = motiveIsLoss() ? Math.min(servedAtUs, nowUs) : nowUs;
       lastFailure = motiveIsLoss() ? lastFailure : null;
@@ -146,7 +146,7 @@ final class Failover {
   boolean delivered(SiteConnection connection, long nowUs) {
     connection.delivered = true;
     if (connection.state == State.PLAYING) {
-      search.end();
+      search.end(connection, nowUs);
       return false;
     }
     if (policy.motive() == Motive.DRAINED && connection.askedToLeave()) {
@@ -166,7 +166,7 @@ final class Failover {
     policy.moved(connection, nowUs);
     standby.moved(nowUs);
     if (connection.delivered) {
-      search.end();
+      search.end(connection, nowUs);
     }
   }
 
@@ -174,7 +174,7 @@ final class Failover {
     switch (goodbye.reason()) {
       case FULL -> {
         if (connections.attempts().contains(connection)) {
-          search.refused(connection, nowUs);
+          search.refused(connection);
         }
         book.refused(connection.address, nowUs);
         drop(connection, goodbye.cause(), nowUs);

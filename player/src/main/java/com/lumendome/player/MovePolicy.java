@@ -17,6 +17,12 @@ final class MovePolicy {
 
   static final long STARVED_US = 700_000;
 
+  /** With less base layer than this in hand, a site that sends none is given up. */
+  static final long LOW_BUFFER_US = 2_000_000;
+
+  /** With less, there is time to reach another site, but not to ask first whose fault it is. */
+  static final long STALL_NEAR_US = 1_300_000;
+
   /** More than TCP's backoff adds to a dropout of 600 ms, or to three losses in a row. */
   private static final long MAX_BLAME_US = 1_500_000;
 
@@ -55,6 +61,7 @@ final class MovePolicy {
   private boolean placed;
 
   private boolean linkWorks;
+  private long inHandUs;
   private long tickedAtUs;
   private long blameUs;
   private boolean blamed;
@@ -97,7 +104,13 @@ final class MovePolicy {
     blamed = false;
   }
 
-  Motive tick(long nowUs) {
+  /** How long the player can go on without more base layer. */
+  long inHandUs() {
+    return inHandUs;
+  }
+
+  Motive tick(long latestInHandUs, long nowUs) {
+    inHandUs = latestInHandUs;
     if (!placed && homeTimer.due(nowUs) && !book.hasRoom(book.home(), nowUs)) {
       homeTimer.putOff(nowUs);
     }
@@ -111,6 +124,9 @@ final class MovePolicy {
     long readUntilUs = nowUs - lag.us(nowUs);
     boolean silent = readUntilUs - playing.heardAtUs >= SILENCE_US;
     weighSilence(playing, silent, nowUs);
+    if (inHandUs >= LOW_BUFFER_US) {
+      playing.fedAtUs = nowUs;
+    }
     if (!playing.delivered
         || blamed
         || confirmedAtUs > playing.heardAtUs
@@ -118,7 +134,7 @@ final class MovePolicy {
       return Motive.LOST;
     }
     if (silent) {
-      return playing.askedToLeave() ? Motive.LOST : Motive.IN_DOUBT;
+      return playing.askedToLeave() || inHandUs < STALL_NEAR_US ? Motive.LOST : Motive.IN_DOUBT;
     }
     if (playing.askedToLeave()) {
       return Motive.DRAINED;

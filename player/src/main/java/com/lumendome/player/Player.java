@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * asks it what to display. Times are on any monotonic clock.
  */
 public final class Player {
-  /** With less base layer than this in hand, a site that sends none is given up. */
-  private static final long LOW_BUFFER_US = 2_000_000;
-
-  /** With less than this, a player that is short of CPU asks for no sharp tiles. */
+  /** With less base layer than this in hand, a player that is short of CPU asks for no sharp tiles. */
   private static final long SAFE_BUFFER_US = 3_000_000;
 
   /** Further behind than this, most sharp tiles would be late, however full the buffer is. */
@@ -87,21 +84,18 @@ public final class Player {
     lag.heldUp(nowUs - Math.min(tickedAtUs, nowUs) - TICK_US, nowUs);
     tickedAtUs = nowUs;
     advance(nowUs);
+    boolean complete = buffer.firstMissingBase() >= buffer.segments();
+    long inHandUs = complete ? Long.MAX_VALUE : bufferedUs() + clock.waitUs(nowUs);
     SiteConnection connection = failover.current();
     if (connection != null) {
-      boolean complete = buffer.firstMissingBase() >= buffer.segments();
       if (complete) {
         receiver.delivered(connection, nowUs);
-      }
-      long inHandUs = complete ? Long.MAX_VALUE : bufferedUs() + clock.waitUs(nowUs);
-      if (inHandUs >= LOW_BUFFER_US) {
-        connection.fedAtUs = nowUs;
       }
       bidding.wantSharp(lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
       bidding.bidIfDue(connection, nowUs);
       uploader.send(connection.socket, nowUs);
     }
-    PlayerException failure = failover.tick(nowUs);
+    PlayerException failure = failover.tick(inHandUs, nowUs);
     if (failure != null) {
       close();
       listener.failed(failure);

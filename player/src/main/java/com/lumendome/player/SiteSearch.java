@@ -42,8 +42,13 @@ final class SiteSearch {
   /** The oldest attempt is kept for this long, so that even a very slow handshake can finish. */
   private static final long OLDEST_ATTEMPT_US = 10_000_000;
 
+  /** A site that speaks is merely slow until then, and a handshake would only slow it further. */
+  private static final long STUCK_US = 10_000_000;
+
   private static final long MIN_BACKOFF_US = 100_000;
   private static final long MAX_BACKOFF_US = 800_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final DialBudget budget = new DialBudget();
   private final Connections connections;
@@ -57,14 +62,14 @@ final class SiteSearch {
   private final Set<String> tried = new HashSet<>();
 
   private Motive motive = Motive.NONE;
-  private long sinceUs;
+  private long sinceUs = NEVER;
   private int passes;
 
-  /** The last site that was full in this pass: it is well, and would do as a last resort. */
+  /** The last site that was full: it is well, and would do as a last resort. */
   private @Nullable String full;
 
-  /** How long the last answer to a handshake took to come, or 0. */
-  private long answerUs;
+  /** Whether the attempts are those of a search that has ended. */
+  private boolean leftOver;
 
   private boolean displaced;
   private long nextDialUs = Long.MIN_VALUE;
@@ -88,6 +93,17 @@ final class SiteSearch {
     budget.observe(policy.motive() == Motive.NONE, nowUs);
     if (policy.motive() != motive) {
       change(policy.motive(), nowUs);
+    }
+    // Until the buffer is safe, the site that has ended a search may fail again.
+    boolean safe = policy.inHandUs() >= MovePolicy.LOW_BUFFER_US;
+    if (sinceUs == NEVER || (safe && motive == Motive.NONE)) {
+      sinceUs = nowUs;
+      full = null;
+    }
+    if (leftOver && (safe || connections.attempts().isEmpty())) {
+      // One that only asks for news goes on, or a site that flaps would never be found out.
+      callOff(attempt -> !attempt.asksToStandBy(), nowUs);
+      leftOver = false;
     }
     if (motive == Motive.NONE || (motive == Motive.IN_DOUBT && policy.linkWorks())) {
       return;
@@ -114,29 +130,29 @@ final class SiteSearch {
   /** The site has admitted the player, and now has a moment to send base layer. */
   void welcomed(long nowUs) {
     displaced = true;
-    nextDialUs = nowUs + DELIVERY_US;
+    // A search that has gone on until a stall is near has no time to wait for one site.
+    if (connections.attempts().size() == 1 || policy.inHandUs() >= MovePolicy.STALL_NEAR_US) {
+      nextDialUs = nowUs + DELIVERY_US;
+    }
   }
 
   /** An attempt has become the standby, on which the player may start at once. */
   void standsBy(SiteConnection attempt, long nowUs) {
-    budget.refund();
+    budget.refund(attempt.address);
     tried.remove(attempt.address);
     nextDialUs = nowUs;
   }
 
   /** The site is well, but has no room. */
-  void refused(SiteConnection attempt, long nowUs) {
-    answerUs = nowUs - attempt.helloAtUs;
+  void refused(SiteConnection attempt) {
     full = attempt.hello.need() == Need.LAST_RESORT ? full : attempt.address;
-    budget.refund();
+    budget.refund(attempt.address);
   }
 
   /** The site has broken or turned down an attempt, or has let it run out of time. */
   void failed(SiteConnection attempt, long nowUs) {
     displaced = true;
-    if (nowUs - attempt.helloAtUs < ATTEMPT_US) {
-      budget.refund();
-    }
+    refundIfBrief(attempt, nowUs);
   }
 
   void attemptEnded(long nowUs) {
@@ -151,39 +167,40 @@ final class SiteSearch {
     nextDialUs = Math.max(nowUs, played.helloAtUs + MAX_BACKOFF_US / 2);
   }
 
-  /** A site serves the player. */
-  void end() {
-    connections.closeAttempts(_ -> true);
-    motive = Motive.NONE;
-    startOver();
+  /**
+   * A site serves the player. An older attempt could not take the seat from it, and news is of no
+   * more use.
+   */
+  void end(SiteConnection playing, long nowUs) {
+    callOff(it -> it.asksToStandBy() || it.hello.counter() < playing.hello.counter(), nowUs);
+    change(Motive.NONE, nowUs);
+  }
+
+  private void callOff(Predicate<SiteConnection> unwanted, long nowUs) {
+    for (SiteConnection attempt : connections.attempts().stream().filter(unwanted).toList()) {
+      refundIfBrief(attempt, nowUs);
+      connections.close(attempt);
+    }
+  }
+
+  private void refundIfBrief(SiteConnection attempt, long nowUs) {
+    if (nowUs - attempt.helloAtUs < ATTEMPT_US) {
+      budget.refund(attempt.address);
+    }
   }
 
   private void change(Motive latest, long nowUs) {
-    // One that only asks for news goes on, or a site that flaps would never be found out.
-    if (latest != Motive.LOST) {
-      connections.closeAttempts(attempt -> !attempt.asksToStandBy());
-    }
+    leftOver = latest != Motive.LOST;
     motive = latest;
-    sinceUs = nowUs;
-    startOver();
-    if (motive == Motive.IN_DOUBT && connections.readyStandby() != null) {
-      nextDialUs = nowUs + STANDBY_PATIENCE_US + meter.roundTripUs();
-    }
-  }
-
-  private void startOver() {
     tried.clear();
     passes = 0;
-    full = null;
-    nextDialUs = Long.MIN_VALUE;
+    boolean asksStandby = motive == Motive.IN_DOUBT && connections.readyStandby() != null;
+    nextDialUs = asksStandby ? nowUs + STANDBY_PATIENCE_US + meter.roundTripUs() : Long.MIN_VALUE;
   }
 
   private void tryNext(long nowUs) {
     SiteConnection standby = motive == Motive.IN_DOUBT ? null : connections.readyStandby();
     String ready = standby == null ? null : standby.address;
-    if (ready == null && !budget.allows(book.size(), nowUs)) {
-      return;
-    }
     if (full != null && motive == Motive.LOST && nowUs - sinceUs >= CHOOSY_US) {
       passes = Math.max(1, passes);
     }
@@ -197,12 +214,14 @@ final class SiteSearch {
       return;
     }
     tried.add(address);
-    int open = connections.attempts().size();
+    SiteConnection playing = connections.playing();
+    boolean unproven = playing != null && policy.inHandUs() < MovePolicy.STALL_NEAR_US;
+    int open = connections.attempts().size() + (unproven ? 1 : 0);
     displaced |= open > 0; // A site has not answered.
     if (standby != null && address.equals(ready)) {
       connections.start(standby, need(), nowUs);
       nextDialUs = nowUs + STANDBY_PATIENCE_US + meter.roundTripUs();
-    } else if (budget.allows(book.size(), nowUs)) {
+    } else {
       if (motive == Motive.IN_DOUBT) {
         connections.dialForNews(address, need(), nowUs);
       } else {
@@ -210,16 +229,14 @@ final class SiteSearch {
       }
       long patienceUs = book.hasRoom(address, nowUs) || passes > 0 ? patienceUs() >> open : 0;
       nextDialUs = nowUs + Math.max(LEAST_PATIENCE_US, patienceUs);
-    } else {
-      return;
     }
-    budget.spend(nowUs);
+    leftOver = false;
+    budget.spend(address, nowUs);
     policy.dialed(nowUs);
   }
 
   private long patienceUs() {
-    long handshakeUs =
-        meter.roundTripUs() == 0 ? answerUs : HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
+    long handshakeUs = HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
     return handshakeUs == 0 ? FIRST_PATIENCE_US : PATIENCE_US + handshakeUs;
   }
 
@@ -229,7 +246,7 @@ final class SiteSearch {
   private @Nullable String choose(@Nullable String ready, long nowUs) {
     SiteConnection playing = connections.playing();
     String present = playing == null ? "" : playing.address;
-    Predicate<String> untried = address -> !tried.contains(address) && !isAwaited(address, nowUs);
+    Predicate<String> untried = address -> !tried.contains(address) && !isAwaited(address, nowUs) && (address.equals(ready) || budget.allows(address, nowUs));
     Predicate<String> elsewhere = untried.and(address -> !address.equals(present));
     Predicate<String> roomy = elsewhere.and(address -> book.hasRoom(address, nowUs));
     String destination = policy.destination();
@@ -253,7 +270,11 @@ final class SiteSearch {
     choice = book.any(elsewhere, random, nowUs);
     // With nowhere else to go, a fresh connection to the same site may still cure a broken one.
     // That site always admits it, so the others are first asked as a last resort.
-    return choice == null && passes > 0 ? book.any(untried, random, nowUs) : choice;
+    boolean broken =
+        playing == null
+            || nowUs - playing.heardAtUs >= MovePolicy.SILENCE_US
+            || nowUs - playing.fedAtUs >= STUCK_US;
+    return choice == null && passes > 0 && broken ? book.any(untried, random, nowUs) : choice;
   }
 
   private boolean isAwaited(String address, long nowUs) {

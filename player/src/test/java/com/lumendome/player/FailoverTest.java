@@ -216,6 +216,28 @@ class FailoverTest {
   }
 
   @Test
+  void aSlowSiteIsNotBurdenedWithHandshakes() {
+    PlayerRig alone = playing(1);
+    alone.runTo(19_900);
+    assertThat(alone.sockets).hasSize(1);
+    alone.runTo(21_000);
+    assertThat(alone.sockets).hasSize(2);
+  }
+
+  @Test
+  void anAttemptOutlastsItsSearchUntilTheBufferIsSafe() {
+    PlayerRig joining = new PlayerRig(1, "home", "near");
+    joining.runTo(700);
+    Socket first = joining.sockets.getFirst().welcome();
+    first.say(PlayerRig.SHOW.head(0)).say(new SiteMessage.BasePiece(0, 0, PlayerRig.SHOW.base(0).payload().slice(0, 4)));
+    joining.runTo(750);
+    assertThat(joining.last().open).isTrue();
+    first.base(0, 1);
+    joining.runTo(760);
+    assertThat(joining.last().open).isFalse();
+  }
+
+  @Test
   void aSiteThatCannotGrantIsLeftOnlyForOneWithRoom() {
     home.standing = Standing.CUT_OFF;
     home.say(new Neighbors(List.of(new Neighbor("near", 0))));
@@ -258,7 +280,7 @@ class FailoverTest {
         .hasSize(1 + 6)
         .containsOnlyOnce("a", "b", "c", "d", "near");
     rig.runTo(17_000);
-    assertThat(rig.sockets).hasSize(1 + 6 + 4);
+    assertThat(rig.sockets).hasSize(1 + 6 + 3);
   }
 
   @Test

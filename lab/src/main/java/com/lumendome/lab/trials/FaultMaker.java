@@ -39,6 +39,40 @@ final class FaultMaker {
    */
   List<Fault> tame() {
     episodes(sites, RECOVERY_US, 4_000_000);
+    return withTameBackend();
+  }
+
+  /**
+   * Every site but the last fails or flaps on its own, with no time to recover. The other nodes
+   * fare as in a tame trial.
+   */
+  List<Fault> stormy() {
+    for (String site : sites.subList(0, sites.size() - 1)) {
+      if (random.nextInt(3) == 0) {
+        flap(site);
+      } else {
+        episodes(List.of(site), 0, random.nextLong(500_000, 4_000_000));
+      }
+    }
+    return withTameBackend();
+  }
+
+  /** The same pause or cut again and again, with too little time between for a viewer to settle. */
+  private void flap(String site) {
+    long forUs = random.nextLong(200_000, 2_000_000);
+    long everyUs = forUs + random.nextLong(SHORTEST_US, 1_000_000);
+    boolean pauses = random.nextInt(3) == 0;
+    From from = pick(List.of(From.values()));
+    Direction direction = pick(List.of(Direction.values()));
+    for (long atUs = random.nextLong(DURATION_US / 2); atUs < DURATION_US; atUs += everyUs) {
+      faults.add(
+          pauses
+              ? new Fault.Pause(atUs, site, forUs)
+              : new Fault.Isolate(atUs, site, forUs, from, direction));
+    }
+  }
+
+  private List<Fault> withTameBackend() {
     episodes(backend.origins(), RECOVERY_US, DURATION_US);
     backend.traceStores().forEach(group -> episodes(group, RECOVERY_US, DURATION_US / 2));
     for (List<String> group : backend.registrars()) {

@@ -34,11 +34,13 @@ final class TrialMaker {
 
   private final long seed;
   private final boolean wild;
+  private final boolean stormy;
   private final SplittableRandom random;
 
   TrialMaker(long seed) {
     this.seed = seed;
     wild = (seed & 1) == 1;
+    stormy = (seed & 3) == 2;
     random = new SplittableRandom(seed).split();
   }
 
@@ -64,7 +66,7 @@ final class TrialMaker {
             SHOWS,
             sites,
             viewers,
-            wild ? faults.wild() : faults.tame(),
+            wild ? faults.wild() : stormy ? faults.stormy() : faults.tame(),
             backend);
     Weather weather =
         wild
@@ -101,8 +103,8 @@ final class TrialMaker {
 
   /** Each site has every other as a neighbor, or the next one and the one before. */
   private List<Scenario.Site> sites() {
-    int count = random.nextInt(2, 5);
-    boolean ring = oneIn(2);
+    int count = random.nextInt(2, 5) + (stormy ? 1 : 0);
+    boolean ring = !stormy && oneIn(2);
     List<Scenario.Site> sites = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       List<String> neighbors = new ArrayList<>();
@@ -111,7 +113,9 @@ final class TrialMaker {
           neighbors.add("s" + ((i + step) % count + 1));
         }
       }
-      sites.add(new Scenario.Site("s" + (i + 1), 5 * random.nextInt(4, 7), neighbors));
+      // The site that a storm spares has capacity for half of all viewers, and link for them all.
+      int capacity = stormy && i == count - 1 ? 2 * count : random.nextInt(4, 7);
+      sites.add(new Scenario.Site("s" + (i + 1), 5 * capacity, neighbors));
     }
     return sites;
   }
@@ -128,12 +132,12 @@ final class TrialMaker {
   }
 
   private Scenario.Viewer viewer(String id, String site, String show) {
-    boolean late = oneIn(wild ? 2 : 4);
+    boolean late = oneIn(wild || stormy ? 2 : 4);
     return new Scenario.Viewer(
         id,
         site,
         show,
-        random.nextLong(late ? DURATION_US / 2 : 1_000_000),
+        random.nextLong(!late ? 1_000_000 : stormy ? DURATION_US * 3 / 4 : DURATION_US / 2),
         random.nextInt(30_000) * 1_000L,
         oneIn(5) ? random.nextLong(3_000_000, DURATION_US) : DURATION_US,
         pick(wild ? List.of(1.0, 1.6, 3.0, 25.0, 200.0, 1000.0) : List.of(10.0, 25.0, 50.0, 200.0)),
