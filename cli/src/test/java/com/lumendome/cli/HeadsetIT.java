@@ -13,7 +13,10 @@ import com.lumendome.player.headset.Quaternion;
 import com.lumendome.player.headset.Viewing;
 import com.lumendome.protocol.Hello;
 import com.lumendome.sample.Watch;
+import com.sun.net.httpserver.HttpServer;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,6 +111,31 @@ class HeadsetIT {
     try (HeadsetPlayer player = new Viewing(cluster.ticket("cat"), cluster.address("s1")).open()) {
       await(() -> player.trouble().isPresent());
       assertThat(player.trouble().orElseThrow()).contains("certification path");
+    }
+  }
+
+  @Test
+  void aProxysRefusalIsNamedAsTheTrouble() throws Exception {
+    HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", exchange -> exchange.sendResponseHeaders(502, -1));
+    proxy.start();
+    String address = "ws://localhost:" + proxy.getAddress().getPort();
+    try (HeadsetPlayer player = new Viewing(cluster.ticket("dan"), address).open()) {
+      await(() -> player.trouble().orElse("").contains("HTTP 502"));
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  @Test
+  void aLatecomerStartsLaterAndCanReplayFromTheEnd() throws Exception {
+    try (HeadsetPlayer player = viewing("fay", "s1").startAt(Duration.ofSeconds(5), Duration.ofSeconds(-5)).open()) {
+      assertThat(awaitFrame(player, _ -> true).segment()).isGreaterThanOrEqualTo(10);
+      await(player::ended);
+      assertThat(player.stats().stalledUs()).isLessThan(1_000_000);
+      player.seek(Duration.ZERO);
+      assertThat(player.ended()).isFalse();
+      awaitFrame(player, frame -> frame.segment() < 10);
     }
   }
 
