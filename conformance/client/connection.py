@@ -22,12 +22,14 @@ SEGMENTS_HELD_AT_MOST = 14
 class Connection:
     def __init__(
         self, player: Player, url: str, need: int,
-        claim: tuple[int, int] | None = None, hello: str | None = None,
+        claim: tuple[int, int] | None = None, hello: str | None = None, can: str = "",
     ) -> None:
         """Dials at once. `claim`, a (counter, nonce), and `hello` replace the honest ones."""
         player.links += 1
         self.url = url
         self.need = need
+        self.can = can.split(",")
+        self.move_to: str | None = None
         self.claim = claim or (player.links, random.getrandbits(64))
         self.dialed_at = self.heard_at = self.base_at = now()
         self.cut_off_since: int | None = None
@@ -43,7 +45,7 @@ class Connection:
         playhead = self._first_playhead = self._ask()
         if hello is None:
             hello = wire.hello(*self.claim, need, playhead, self._link_report())
-        path = f"/v1/play?ticket={player.ticket}&hello={hello}"
+        path = f"/v1/play?ticket={player.ticket}&hello={hello}" + (can and f"&can={can}")
         self.socket = WebSocket(urlsplit(url).netloc, path, self._receive, self._lose)
         self._dialing = asyncio.create_task(self._dial())
 
@@ -155,6 +157,8 @@ class Connection:
             self.goodbye = fields.numbers("BQ")[0]
             fields.text()
             self._lose()
+        elif kind == 16 and {"steer", "invited"} & set(self.can):
+            self.move_to = fields.text()
         else:
             raise ValueError(f"a message of type {kind} is not allowed here")
 
@@ -185,3 +189,5 @@ class Connection:
             player.log(TilePiece(t, self._link, fields.number(8), size))
             if tile := media.tile_piece(fields):
                 player.log(tile)
+                levels = player.playback.levels.setdefault(tile.segment, bytearray(72))
+                levels[tile.tile] = max(levels[tile.tile], tile.level)

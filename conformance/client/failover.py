@@ -8,6 +8,7 @@ from conformance.client.connection import Connection
 from conformance.client.player import Player
 from conformance.record import SECOND, now
 
+DIAL_BUDGET = 3
 DIAL_REGAINED_IN = 3 * SECOND
 FLAPS_WITHIN = 3 * SECOND
 SUSPECT_FOR = 5 * SECOND
@@ -24,6 +25,7 @@ class Failover:
         self._home = home
         self._attempts: list[Connection] = []
         self._tried: set[str] = set()
+        self._unanswered: set[str] = set()
         self._failed_at: dict[str, int] = {}
         self._full: str | None = None
         self._rounds = 0
@@ -39,11 +41,12 @@ class Failover:
             self._troubled_at = now()
         elif now() - self._troubled_at > SECOND:
             self._budget_full_at = 0
+            self._unanswered.clear()
         if not troubled:
             self._served_at = now()
-        budget = min(8, max(3, len(self._player.rooms)))
-        spent = self._budget_full_at - now() > (budget - 1) * DIAL_REGAINED_IN
-        if spent or now() < self._next_dial_at():
+        elif self.current:
+            self.current.move_to = None
+        if now() < self._next_dial_at():
             return
         if troubled:
             self._try_next()
@@ -61,6 +64,7 @@ class Failover:
         for attempt in [attempt for attempt in self._attempts if attempt.ended]:
             self._attempts.remove(attempt)
             self._budget_full_at -= DIAL_REGAINED_IN
+            self._unanswered.discard(attempt.url)
             self._dial_at = 0
             if attempt.goodbye != FULL:
                 self._failed_at[attempt.url] = now()
@@ -70,6 +74,8 @@ class Failover:
             if attempt.delivered:
                 self._move_to(attempt)
                 return
+            if now() - attempt.dialed_at > 2.5 * SECOND:
+                self._unanswered.add(attempt.url)
             if now() - attempt.dialed_at > (2.5 if place else 10) * SECOND:
                 attempt.close()
                 self._attempts.remove(attempt)
@@ -83,6 +89,8 @@ class Failover:
         self.current = attempt
         self._start_over(attempt)
         self._dial_at, self._silences = 0, []
+        if "invited" in attempt.can:
+            attempt.socket.send(wire.held_tiles(*self._player.playback.held_tiles()))
         self._player.sent_at.clear()
         self._plan_return()
 
@@ -113,10 +121,14 @@ class Failover:
             self._full, self._rounds = None, max(1, self._rounds)
             return
         awaited = {a.url for a in self._attempts if now() - a.dialed_at < 2.5 * SECOND}
+        if self._budget_full_at - now() > (DIAL_BUDGET - 1) * DIAL_REGAINED_IN:
+            awaited |= self._unanswered
         untried = {url: self._room(url) for url in self._player.rooms
                    if url not in self._tried | awaited}
-        if self._rounds and self.current and len(untried) > 1:
-            untried.pop(self.current.url, None)  # the present site comes last
+        if current := self.current:
+            broken = current.ended or current.silent or now() - current.base_at > 10 * SECOND
+            if len(untried) > 1 or not broken:
+                untried.pop(current.url, None)  # the present site comes last
         if untried:
             self._dial(self._draw(untried), wire.LAST_RESORT if self._rounds else wire.DISPLACED)
         else:
@@ -132,13 +144,17 @@ class Failover:
         if cut_off and roomy:
             self._dial(self._draw(roomy), wire.DISPLACED)
             current.cut_off_since = now()  # a refusal is not to be met by another dial at once
-        elif self._home in roomy and now() > self._go_home_at:
+        elif current.move_to is not None:
+            target, current.move_to = current.move_to or self._home, None
+            if (current.url == self._home) != (target == self._home):
+                self._dial(target, wire.NEWCOMER, invited=True)
+        elif self._home in roomy and now() > self._go_home_at and "invited" not in current.can:
             self._dial(self._home, wire.NEWCOMER)
             self._plan_return()
 
     def _room(self, url: str) -> int:
         suspect = url in self._failed_at and now() - self._failed_at[url] < SUSPECT_FOR
-        return 0 if suspect else self._player.rooms[url]
+        return 0 if suspect else self._player.rooms.get(url, 0)
 
     def _plan_return(self) -> None:
         self._go_home_at = now() + self._player.random.randint(5 * SECOND, 15 * SECOND)
@@ -147,11 +163,13 @@ class Failover:
         weights = [room + 0.001 for room in rooms.values()]
         return self._player.random.choices(list(rooms), weights)[0]
 
-    def _dial(self, url: str, need: int) -> None:
+    def _dial(self, url: str, need: int, invited: bool = False) -> None:
         round_trip_ms = self._player.round_trip_ms
         patience = (450 + 3 * round_trip_ms if round_trip_ms else 700) * 1000
         patience = patience >> len(self._attempts) if self._rounds or self._room(url) else 0
         self._dial_at = now() + max(LEAST_PATIENCE, patience)
         self._tried.add(url)
-        self._budget_full_at = max(self._budget_full_at, now()) + DIAL_REGAINED_IN
-        self._attempts.append(Connection(self._player, url, need))
+        owed = min(max(0, self._budget_full_at - now()), (DIAL_BUDGET - 1) * DIAL_REGAINED_IN)
+        self._budget_full_at = now() + owed + DIAL_REGAINED_IN
+        can = ["steer"] * (url == self._home) + ["invited"] * invited
+        self._attempts.append(Connection(self._player, url, need, can=",".join(can)))

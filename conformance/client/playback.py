@@ -11,6 +11,7 @@ HERD_TURN_MS = 4_000
 class Playback:
     def __init__(self, resting_yaw: float) -> None:
         self.held: set[int] = set()
+        self.levels: dict[int, bytearray] = {}
         self.segments = 1 << 31  # until a manifest tells
         self.sought_at = 0
         self._resting_yaw = resting_yaw
@@ -23,6 +24,7 @@ class Playback:
         self.sought_at = now()
         self._position_us = position_ms * 1000
         self.held.clear()
+        self.levels.clear()
         return self.play(LEAD)
 
     def play(self, delay: int = 0) -> Started:
@@ -48,6 +50,11 @@ class Playback:
         else:
             wait_ms = (self._moves_from - t) // 1000
         return Playhead(self._epoch, self._position_us // 1000, wait_ms, missing)
+
+    def held_tiles(self) -> tuple[int, bytes]:
+        """The playhead's segment, and each tile's level in that one and the next two."""
+        first = self.playhead().position_ms // 1000
+        return first, b"".join(self.levels.get(first + n, bytes(72)) for n in range(3))
 
     def yaw(self, position_ms: int) -> float:
         """Every head turns by 120 degrees at the same media time, and later turns back."""

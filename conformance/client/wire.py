@@ -60,6 +60,10 @@ def chunk(viewing: int, number: int, samples: list[tuple[int, float]]) -> bytes:
     return struct.pack(">BQI", 1, viewing, number) + poses
 
 
+def held_tiles(segment: int, levels: bytes) -> bytes:
+    return struct.pack(">BI", 5, segment) + levels
+
+
 def upload(trace_chunk: bytes) -> bytes:
     return b"\2" + trace_chunk
 
