@@ -19,7 +19,7 @@ export class Bidder {
     this.#predictor.observe(gaze, nowMs);
     const report = playhead.report(nowMs);
     const { rate } = connection.meter;
-    const situation = `${connection.counter} ${report.epoch} ${playhead.state}`;
+    const situation = `${connection.hello.counter} ${report.epoch} ${playhead.state}`;
     const urgent = degreesBetween(gaze, this.#last.gaze) >= DEPARTURE_DEG;
     const news = urgent || situation !== this.#last.situation || rate > 2 * this.#last.rate || rate < this.#last.rate / 2;
     if (nowMs - this.#last.atMs < (news ? LEAST_GAP_MS : PERIOD_MS)) return;

@@ -1,4 +1,4 @@
-import { BUFFER_SEGMENTS } from './encode.js';
+import { BUFFER_SEGMENTS, SPARE_SEGMENTS } from './encode.js';
 import { ViewerError } from './error.js';
 import { isTrueBase, isTrueTile } from './proofs.js';
 import { TILES } from './sphere.js';
@@ -8,7 +8,7 @@ import { TILES } from './sphere.js';
 /** @import { Manifest } from './proofs.js' */
 
 /** The site's idea of the playhead may be a little ahead. */
-const ACCEPTED_SEGMENTS = BUFFER_SEGMENTS + 4;
+const ACCEPTED_SEGMENTS = BUFFER_SEGMENTS + SPARE_SEGMENTS;
 
 /** The checked media from the playhead on. Tiles hold no picture, so only their levels are kept. */
 export class MediaBuffer {
@@ -16,7 +16,7 @@ export class MediaBuffer {
   refusedTiles = 0;
   #first = 0;
 
-  /** @type {Map<number, {seals: Bytes[], levels: Uint8Array}>} */
+  /** @type {Map<number, {seals: Bytes[], levels: Bytes}>} */
   #segments = new Map();
 
   /** Base layers that are being checked, for which their sharp tiles wait. @type {Map<number, Promise<boolean>>} */
@@ -35,18 +35,19 @@ export class MediaBuffer {
     }
   }
 
-  /** @param {Message<'tile'>} firstPiece @param {Bytes} bytes */
+  /** Resolves to whether the tile was false. @param {Message<'tile'>} firstPiece @param {Bytes} bytes */
   async addTile(firstPiece, bytes) {
     const { segment, tile, level } = firstPiece;
     await this.#checking.get(segment);
     const held = this.#segments.get(segment);
-    if (!held) return;
+    if (!held) return false;
     if (await isTrueTile(held.seals, firstPiece, bytes)) {
       held.levels[tile] = Math.max(held.levels[tile], level);
       this.checkedTiles++;
-    } else {
-      this.refusedTiles++;
+      return false;
     }
+    this.refusedTiles++;
+    return true;
   }
 
   /** Each tile's level, if the base layer is here. @param {number} segment */

@@ -1,8 +1,10 @@
 import { Assembler } from './assembler.js';
+import { toBase64Url } from './bytes.js';
 import { decode } from './decode.js';
-import { encodeBid } from './encode.js';
+import { BUFFER_SEGMENTS, encodeBid, encodeStart, SPARE_SEGMENTS } from './encode.js';
 import { ViewerError } from './error.js';
 import { LinkMeter } from './meter.js';
+import { SEGMENT_MS } from './playhead.js';
 import { checkedManifest } from './proofs.js';
 
 /** @import { MediaBuffer } from './buffer.js' */
@@ -13,16 +15,29 @@ import { checkedManifest } from './proofs.js';
 /**
  * @typedef {object} Listener
  * @property {(from: Connection, manifest: Manifest) => void} welcomed once the manifest is checked
+ * @property {(from: Connection) => void} delivered it has brought base layer, or is owed none
  * @property {(from: Connection, message: SiteMessage) => void} heard any message but media
- * @property {(from: Connection, error: ViewerError) => void} betrayed the connection has been closed
+ * @property {(from: Connection, error?: ViewerError) => void} broke it has ended, or has sent something false
  */
+
+/** @typedef {{counter: number, need: number, can: string[], playhead: import('./encode.js').PlayheadReport, bytes: Bytes}} Opening a hello */
 
 const BIDS_REMEMBERED = 64;
 
 /** One WebSocket to one site. It puts media in the buffer, and notes how the site is doing. */
 export class Connection {
   meter = new LinkMeter();
+
+  /** @type {'opening' | 'standby' | 'authenticated' | 'playing'} */
+  state = 'opening';
+
+  /** The site's id, from its welcome. */
   site = '';
+
+  /** Of a standby: the ids of the sites that it hears from. @type {string[]} */
+  hears = [];
+  delivered = false;
+  badTiles = 0;
   closed = false;
   leaving = false;
   cutOffSinceMs = Infinity;
@@ -45,24 +60,44 @@ export class Connection {
   #tile = new Assembler();
 
   /**
-   * @param {{address: string, counter: number, ticket: string, hello: string, show: string}} dial
+   * @param {{address: string, ticket: string, hello: Opening, show: string}} dial
    * @param {MediaBuffer} buffer @param {Listener} listener @param {number} nowMs
    */
-  constructor({ address, counter, ticket, hello, show }, buffer, listener, nowMs) {
+  constructor({ address, ticket, hello, show }, buffer, listener, nowMs) {
     this.address = address;
-    this.counter = counter;
-    this.dialedAtMs = nowMs;
+    this.hello = hello;
+    this.helloAtMs = nowMs;
     this.heardAtMs = nowMs;
-    this.baseAtMs = nowMs;
+    this.fedAtMs = nowMs;
     this.#show = show;
     this.#buffer = buffer;
     this.#listener = listener;
-    this.#socket = new WebSocket(new URL(`/v1/play?${new URLSearchParams({ ticket, hello })}`, address));
+    const query = new URLSearchParams({ ticket, hello: toBase64Url(hello.bytes), can: hello.can.join() });
+    this.#socket = new WebSocket(new URL(`/v1/play?${query}`, address));
     this.#socket.binaryType = 'arraybuffer';
-    this.#socket.addEventListener('close', () => this.close());
+    this.#socket.addEventListener('close', () => {
+      if (!this.closed) listener.broke(this);
+    });
     this.#socket.addEventListener('message', ({ data }) => {
       if (!this.closed) this.#receive(new Uint8Array(data), performance.now()).catch(error => this.#distrust(error));
     });
+  }
+
+  get asStandby() {
+    return this.hello.can.includes('standby');
+  }
+
+  /** Whether the player came here because another site asked it to. */
+  get invited() {
+    return this.hello.can.includes('invited');
+  }
+
+  /** Asks to play on a standby. @param {Opening} hello @param {number} nowMs */
+  start(hello, nowMs) {
+    this.hello = hello;
+    this.helloAtMs = nowMs;
+    this.state = 'opening';
+    this.send(encodeStart(hello.bytes, hello.can));
   }
 
   /** @param {import('./encode.js').Bid} bid @param {number} nowMs */
@@ -104,10 +139,14 @@ export class Connection {
   /** @param {Message<'welcome'>} welcome @param {number} nowMs */
   async #welcome({ site, manifest }, nowMs) {
     this.site = site;
-    this.baseAtMs = nowMs;
+    this.fedAtMs = nowMs;
     this.#manifest = checkedManifest(manifest, this.#show);
     const checked = await this.#manifest;
     if (!this.closed) this.#listener.welcomed(this, checked);
+    // A site sends a segment even to a full buffer, if it fits in the spare ones.
+    const { positionMs, baseFrom } = this.hello.playhead;
+    const fits = Math.floor(positionMs / SEGMENT_MS) + BUFFER_SEGMENTS + SPARE_SEGMENTS;
+    if (baseFrom >= Math.min(fits, checked.segments)) this.#listener.delivered(this);
   }
 
   /** @param {Message<'beat'>} beat @param {number} nowMs */
@@ -124,10 +163,12 @@ export class Connection {
   /** @param {Message<'base'>} piece @param {number} nowMs */
   async #basePiece(piece, nowMs) {
     if (!this.#manifest) throw new ViewerError('bad-site', 'The site sent media before its welcome.');
-    this.baseAtMs = nowMs;
+    this.fedAtMs = nowMs;
     this.meter.piece(nowMs);
     const whole = this.#base.add(piece);
-    if (whole) await this.#buffer.addBase(await this.#manifest, whole.first, whole.bytes);
+    const manifest = await this.#manifest;
+    this.#listener.delivered(this);
+    if (whole) await this.#buffer.addBase(manifest, whole.first, whole.bytes);
   }
 
   /** @param {Message<'tile'>} piece @param {number} nowMs */
@@ -135,12 +176,11 @@ export class Connection {
     this.meter.piece(nowMs);
     if (piece.offset === 0) this.#tile.begin(piece, piece.size);
     const whole = this.#tile.add(piece);
-    if (whole) await this.#buffer.addTile(whole.first, whole.bytes);
+    if (whole && (await this.#buffer.addTile(whole.first, whole.bytes))) this.badTiles++;
   }
 
   /** @param {Error} error */
   #distrust(error) {
-    this.close();
-    this.#listener.betrayed(this, error instanceof ViewerError ? error : new ViewerError('bad-site', error.message));
+    this.#listener.broke(this, error instanceof ViewerError ? error : new ViewerError('bad-site', error.message));
   }
 }

@@ -26,6 +26,7 @@ export function connectControls(player) {
   }
   // Nobody looks at a hidden tab, so it should neither take a site's link nor add to the trace.
   let pausedByViewer = false;
+  playhead.paused = document.hidden;
   document.addEventListener('visibilitychange', () => {
     if (document.hidden) pausedByViewer = playhead.paused;
     playhead.paused = document.hidden || pausedByViewer;

@@ -51,6 +51,10 @@ export function decode(bytes) {
       return message('renewed', { ticket: from.text() });
     case 12:
       return message('goodbye', { reason: REASONS[u8()], counter: u64(), cause: from.text() });
+    case 13:
+      return message('ready', { room: u32(), hears: from.list(u8(), () => from.text()) });
+    case 16:
+      return message('move-to', { address: from.text() });
     default:
       return message('unused', {}); // Grants and crowd maps.
   }

@@ -1,6 +1,6 @@
 // Messages from the player.
 
-import { concat, integer, randomBytes, toBase64Url } from './bytes.js';
+import { concat, integer, randomBytes } from './bytes.js';
 import { TILES, TOP_LEVEL } from './sphere.js';
 
 /** @import { Bytes } from './bytes.js' */
@@ -12,11 +12,22 @@ import { TILES, TOP_LEVEL } from './sphere.js';
 /** @typedef {{mediaMs: number, gaze: Pose}} Sample */
 
 export const BUFFER_SEGMENTS = 10;
+export const SPARE_SEGMENTS = 4;
 export const Need = { newcomer: 0, displaced: 1, lastResort: 2 };
 
 /** @param {number} counter @param {number} need @param {PlayheadReport} playhead @param {LinkReport} link */
 export const encodeHello = (counter, need, playhead, link) =>
-  toBase64Url(concat(integer(8, counter), randomBytes(8), Uint8Array.of(need, BUFFER_SEGMENTS), report(playhead, link)));
+  concat(integer(8, counter), randomBytes(8), Uint8Array.of(need, BUFFER_SEGMENTS), report(playhead, link));
+
+export const ASK = integer(1, 3);
+
+/** @param {Bytes} hello @param {string[]} can */
+export const encodeStart = (hello, can) =>
+  concat(integer(1, 4), hello, integer(2, can.join().length), new TextEncoder().encode(can.join()));
+
+/** @param {number} first a segment @param {(segment: number) => Bytes | undefined} levels */
+export const encodeHeldTiles = (first, levels) =>
+  concat(integer(1, 5), integer(4, first), ...[0, 1, 2].map(n => levels(first + n) ?? new Uint8Array(TILES)));
 
 /** @param {number} number @param {Bid} bid @param {LinkReport} link */
 export const encodeBid = (number, { urgent, playhead, gaze, windows }, link) =>

@@ -1,161 +1,153 @@
-import { Need } from './encode.js';
+import { Connections } from './connections.js';
+import { ViewerError } from './error.js';
 import { isSafeAddress } from './invitation.js';
+import { Objections } from './objections.js';
+import { MovePolicy } from './policy.js';
+import { SiteSearch } from './search.js';
+import { SiteBook } from './sites.js';
+import { StandbyKeeper } from './standby.js';
 
 /** @import { Connection } from './connection.js' */
+/** @import { Opener } from './connections.js' */
+/** @import { Message } from './decode.js' */
 
-// All from "Failing over" in docs/protocol.md.
-const SILENCE_MS = 430;
-const BASE_DROUGHT_MS = 700;
-const CUT_OFF_MS = 800;
-const ATTEMPT_MS = 2500;
-const OLDEST_ATTEMPT_MS = 10_000;
-const [LEAST_WAIT_MS, MOST_WAIT_MS] = [50, 800];
-const [LEAST_AWAY_MS, MOST_AWAY_MS] = [5000, 15_000];
+/** A site closes a connection long before this, though the page may never hear of it. */
+const DEAD_MS = 10_000;
 
-const DIAL_BUDGET = 3;
-const DIAL_REGAINED_MS = 3000;
-const GOOD_SERVICE_MS = 1000;
+const SPEAKS_WITHIN_MS = 2500;
 
-const MAX_SITES = 256;
-
-/** @param {number} least @param {number} most */
-const between = (least, most) => least + Math.random() * (most - least);
-
-/** Decides when to leave a site and which to dial, and keeps the connection that is in use. */
+/** Keeps the player on a site that serves it. The old connection stays until a new one delivers base layer. */
 export class Failover {
-  /** @type {Connection | undefined} */
-  current;
+  moves = -1;
+  everSeated = false;
 
-  /** How often every known site has been tried in vain, in the present search. */
-  rounds = 0;
+  /** @type {ViewerError | undefined} why play must stop for good */
+  verdict;
 
-  /** @type {Connection[]} the oldest first */
-  #attempts = [];
+  #connections;
+  #policy;
+  #search;
+  #standby;
+  #objections = new Objections();
 
-  /** @type {Set<string>} */
-  #tried = new Set();
-  #notBeforeMs = 0;
-  #homeAtMs = Infinity;
-  #dials = DIAL_BUDGET;
-  #tickedAtMs = 0;
-  #troubleAtMs = 0;
-  #home;
-  #rooms;
-  #dial;
+  /** @param {string[]} sites home first @param {Opener} opener */
+  constructor(sites, opener) {
+    this.book = new SiteBook(sites);
+    this.#connections = new Connections(opener, this.book.home);
+    this.#policy = new MovePolicy(this.#connections, this.book);
+    this.#search = new SiteSearch(this.#connections, this.#policy, this.book);
+    this.#standby = new StandbyKeeper(this.#connections, this.book);
+  }
 
-  /** @param {string[]} sites home first @param {(address: string, need: number) => Connection} dial */
-  constructor(sites, dial) {
-    this.#home = sites[0];
-    this.#rooms = new Map(sites.map(address => [address, 1]));
-    this.#dial = dial;
+  get current() {
+    return this.#connections.playing;
   }
 
   get isHome() {
-    return this.current?.address === this.#home;
+    return this.current?.address === this.book.home;
   }
 
-  /** @param {{address: string, room: number}[]} neighbors */
-  learn(neighbors) {
-    for (const { address, room } of neighbors) {
-      const fits = this.#rooms.has(address) || this.#rooms.size < MAX_SITES;
-      if (fits && isSafeAddress(address)) this.#rooms.set(address, room);
+  /** How often every known site has been tried in vain, while none serves the player. */
+  get rounds() {
+    return this.#policy.unserved ? this.#search.rounds : 0;
+  }
+
+  /** @param {number} inHandMs how long play can go on without more base layer @param {number} nowMs */
+  tick(inHandMs, nowMs) {
+    for (const attempt of this.#search.overdue(nowMs)) this.failed(attempt, nowMs);
+    if (this.current && nowMs - this.current.heardAtMs >= DEAD_MS && this.#policy.unserved) this.failed(this.current, nowMs);
+    const served = this.#connections.all.some(({ site, heardAtMs }) => site && nowMs - heardAtMs < SPEAKS_WITHIN_MS);
+    this.verdict ??= this.#objections.verdict(served, this.book.addresses.length, nowMs);
+    if (this.verdict) return;
+    this.#policy.tick(inHandMs, nowMs);
+    this.#standby.tick(this.#policy.motive, nowMs);
+    this.#search.tick(nowMs);
+  }
+
+  /** @param {Connection} connection @param {Message<'ready'>} ready @param {number} nowMs */
+  ready(connection, { room, hears }, nowMs) {
+    if (!connection.asStandby || connection.site) return; // An answer may cross the player's start.
+    this.book.learn([{ address: connection.address, room }]);
+    connection.hears = hears;
+    if (this.#connections.attempts.includes(connection)) this.#search.attemptEnded(connection, 'standby', nowMs);
+    this.#connections.standsBy(connection);
+  }
+
+  /** Follows a site's advice, from home or back to it. @param {Connection} from @param {string} address empty for home @param {number} nowMs */
+  moveTo(from, address, nowMs) {
+    const target = address || this.book.home;
+    const settled = from === this.current && this.#policy.motive === 'none' && this.#connections.attempts.length === 0;
+    if (settled && this.isHome !== (target === this.book.home) && isSafeAddress(target) && !this.book.isSuspect(target, nowMs)) {
+      this.#connections.dialInvited(target, nowMs);
     }
   }
 
-  /** Takes a welcomed connection into use. @param {Connection} connection @param {number} nowMs */
-  adopt(connection, nowMs) {
-    this.close(connection);
-    this.current = connection;
-    this.#attempts = [];
-    this.#endSearch();
-    this.#homeAtMs = this.isHome ? Infinity : nowMs + between(LEAST_AWAY_MS, MOST_AWAY_MS);
-  }
-
-  /** @param {Connection} [spared] */
-  close(spared) {
-    for (const connection of [this.current, ...this.#attempts]) {
-      if (connection !== spared) connection?.close();
+  /** With no other site to give up, the oldest attempt plays before it delivers. @param {Connection} connection @param {number} nowMs */
+  welcomed(connection, nowMs) {
+    const { standby, playing, attempts } = this.#connections;
+    if (connection === standby || (connection.asStandby && !this.#policy.unserved)) {
+      this.#drop(connection, 'dropped', nowMs); // The site is too old to stand by.
+      return;
     }
+    connection.state = 'authenticated';
+    this.#search.welcomed(nowMs);
+    if (!playing && attempts[0] === connection) this.#play(connection, nowMs);
   }
 
-  /** @param {boolean} starving whether base layer is running out @param {number} nowMs */
-  tick(starving, nowMs) {
-    const { current } = this;
-    const lost = !current || this.#isLost(current, starving, nowMs);
-    if (lost || starving || current.cutOffSinceMs <= nowMs) this.#troubleAtMs = nowMs;
-    if (nowMs - this.#troubleAtMs >= GOOD_SERVICE_MS) this.#dials = DIAL_BUDGET;
-    const refused = this.#attempts.filter(attempt => attempt.closed).length;
-    this.#dials = Math.min(DIAL_BUDGET, this.#dials + refused + (nowMs - this.#tickedAtMs) / DIAL_REGAINED_MS);
-    this.#tickedAtMs = nowMs;
-    this.#attempts = this.#attempts.filter((attempt, i) => {
-      if (nowMs - attempt.dialedAtMs > (i === 0 ? OLDEST_ATTEMPT_MS : ATTEMPT_MS)) attempt.close();
-      return !attempt.closed;
-    });
-    const roundTripMs = current?.meter.roundTripMs;
-    const patienceMs = roundTripMs ? 450 + 3 * roundTripMs : 800;
-    const waiting = this.#attempts.some(attempt => nowMs - attempt.dialedAtMs < patienceMs);
-    if (waiting || nowMs < this.#notBeforeMs || this.#dials < 1) return;
-
-    if (lost) {
-      this.#search(nowMs);
-    } else if (nowMs - current.cutOffSinceMs > CUT_OFF_MS) {
-      this.#attempt(this.#draw(this.#untried().filter(address => this.#rooms.get(address))), Need.displaced);
-    } else {
-      this.#endSearch();
-      if (nowMs >= this.#homeAtMs && this.#rooms.get(this.#home)) {
-        this.#homeAtMs = nowMs + between(LEAST_AWAY_MS, MOST_AWAY_MS);
-        this.#attempt(this.#home, Need.newcomer);
+  /** The connection has brought base layer, or the player can use none. @param {Connection} connection @param {number} nowMs */
+  delivered(connection, nowMs) {
+    if (connection.delivered || connection.closed) return;
+    connection.delivered = true;
+    if (connection !== this.current) {
+      if (this.#policy.motive === 'drained' && connection.leaving) {
+        this.failed(connection, nowMs);
+        return;
       }
+      this.#play(connection, nowMs);
     }
+    this.#search.end(connection, nowMs);
   }
 
-  /** @param {Connection} connection @param {boolean} starving @param {number} nowMs */
-  #isLost({ closed, leaving, heardAtMs, baseAtMs }, starving, nowMs) {
-    return closed || leaving || nowMs - heardAtMs > SILENCE_MS || (starving && nowMs - baseAtMs > BASE_DROUGHT_MS);
-  }
-
-  /** @param {number} nowMs */
-  #search(nowMs) {
-    const joining = !this.current && !this.#tried.has(this.#home);
-    const address = joining ? this.#home : this.#draw(this.#untried());
-    if (address === undefined) {
-      this.#tried.clear();
-      this.#notBeforeMs = nowMs + between(LEAST_WAIT_MS, Math.min(MOST_WAIT_MS, LEAST_WAIT_MS * 2 ** ++this.rounds));
-    } else if (this.rounds > 0) {
-      this.#attempt(address, Need.lastResort);
-    } else {
-      this.#attempt(address, this.current || this.#attempts.length > 0 ? Need.displaced : Need.newcomer);
+  /** @param {Connection} connection @param {Message<'goodbye'>} goodbye @param {number} nowMs */
+  goodbye(connection, { reason, counter, cause }, nowMs) {
+    if (reason === 'bad-ticket' || reason === 'bad-message' || reason === 'unknown-show') {
+      this.#objections.add(connection.address, new ViewerError(reason, cause), nowMs);
+      this.failed(connection, nowMs);
+      return;
     }
-  }
-
-  #endSearch() {
-    this.#tried.clear();
-    this.rounds = 0;
-  }
-
-  /** The present site comes last, and only once the others have failed. */
-  #untried() {
-    const untried = [...this.#rooms.keys()].filter(address => !this.#tried.has(address));
-    const others = untried.filter(address => address !== this.current?.address);
-    return others.length > 0 || this.rounds === 0 ? others : untried;
-  }
-
-  /** In proportion to room; the first, if none has any. @param {string[]} addresses @returns {string | undefined} */
-  #draw(addresses) {
-    const rooms = addresses.map(address => this.#rooms.get(address) ?? 0);
-    let left = between(0, rooms.reduce((sum, room) => sum + room, 0));
-    for (const [i, room] of rooms.entries()) {
-      left -= room;
-      if (left < 0) return addresses[i];
+    if (reason === 'full') this.book.refused(connection.address, nowMs);
+    const beaten = reason === 'superseded' && connection !== this.#connections.standby;
+    if (beaten && this.#connections.superseded(connection, counter) && this.everSeated) {
+      this.verdict = new ViewerError('watching-elsewhere', 'Reload to watch here instead.');
     }
-    return addresses[0];
+    this.#drop(connection, reason === 'full' ? 'full' : 'dropped', nowMs);
   }
 
-  /** @param {string | undefined} address @param {number} need */
-  #attempt(address, need) {
-    if (address === undefined) return;
-    this.#dials--;
-    this.#tried.add(address);
-    this.#attempts.push(this.#dial(address, need));
+  /** The site broke the connection, or the player no longer trusts it. @param {Connection} connection @param {number} nowMs */
+  failed(connection, nowMs) {
+    this.book.failed(connection.address, nowMs);
+    this.#drop(connection, 'failed', nowMs);
+  }
+
+  close() {
+    this.#connections.close(...this.#connections.all);
+  }
+
+  /** @param {Connection} connection @param {number} nowMs */
+  #play(connection, nowMs) {
+    const old = this.current;
+    if (old && (this.#policy.unserved || old.leaving || old.badTiles > 0)) this.book.failed(old.address, nowMs);
+    this.#connections.play(connection);
+    connection.fedAtMs = nowMs;
+    this.#policy.moved(nowMs);
+    this.#standby.timer.restart(nowMs);
+    this.moves++;
+  }
+
+  /** @param {Connection} connection @param {'full' | 'failed' | 'dropped'} outcome @param {number} nowMs */
+  #drop(connection, outcome, nowMs) {
+    if (this.#connections.attempts.includes(connection)) this.#search.attemptEnded(connection, outcome, nowMs);
+    if (connection === this.current) this.#search.playingEnded(connection, nowMs);
+    this.#connections.close(connection);
   }
 }

@@ -65,7 +65,7 @@ export function showError(error) {
 /** @param {Player} player @param {Look} look @param {number} nowMs */
 export function showPanels(player, { gaze, lens }, nowMs) {
   const { playhead, buffer, trace, failover, failure, warning } = player;
-  const connection = failover.current?.closed ? undefined : failover.current;
+  const connection = failover.current;
   const levels = buffer.levels(playhead.segment);
   const inView = shares(gaze, lens);
   const centre = tileAt(gaze, 0, 0);
@@ -91,7 +91,7 @@ export function showPanels(player, { gaze, lens }, nowMs) {
     checked: buffer.checkedTiles,
     refused: buffer.refusedTiles,
     stalls: playhead.stalls,
-    moves: player.moves,
+    moves: Math.max(0, failover.moves),
     saved: `${trace.saved} of ${trace.made}${trace.lost ? `, ${trace.lost} lost` : ''}`,
     renewals: player.renewals,
   });

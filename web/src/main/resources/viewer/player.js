@@ -1,22 +1,23 @@
 import { Bidder } from './bidder.js';
 import { MediaBuffer } from './buffer.js';
 import { Connection } from './connection.js';
-import { encodeHello } from './encode.js';
+import { encodeHeldTiles, encodeHello } from './encode.js';
 import { ViewerError } from './error.js';
 import { Failover } from './failover.js';
 import { rememberTicket } from './invitation.js';
 import { Playhead, SEGMENT_MS } from './playhead.js';
 import { Trace } from './trace.js';
 
-/** @import { Message, SiteMessage } from './decode.js' */
+/** @import { SiteMessage } from './decode.js' */
 /** @import { Invitation } from './invitation.js' */
 /** @import { Manifest } from './proofs.js' */
 /** @import { Lens, Pose } from './sphere.js' */
 
-const STARVING_MS = 2000;
-
 /** After a longer gap between ticks, the page itself was held up, and silence proves nothing. */
-const HELD_UP_MS = 200;
+const HELD_UP_MS = 300;
+
+/** Several ticks have been missed. */
+const ASLEEP_MS = 100;
 
 /** A site that has sent something false is left, but not so fast that a bad cluster is hammered. */
 const AFTER_BETRAYAL_MS = 250;
@@ -28,7 +29,6 @@ export class Player {
   buffer = new MediaBuffer();
   trace = new Trace();
   title = '';
-  moves = 0;
   renewals = 0;
 
   /** @type {ViewerError | undefined} why play has stopped for good */
@@ -39,38 +39,45 @@ export class Player {
 
   #bidder = new Bidder();
   #invitation;
-  #counter = 0;
-  #seated = false;
   #tickedAtMs = 0;
   #restUntilMs = 0;
 
-  /** Only a welcomed connection has bid, and so can hold the seat. @type {Set<number>} */
-  #ownCounters = new Set();
+  /** @type {Connection | undefined} */
+  #toldOfTiles;
+
+  /** What the last tick was given. @type {[Pose, Lens] | undefined} */
+  #view;
 
   /** @param {Invitation} invitation @param {number} nowMs */
   constructor(invitation, nowMs) {
     this.#invitation = invitation;
     this.playhead = new Playhead(this.buffer, nowMs);
-    this.failover = new Failover(invitation.sites, (address, need) => this.#dial(address, need));
+    this.failover = new Failover(invitation.sites, this);
   }
 
   /** @param {Pose} gaze @param {Lens} lens @param {number} nowMs */
   tick(gaze, lens, nowMs) {
     if (this.failure) return;
     const { playhead, trace, failover } = this;
+    this.#view = [gaze, lens];
     playhead.advance(nowMs);
     if (playhead.state === 'playing') trace.record(playhead.positionMs, gaze);
     else trace.cut();
 
     const heldUp = nowMs - this.#tickedAtMs > HELD_UP_MS;
     this.#tickedAtMs = nowMs;
-    if ((!heldUp || failover.current?.closed !== false) && nowMs >= this.#restUntilMs) {
-      const complete = this.buffer.baseFrom * SEGMENT_MS >= playhead.durationMs;
-      failover.tick(playhead.bufferedMs < STARVING_MS && playhead.state !== 'ended' && !complete, nowMs);
-    }
+    const complete = this.buffer.baseFrom * SEGMENT_MS >= playhead.durationMs;
+    if (failover.current && complete) failover.delivered(failover.current, nowMs);
+    const inHandMs = complete ? Infinity : playhead.bufferedMs;
+    if ((!heldUp || !failover.current) && nowMs >= this.#restUntilMs) failover.tick(inHandMs, nowMs);
+    if (failover.verdict) this.#stop(failover.verdict);
     if (failover.rounds >= ROUNDS_BEFORE_TELLING) this.warning = { error: this.#unreachable(), atMs: nowMs };
 
-    if (failover.current && !failover.current.closed) {
+    if (failover.current) {
+      if (failover.current.invited && failover.current !== this.#toldOfTiles) {
+        this.#toldOfTiles = failover.current;
+        failover.current.send(encodeHeldTiles(playhead.segment, segment => this.buffer.levels(segment)));
+      }
       this.#bidder.tick(failover.current, playhead, gaze, lens, nowMs);
       trace.upload(failover.current, nowMs);
     }
@@ -81,29 +88,40 @@ export class Player {
     this.trace.cut();
     this.playhead.seek(positionMs, nowMs);
     // The site cannot have answered yet, so an empty buffer is no sign against it.
-    if (this.failover.current) this.failover.current.baseAtMs = nowMs;
+    if (this.failover.current) this.failover.current.fedAtMs = nowMs;
   }
 
   /** @param {Connection} connection @param {Manifest} manifest */
   welcomed(connection, { title, segments }) {
     this.title = title;
     this.playhead.durationMs = segments * SEGMENT_MS;
-    if (this.failover.current) this.moves++;
-    this.#ownCounters.add(connection.counter);
-    this.failover.adopt(connection, performance.now());
+    this.failover.welcomed(connection, performance.now());
+  }
+
+  /** @param {Connection} connection */
+  delivered(connection) {
+    this.failover.delivered(connection, performance.now());
   }
 
   /** @param {Connection} connection @param {SiteMessage} message */
   heard(connection, message) {
+    const nowMs = performance.now();
     switch (message.type) {
       case 'beat':
-        this.#seated ||= message.standing === 'seated';
+        this.failover.everSeated ||= message.standing === 'seated';
+        this.#tickIfAsleep(nowMs);
         break;
       case 'neighbors':
-        this.failover.learn(message.sites);
+        this.failover.book.learn(message.sites);
+        break;
+      case 'ready':
+        this.failover.ready(connection, message, nowMs);
+        break;
+      case 'move-to':
+        this.failover.moveTo(connection, message.address, nowMs);
         break;
       case 'receipt':
-        this.trace.settle(message, performance.now());
+        this.trace.settle(message, nowMs);
         break;
       case 'renewed':
         this.#invitation.ticket = message.ticket;
@@ -111,26 +129,36 @@ export class Player {
         this.renewals++;
         break;
       case 'goodbye':
-        connection.close();
-        this.#goodbye(connection, message);
+        this.failover.goodbye(connection, message, nowMs);
+        this.#tickIfAsleep(nowMs);
     }
   }
 
-  /** @param {Connection} _ @param {ViewerError} error */
-  betrayed(_, error) {
+  /** @param {Connection} connection @param {ViewerError} [error] */
+  broke(connection, error) {
+    const nowMs = performance.now();
+    this.failover.failed(connection, nowMs);
+    if (!error) return this.#tickIfAsleep(nowMs);
     if (error.kind === 'unsupported') this.#stop(error);
-    this.warning = { error, atMs: performance.now() };
-    this.#restUntilMs = performance.now() + AFTER_BETRAYAL_MS;
+    this.warning = { error, atMs: nowMs };
+    this.#restUntilMs = nowMs + AFTER_BETRAYAL_MS;
   }
 
-  /** @param {Connection} connection @param {Message<'goodbye'>} goodbye */
-  #goodbye(connection, { reason, counter, cause }) {
-    if (reason === 'bad-ticket' || reason === 'bad-message' || reason === 'unknown-show') {
-      this.#stop(new ViewerError(reason, cause));
-    } else if (reason === 'superseded' && (counter === connection.counter || !this.#ownCounters.has(counter))) {
-      if (this.#seated) this.#stop(new ViewerError('watching-elsewhere', 'Reload to watch here instead.'));
-      this.#counter = Math.max(this.#counter, counter);
-    }
+  /** @param {number} counter @param {number} need @param {string[]} can @returns {import('./connection.js').Opening} */
+  hello(counter, need, can) {
+    const { rate, roundTripMs } = this.failover.current?.meter ?? { rate: 0, roundTripMs: 0 };
+    const playhead = this.playhead.report(performance.now());
+    return { counter, need, can, playhead, bytes: encodeHello(counter, need, playhead, { rate, roundTripMs, received: 0 }) };
+  }
+
+  /** @param {string} address @param {import('./connection.js').Opening} hello @returns {Connection} */
+  dial(address, hello) {
+    return new Connection({ ...this.#invitation, address, hello }, this.buffer, this, performance.now());
+  }
+
+  /** A hidden page's timers may fire only once a minute, but its sockets are not held back. @param {number} nowMs */
+  #tickIfAsleep(nowMs) {
+    if (this.#view && nowMs - this.#tickedAtMs >= ASLEEP_MS) this.tick(...this.#view, nowMs);
   }
 
   /** @param {ViewerError} error */
@@ -142,17 +170,8 @@ export class Player {
   /** A page is not told why a connection failed, so a refused certificate looks like a site that is down. */
   #unreachable() {
     const { sites } = this.#invitation;
-    const doubt = !this.failover.current && sites[0].startsWith('wss:');
+    const doubt = this.failover.moves < 0 && sites[0].startsWith('wss:');
     const hint = doubt ? " This browser may not trust the sites' certificates; see docs/browser-viewer.md." : '';
     return new ViewerError('unreachable', `Every site is down or full. Still trying.${hint}`);
-  }
-
-  /** @param {string} address @param {number} need */
-  #dial(address, need) {
-    const nowMs = performance.now();
-    const { rate, roundTripMs } = this.failover.current?.meter ?? { rate: 0, roundTripMs: 0 };
-    const counter = ++this.#counter;
-    const hello = encodeHello(counter, need, this.playhead.report(nowMs), { rate, roundTripMs, received: 0 });
-    return new Connection({ ...this.#invitation, address, counter, hello }, this.buffer, this, nowMs);
   }
 }

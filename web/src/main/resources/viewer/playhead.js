@@ -43,11 +43,16 @@ export class Playhead {
     return Math.max(0, this.#buffer.baseFrom * SEGMENT_MS - this.positionMs);
   }
 
+  /** After a seek into a segment, a slow link could not bring the next one in what is left of it. */
+  get #awaitsNext() {
+    return !this.#hasMoved && this.bufferedMs < Math.min(SEGMENT_MS, this.durationMs - this.positionMs);
+  }
+
   /** @param {number} nowMs */
   advance(nowMs) {
     if (nowMs <= this.#movesFromMs) return;
     // A page that was frozen goes on from where it was, and skips no segment.
-    const dueMs = this.resting ? 0 : Math.min(nowMs - this.#movesFromMs, SEGMENT_MS);
+    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(nowMs - this.#movesFromMs, SEGMENT_MS);
     const stepMs = Math.min(dueMs, this.bufferedMs);
     this.#movesFromMs = nowMs;
     this.positionMs = Math.min(this.positionMs + dueMs, Math.max(this.positionMs, this.#buffer.baseFrom * SEGMENT_MS));

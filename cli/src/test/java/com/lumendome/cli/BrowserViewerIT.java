@@ -30,12 +30,13 @@ class BrowserViewerIT {
   private static final int BASE_PIECE = 5;
   private static final int TILE_PIECE = 6;
 
-  /** Between the socket and the viewer, flips a bit in each message of the type that is named. */
+  /** Counts the viewer's sockets, and flips a bit in each message of the type that is named. */
   private static final String TAMPERER =
       """
       window.WebSocket = class extends WebSocket {
         constructor(url) {
           super(url);
+          window.dials = (window.dials ?? 0) + 1;
           this.addEventListener('message', ({data}) => {
             const bytes = new Uint8Array(data);
             if (bytes[0] === window.tamperWith) bytes[window.tamperAt ?? bytes.length - 1] ^= 1;
@@ -60,7 +61,8 @@ class BrowserViewerIT {
             90,
             file ->
                 file.replace("security: tls", "security: plain")
-                    .replace("ticket_life_s: 3600", "ticket_life_s: 20"));
+                    .replace("ticket_life_s: 3600", "ticket_life_s: 20")
+.replaceFirst("(?s)(.*)link_mbps: 10000", "$1link_mbps: 10"));
   }
 
   @AfterEach
@@ -174,6 +176,28 @@ class BrowserViewerIT {
 
     browser.open(link);
     browser.awaitText("#error", "^bad-ticket The ticket was refused .*expired");
+  }
+
+  @Test
+  void aFrozenSiteIsLeftByWayOfTheStandby() throws Exception {
+    browser.open(link("gus", "--site", "s1"));
+    browser.awaitText("#time", "^0:(0[89]|[1-9])"); // The standby is dialed within 6 s.
+    Object dials = browser.driver.executeScript("return dials");
+
+    cluster.pause("s1", Duration.ofMillis(1_500));
+    assertThat(browser.driver.executeScript("return dials")).isEqualTo(dials);
+    browser.awaitText("#site", "^s[23] \\(away\\)$");
+    browser.awaitText(tile(STAGE_TILE), "5");
+    assertThat(browser.texts("#stalls, #state")).containsExactlyInAnyOrder("0", "playing");
+  }
+
+  @Test
+  void aViewerIsSteeredFromASmallSiteToALargeOne() throws Exception {
+    browser.open(link("hal", "--site", "s3"));
+    browser.awaitText("#site", "^s[12] \\(away\\)$");
+    browser.awaitText(tile(STAGE_TILE), "5");
+    browser.awaitText("#time", "^0:(0[5-9]|[1-9])");
+    assertThat(browser.texts("#stalls, #moves")).containsExactlyInAnyOrder("0", "1");
   }
 
   @Test

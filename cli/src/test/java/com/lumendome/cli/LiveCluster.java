@@ -5,6 +5,7 @@ import com.lumendome.node.config.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 
 /** A cluster of three sites under {@code lumen up}, with one small show called encore. */
@@ -41,12 +42,21 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
 
   /** Kills a node, which {@code up} then starts again. */
   void kill(String id) {
-    up.process()
+    node(id).destroyForcibly();
+  }
+
+  /** Freezes a node for a while. */
+  void pause(String id, Duration time) throws IOException, InterruptedException {
+    String script = "kill -STOP %d; sleep %dE-3; kill -CONT %1$d".formatted(node(id).pid(), time.toMillis());
+    new ProcessBuilder("sh", "-c", script).start().waitFor();
+  }
+
+  private ProcessHandle node(String id) {
+    return up.process()
         .children()
         .filter(node -> node.info().commandLine().orElse("").endsWith(" " + id))
         .findFirst()
-        .orElseThrow()
-        .destroyForcibly();
+        .orElseThrow();
   }
 
   @Override
