@@ -37,6 +37,7 @@ export class Connection {
   /** Of a standby: the ids of the sites that it hears from. @type {string[]} */
   hears = [];
   delivered = false;
+  segmentBytes = 0;
   badTiles = 0;
   closed = false;
   leaving = false;
@@ -125,7 +126,8 @@ export class Connection {
       case 'welcome':
         return this.#welcome(message, nowMs);
       case 'head':
-        return this.#base.begin(message, message.sizes.reduce((sum, size) => sum + size));
+        this.segmentBytes = message.sizes.reduce((sum, size) => sum + size);
+        return this.#base.begin(message, this.segmentBytes);
       case 'base':
         return this.#basePiece(message, nowMs);
       case 'tile':

@@ -14,6 +14,7 @@ const CHOOSY_MS = 900;
 const [ATTEMPT_MS, OLDEST_ATTEMPT_MS] = [2500, 10_000];
 const [LEAST_WAIT_MS, MOST_WAIT_MS] = [100, 800];
 const STUCK_MS = 10_000;
+const FAST_LINK = 6;
 const DIAL_BUDGET = 3;
 const DIAL_REGAINED_MS = 3000;
 const GOOD_SERVICE_MS = 1000;
@@ -62,7 +63,9 @@ export class SiteSearch {
     // Until the buffer is safe, the site that has ended a search may fail again.
     const safe = inHandMs >= LOW_BUFFER_MS;
     if (this.#sinceMs > nowMs || (safe && motive === 'none')) [this.#sinceMs, this.#full] = [nowMs, undefined];
-    if (this.#leftOver && (safe || this.#connections.attempts.length === 0)) {
+    const { playing } = this.#connections;
+    const slowLink = playing?.meter.rate && playing.meter.rate < FAST_LINK * playing.segmentBytes;
+    if (this.#leftOver && (safe || slowLink || this.#connections.attempts.length === 0)) {
       // One that only asks for news goes on, or a site that flaps would never be found out.
       this.#callOff(attempt => !attempt.asStandby, nowMs);
       this.#leftOver = false;
@@ -114,6 +117,7 @@ export class SiteSearch {
   #callOff(unwanted, nowMs) {
     for (const attempt of this.#connections.attempts.filter(unwanted)) {
       this.#refundIfBrief(attempt, nowMs);
+      if (!attempt.site && nowMs - attempt.helloAtMs >= this.#patienceMs) this.#book.failed(attempt.address, nowMs);
       this.#connections.close(attempt);
     }
   }
@@ -154,9 +158,8 @@ export class SiteSearch {
       this.#nextDialMs = nowMs + STANDBY_PATIENCE_MS + this.#roundTripMs;
     } else {
       this.#connections.dial(address, this.#need, this.#motive === 'in-doubt');
-      const patienceMs = this.#roundTripMs ? PATIENCE_MS + 3 * this.#roundTripMs : FIRST_PATIENCE_MS;
       const likely = this.rounds > 0 || this.#book.room(address, nowMs) > 0;
-      this.#nextDialMs = nowMs + Math.max(LEAST_PATIENCE_MS, likely ? patienceMs / 2 ** open : 0);
+      this.#nextDialMs = nowMs + Math.max(LEAST_PATIENCE_MS, likely ? this.#patienceMs / 2 ** open : 0);
     }
     this.#leftOver = false;
     this.#unanswered.add(address);
@@ -183,6 +186,10 @@ export class SiteSearch {
     // A site that speaks is merely slow, as a rule, and a handshake would only slow it further.
     const broken = !playing || nowMs - playing.heardAtMs >= SILENCE_MS || nowMs - playing.fedAtMs >= STUCK_MS;
     return book.best(elsewhere.length === 0 && this.rounds > 0 && broken ? untried : elsewhere, nowMs);
+  }
+
+  get #patienceMs() {
+    return this.#roundTripMs ? PATIENCE_MS + 3 * this.#roundTripMs : FIRST_PATIENCE_MS;
   }
 
   get #need() {

@@ -34,7 +34,8 @@ final class MediaChecker {
     this.keepBytes = keepBytes;
   }
 
-  void head(SegmentHead head) {
+  /** Returns the size of the base layer that is to follow. */
+  long head(SegmentHead head) {
     Digest index = Digest.of(head.seals());
     long size = Arrays.stream(head.baseSizes()).asLongStream().sum();
     if (size > SegmentIndex.MAX_TILE_BYTES
@@ -43,6 +44,7 @@ final class MediaChecker {
       throw new BadInputException("the head of segment " + head.segment() + " is not the show's");
     }
     base = new Assembly<>(head, size);
+    return size;
   }
 
   void base(BasePiece piece, long nowUs) {

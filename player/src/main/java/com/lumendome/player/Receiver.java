@@ -124,7 +124,7 @@ final class Receiver {
         }
       }
       case Beat beat -> connection.beat(beat, nowUs);
-      case SegmentHead head -> media.head(head);
+      case SegmentHead head -> connection.segmentBytes = media.head(head);
       case BasePiece _ when playing -> bidding.bidIfLinkChanged(connection, nowUs);
       case TilePiece piece -> media.sharp(piece, nowUs);
       case CrowdMap map -> bidding.crowdMap(map.segment(), map.map());

@@ -54,6 +54,9 @@ final class SiteConnection {
   /** When the base layer that the player needs next last grew, or was not needed. */
   long fedAtUs;
 
+  /** The size of the last base layer that the site began to send. */
+  long segmentBytes;
+
   long receivedBytes;
   int badTiles;
 

@@ -34,6 +34,9 @@ final class SiteSearch {
   /** How long a player with no site looks for one with room, before any that answers will do. */
   private static final long CHOOSY_US = 900_000;
 
+  /** In segments of base layer a second. */
+  private static final int FAST_LINK = 6;
+
   private static final int HANDSHAKE_ROUND_TRIPS = 3;
 
   /** After this a site may be dialed again, which is sooner than TCP would try once more. */
@@ -100,7 +103,7 @@ final class SiteSearch {
       sinceUs = nowUs;
       full = null;
     }
-    if (leftOver && (safe || connections.attempts().isEmpty())) {
+    if (leftOver && (safe || connections.attempts().isEmpty() || isLinkSlow())) {
       // One that only asks for news goes on, or a site that flaps would never be found out.
       callOff(attempt -> !attempt.asksToStandBy(), nowUs);
       leftOver = false;
@@ -176,9 +179,18 @@ final class SiteSearch {
     change(Motive.NONE, nowUs);
   }
 
+  /** Such a link would lose more time to a second site's base layer than that could save. */
+  private boolean isLinkSlow() {
+    SiteConnection playing = connections.playing();
+    return playing != null && meter.bytesPerSecond() < FAST_LINK * playing.segmentBytes;
+  }
+
   private void callOff(Predicate<SiteConnection> unwanted, long nowUs) {
     for (SiteConnection attempt : connections.attempts().stream().filter(unwanted).toList()) {
       refundIfBrief(attempt, nowUs);
+      if (attempt.media == null && nowUs - attempt.helloAtUs >= patienceUs()) {
+        book.failed(attempt.address, nowUs);
+      }
       connections.close(attempt);
     }
   }

@@ -229,6 +229,7 @@ class FailoverTest {
     PlayerRig joining = new PlayerRig(1, "home", "near");
     joining.runTo(700);
     Socket first = joining.sockets.getFirst().welcome();
+    joining.runTo(710);
     first.say(PlayerRig.SHOW.head(0)).say(new SiteMessage.BasePiece(0, 0, PlayerRig.SHOW.base(0).payload().slice(0, 4)));
     joining.runTo(750);
     assertThat(joining.last().open).isTrue();
