@@ -1,6 +1,7 @@
 package com.lumendome.player;
 
 import com.lumendome.player.MovePolicy.Motive;
+import com.lumendome.player.SiteConnection.State;
 import com.lumendome.protocol.Hello.Need;
 import java.util.HashSet;
 import java.util.Set;
@@ -33,6 +34,9 @@ final class SiteSearch {
 
   /** How long a player with no site looks for one with room, before any that answers will do. */
   private static final long CHOOSY_US = 900_000;
+
+  /** By then TCP has sent a lost SYN again, and a near site has answered it. */
+  private static final long HEDGE_US = 1_200_000;
 
   /** In segments of base layer a second. */
   private static final int FAST_LINK = 6;
@@ -74,6 +78,7 @@ final class SiteSearch {
   /** Whether the attempts are those of a search that has ended. */
   private boolean leftOver;
 
+  private boolean hedged;
   private boolean displaced;
   private long nextDialUs = Long.MIN_VALUE;
 
@@ -102,6 +107,7 @@ final class SiteSearch {
     if (sinceUs == NEVER || (safe && motive == Motive.NONE)) {
       sinceUs = nowUs;
       full = null;
+      hedged = false;
     }
     if (leftOver && (safe || connections.attempts().isEmpty() || isLinkSlow())) {
       // One that only asks for news goes on, or a site that flaps would never be found out.
@@ -116,6 +122,7 @@ final class SiteSearch {
     if (nowUs - graceUs >= nextDialUs) {
       tryNext(nowUs);
     }
+    hedge(nowUs - graceUs, nowUs);
   }
 
   /** An attempt that has had its time, if there is one. */
@@ -210,6 +217,21 @@ final class SiteSearch {
     nextDialUs = asksStandby ? nowUs + STANDBY_PATIENCE_US + meter.roundTripUs() : Long.MIN_VALUE;
   }
 
+  /**
+   * TCP waits 2 s more after a handshake's second loss, which a start has no time for. So a lone
+   * attempt gets one twin, which comes as a standby and therefore cannot displace it.
+   */
+  private void hedge(long readUntilUs, long nowUs) {
+    if (hedged || connections.playing() != null || connections.attempts().size() != 1) {
+      return;
+    }
+    SiteConnection lone = connections.attempts().getFirst();
+    if (lone.state == State.OPENING && readUntilUs - lone.helloAtUs >= HEDGE_US) {
+      hedged = true;
+      connections.dialForNews(lone.address, lone.hello.need(), nowUs);
+    }
+  }
+
   private void tryNext(long nowUs) {
     SiteConnection standby = motive == Motive.IN_DOUBT ? null : connections.readyStandby();
     String ready = standby == null ? null : standby.address;
@@ -258,7 +280,7 @@ final class SiteSearch {
   private @Nullable String choose(@Nullable String ready, long nowUs) {
     SiteConnection playing = connections.playing();
     String present = playing == null ? "" : playing.address;
-    Predicate<String> untried = address -> !tried.contains(address) && !isAwaited(address, nowUs) && (address.equals(ready) || budget.allows(address, nowUs));
+    Predicate<String> untried = address -> !tried.contains(address) && (address.equals(ready) || (!isAwaited(address, nowUs) && budget.allows(address, nowUs)));
     Predicate<String> elsewhere = untried.and(address -> !address.equals(present));
     Predicate<String> roomy = elsewhere.and(address -> book.hasRoom(address, nowUs));
     String destination = policy.destination();

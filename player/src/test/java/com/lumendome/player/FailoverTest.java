@@ -80,6 +80,19 @@ class FailoverTest {
   }
 
   @Test
+  void aHandshakeThatHangsAtTheOnlySiteGetsOneTwin() {
+    PlayerRig joining = new PlayerRig(1, "home");
+    joining.runTo(1_190);
+    assertThat(joining.sockets).hasSize(1);
+    joining.runTo(1_300);
+    joining.last().standBy("home").welcome().base(0, 5);
+    joining.runTo(2_000);
+
+    assertThat(joining.sockets).extracting(it -> it.open).containsExactly(false, true);
+    assertThat(joining.frame()).isNotNull();
+  }
+
+  @Test
   void aDrainedViewerDoesNotMoveToASiteThatIsDrainedToo() {
     home.leave = true;
     rig.runTo(3_010);
