@@ -59,10 +59,11 @@ class BrowserViewerIT {
         LiveCluster.start(
             folder,
             90,
+            3,
             file ->
                 file.replace("security: tls", "security: plain")
                     .replace("ticket_life_s: 3600", "ticket_life_s: 20")
-.replaceFirst("(?s)(.*)link_mbps: 10000", "$1link_mbps: 10"));
+                    .replaceFirst("(?s)(.*)link_mbps: 10000", "$1link_mbps: 10"));
   }
 
   @AfterEach

@@ -116,7 +116,8 @@ class HeadsetIT {
 
   @Test
   void aProxysRefusalIsNamedAsTheTrouble() throws Exception {
-    HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext("/", exchange -> exchange.sendResponseHeaders(502, -1));
     proxy.start();
     String address = "ws://localhost:" + proxy.getAddress().getPort();
@@ -129,7 +130,8 @@ class HeadsetIT {
 
   @Test
   void aLatecomerStartsLaterAndCanReplayFromTheEnd() throws Exception {
-    try (HeadsetPlayer player = viewing("fay", "s1").startAt(Duration.ofSeconds(5), Duration.ofSeconds(-5)).open()) {
+    try (HeadsetPlayer player =
+        viewing("fay", "s1").startAt(Duration.ofSeconds(5), Duration.ofSeconds(-5)).open()) {
       assertThat(awaitFrame(player, _ -> true).segment()).isGreaterThanOrEqualTo(10);
       await(player::ended);
       assertThat(player.stats().stalledUs()).isLessThan(1_000_000);

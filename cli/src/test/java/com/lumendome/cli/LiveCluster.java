@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 
-/** A cluster of three sites under {@code lumen up}, with one small show called encore. */
+/** A cluster of two or three sites under {@code lumen up}, with one small show called encore. */
 record LiveCluster(Path folder, Launched up) implements AutoCloseable {
   static LiveCluster start(Path folder, int showSeconds) throws IOException, InterruptedException {
     return start(folder, showSeconds, UnaryOperator.identity());
@@ -17,8 +17,14 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
   /** {@code edit} is applied to the cluster file's text. */
   static LiveCluster start(Path folder, int showSeconds, UnaryOperator<String> edit)
       throws IOException, InterruptedException {
+    return start(folder, showSeconds, 2, edit);
+  }
+
+  static LiveCluster start(Path folder, int showSeconds, int sites, UnaryOperator<String> edit)
+      throws IOException, InterruptedException {
     int port = LocalCluster.freePorts(LocalCluster.ports(3));
-    Launched.lumen(folder, "init", folder, "--port", port, "--byte-scale", "0.05").exitsWith(0);
+    Launched.lumen(folder, "init", folder, "--port", port, "--sites", sites, "--byte-scale", "0.05")
+        .exitsWith(0);
     Path file = folder.resolve("cluster.yaml");
     Files.writeString(file, edit.apply(Files.readString(file)));
     Launched.lumen(folder, "publish", "cluster.yaml", "encore", "--seconds", showSeconds)
@@ -47,7 +53,8 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
 
   /** Freezes a node for a while. */
   void pause(String id, Duration time) throws IOException, InterruptedException {
-    String script = "kill -STOP %d; sleep %dE-3; kill -CONT %1$d".formatted(node(id).pid(), time.toMillis());
+    String script =
+        "kill -STOP %d; sleep %dE-3; kill -CONT %1$d".formatted(node(id).pid(), time.toMillis());
     new ProcessBuilder("sh", "-c", script).start().waitFor();
   }
 

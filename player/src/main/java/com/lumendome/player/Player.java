@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * asks it what to display. Times are on any monotonic clock.
  */
 public final class Player {
-  /** With less base layer than this in hand, a player that is short of CPU asks for no sharp tiles. */
+  /**
+   * With less base layer than this in hand, a player that is short of CPU asks for no sharp tiles.
+   */
   private static final long SAFE_BUFFER_US = 3_000_000;
 
   /** Further behind than this, most sharp tiles would be late, however full the buffer is. */

@@ -280,7 +280,11 @@ final class SiteSearch {
   private @Nullable String choose(@Nullable String ready, long nowUs) {
     SiteConnection playing = connections.playing();
     String present = playing == null ? "" : playing.address;
-    Predicate<String> untried = address -> !tried.contains(address) && (address.equals(ready) || (!isAwaited(address, nowUs) && budget.allows(address, nowUs)));
+    Predicate<String> untried =
+        address ->
+            !tried.contains(address)
+                && (address.equals(ready)
+                    || (!isAwaited(address, nowUs) && budget.allows(address, nowUs)));
     Predicate<String> elsewhere = untried.and(address -> !address.equals(present));
     Predicate<String> roomy = elsewhere.and(address -> book.hasRoom(address, nowUs));
     String destination = policy.destination();

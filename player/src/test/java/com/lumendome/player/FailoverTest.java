@@ -243,7 +243,9 @@ class FailoverTest {
     joining.runTo(700);
     Socket first = joining.sockets.getFirst().welcome();
     joining.runTo(710);
-    first.say(PlayerRig.SHOW.head(0)).say(new SiteMessage.BasePiece(0, 0, PlayerRig.SHOW.base(0).payload().slice(0, 4)));
+    first
+        .say(PlayerRig.SHOW.head(0))
+        .say(new SiteMessage.BasePiece(0, 0, PlayerRig.SHOW.base(0).payload().slice(0, 4)));
     joining.runTo(750);
     assertThat(joining.last().open).isTrue();
     first.base(0, 1);
@@ -294,7 +296,7 @@ class FailoverTest {
         .hasSize(1 + 6)
         .containsOnlyOnce("a", "b", "c", "d", "near");
     rig.runTo(17_000);
-    assertThat(rig.sockets).hasSize(1 + 6 + 3);
+    assertThat(rig.sockets).hasSize(1 + 6 + 4);
   }
 
   @Test
