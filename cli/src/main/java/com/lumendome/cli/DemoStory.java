@@ -50,6 +50,7 @@ final class DemoStory implements RunListener, AutoCloseable {
     step(
         "%d simulated viewers will watch a 360-degree concert from %d sites, on real processes."
             .formatted(scenario.viewers().size(), scenario.sites().size()));
+    step("As they join, the full site steers some of them to its quiet neighbor.");
   }
 
   @Override

@@ -103,6 +103,10 @@ final class StatusCommand implements Callable<Integer> {
         .filter(figure -> figure.getValue().isIntegralNumber())
         .limit(FIGURES_SHOWN)
         .forEach(figure -> notes.add(figure.getKey() + " " + figure.getValue()));
+    long guests = detail.path("steering").path("guests").asLong(0);
+    if (guests > 0) {
+      notes.add("guests " + guests);
+    }
     return String.join(", ", notes);
   }
 

@@ -32,6 +32,7 @@ record FleetView(
   /** {@link Figures} without the map. */
   record Now(
       int viewers,
+      int guests,
       int capacity,
       double linkRate,
       double baseRate,
@@ -43,6 +44,7 @@ record FleetView(
     static Now of(Figures f) {
       return new Now(
           f.viewers(),
+          f.guests(),
           f.capacity(),
           f.linkRate(),
           f.baseRate(),

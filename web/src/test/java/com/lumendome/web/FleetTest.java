@@ -121,7 +121,7 @@ class FleetTest {
     return new Reading(
         Health.UP,
         null,
-        new Figures(viewers, 2_000, false, 1, 0, 0, 0, 0.0, 0, gaze, new float[72]),
+        new Figures(viewers, 0, 2_000, false, 1, 0, 0, 0, 0.0, 0, gaze, new float[72]),
         0);
   }
 

@@ -52,7 +52,10 @@ record SteerableSession(Session session) implements Steerable {
 
   @Override
   public boolean mayMove(long nowUs) {
+    // Until its base layer has begun, a player is still looking for a site.
     return session.bid != null
+        && session.stream != null
+        && session.stream.base.started()
         && (session.hello.can(Ability.STEER) || session.hello.can(Ability.INVITED))
         && !session.askedToLeave
         && session.clock.silentUs(nowUs) < HEARD_US
