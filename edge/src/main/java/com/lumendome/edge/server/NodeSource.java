@@ -6,6 +6,7 @@ import com.lumendome.edge.cache.Failures;
 import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.Refusal;
 import com.lumendome.edge.cache.Source;
+import com.lumendome.media.Grid;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.NodeClient;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +51,9 @@ record NodeSource(NodeClient client, String node, boolean origin) implements Sou
     if (origin) {
       StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
       part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
-      return client.get(node, ranges.toString(), STALL_MS);
+      return part.ranges().getFirst().level() == Grid.BASE_LEVEL
+          ? client.get(node, ranges.toString(), STALL_MS)
+          : client.getBulk(node, ranges.toString(), STALL_MS);
     }
     CompletableFuture<ByteArrayOutputStream> all =
         CompletableFuture.completedFuture(new ByteArrayOutputStream(part.length()));

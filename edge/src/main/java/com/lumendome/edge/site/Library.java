@@ -42,8 +42,8 @@ public interface Library {
 
     @Nullable Payload tile(int segment, int tile, int level);
 
-    /** The highest level that is likely to be here in time, if it is not here yet. */
-    default int maxLevel(int segment) {
+    /** The highest level that is likely to be here in time for a segment that starts so soon. */
+    default int maxLevel(int segment, long leadUs) {
       return Grid.TOP_LEVEL;
     }
 

@@ -144,7 +144,7 @@ final class Stream implements Bidder {
 
   @Override
   public int maxLevel(int segment) {
-    return show.maxLevel(segment);
+    return show.maxLevel(segment, leadUs(segment));
   }
 
   @Override
@@ -169,11 +169,13 @@ final class Stream implements Bidder {
 
   @Override
   public void expect(int segment, int tile, int level) {
-    if (forSale(segment)
-        && level <= Grid.TOP_LEVEL
-        && segment * Grid.SEGMENT_US - reachUs() < show.expectLeadUs()) {
+    if (forSale(segment) && level <= Grid.TOP_LEVEL && leadUs(segment) < show.expectLeadUs()) {
       show.expect(segment, tile, level);
     }
+  }
+
+  private long leadUs(int segment) {
+    return segment * Grid.SEGMENT_US - reachUs();
   }
 
   private boolean forSale(int segment) {

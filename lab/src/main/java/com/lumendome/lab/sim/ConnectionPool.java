@@ -1,11 +1,18 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.node.http.NodeClient;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
- * A site's HTTP connections to one origin, as the round trips that each request costs. A request
- * takes the connection that was used last, or opens one, and its answer is held to TCP's window.
+ * A site's HTTP connections to one origin, as the round trips that each answer takes. They are
+ * opened and shared as by a node's own client, and each is held to TCP's window.
  */
 final class ConnectionPool {
   /** TCP's and TLS's. */
@@ -19,48 +26,72 @@ final class ConnectionPool {
   /** An idle sender halves its window after each of these, plus the round trip. */
   private static final long TIMEOUT_US = 200_000;
 
-  private static final long CLOSED_AFTER_US = 45_000_000;
-
-  /** One connection, from a request until it is {@link #release}d. */
-  static final class Connection {
+  final class Connection {
+    private int requests;
+    private boolean bulk;
     private int windowBytes = FIRST_WINDOW_BYTES;
-    private int handshakes = HANDSHAKE_ROUND_TRIPS;
-    private long usedAtUs;
 
-    /** Beyond the one that every request takes. */
-    int furtherRoundTrips(long bytes) {
-      int roundTrips = handshakes;
-      handshakes = 0;
-      for (long left = bytes; left > 0; ) {
-        int sent = (int) Math.min(left, windowBytes);
-        left -= sent;
-        roundTrips += left > 0 ? 1 : 0;
-        windowBytes = Math.clamp(2L * sent, windowBytes, LARGEST_WINDOW_BYTES);
+    // The latest round of TCP: when its bytes arrive, and how many it has.
+    private long roundAtUs;
+    private long roundBytes;
+
+    private Connection(long nowUs) {
+      roundAtUs = nowUs + (HANDSHAKE_ROUND_TRIPS + 1) * rttUs;
+    }
+
+    /** When an answer is whole that could have come at {@code atUs} if nothing held it back. */
+    long wholeAtUs(long bytes, long atUs) {
+      if (atUs >= roundAtUs + rttUs) {
+        long halvings = Math.min(Integer.SIZE - 1, (atUs - roundAtUs) / (TIMEOUT_US + rttUs));
+        nextRound(atUs);
+        windowBytes = Math.max(FIRST_WINDOW_BYTES, windowBytes >> halvings);
       }
-      return roundTrips;
+      for (roundBytes += bytes; roundBytes > windowBytes; ) {
+        long leftBytes = roundBytes - windowBytes;
+        nextRound(roundAtUs + rttUs);
+        roundBytes = leftBytes;
+      }
+      return Math.max(atUs, roundAtUs);
+    }
+
+    private void nextRound(long atUs) {
+      long sentBytes = Math.min(roundBytes, windowBytes);
+      windowBytes = Math.clamp(2 * sentBytes, windowBytes, LARGEST_WINDOW_BYTES);
+      roundAtUs = atUs;
+      roundBytes = 0;
     }
   }
 
   private final Deque<Connection> idle = new ArrayDeque<>();
+  private final Set<Connection> busy = new LinkedHashSet<>();
   private final long rttUs;
 
   ConnectionPool(long rttUs) {
     this.rttUs = rttUs;
   }
 
-  Connection take(long nowUs) {
-    Connection last = idle.pollFirst();
-    if (last == null || nowUs - last.usedAtUs > CLOSED_AFTER_US) {
-      idle.clear();
-      return new Connection();
-    }
-    long halvings = Math.min(Integer.SIZE - 1, (nowUs - last.usedAtUs) / (TIMEOUT_US + rttUs));
-    last.windowBytes = Math.max(FIRST_WINDOW_BYTES, last.windowBytes >> halvings);
-    return last;
+  Connection take(boolean bulk, long nowUs) {
+    List<Connection> alike =
+        rttUs == 0 ? List.of() : busy.stream().filter(other -> other.bulk == bulk).toList();
+    boolean full = idle.isEmpty() && busy.size() >= NodeClient.MAX_CONNECTIONS;
+    Connection taken =
+        !alike.isEmpty() && (full || (bulk && alike.size() >= NodeClient.MAX_BULK_CONNECTIONS))
+            ? Collections.min(alike, Comparator.comparingInt(other -> other.requests))
+            : Objects.requireNonNullElseGet(idle.pollFirst(), () -> new Connection(nowUs));
+    taken.bulk = bulk;
+    taken.requests++;
+    busy.add(taken);
+    return taken;
   }
 
-  void release(Connection connection, long nowUs) {
-    connection.usedAtUs = nowUs;
-    idle.addFirst(connection);
+  void release(Connection connection) {
+    if (--connection.requests == 0 && busy.remove(connection)) {
+      idle.addFirst(connection);
+    }
+  }
+
+  /** A request on it has failed. */
+  void close(Connection connection) {
+    busy.remove(connection);
   }
 }

@@ -38,7 +38,8 @@ final class OriginPath implements SourcePort {
     boolean neighbor = world.edges().containsKey(source);
     // The smaller of two files comes no later than the larger, but needs a connection too.
     int requests = wanted instanceof Wanted.Tiles ? 1 : 2;
-    new Request(host, neighbor ? 0 : rttUs(), requests, reply)
+    boolean sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
+    new Request(host, neighbor ? 0 : rttUs(), requests, sharp, reply)
         .send(
             neighbor
                 ? back -> world.edge(source).serve(wanted, back)
@@ -47,7 +48,7 @@ final class OriginPath implements SourcePort {
 
   @Override
   public void ping(String source, Consumer<Boolean> reply) {
-    new Request(world.host(source), rttUs(), 1, answer -> reply.accept(answer.equals(PONG)))
+    new Request(world.host(source), rttUs(), 1, false, answer -> reply.accept(answer.equals(PONG)))
         .send(back -> back.accept(PONG));
   }
 
@@ -63,13 +64,13 @@ final class OriginPath implements SourcePort {
     private final int life = site.life();
     private @Nullable Consumer<Answer> reply;
 
-    Request(Host source, long rttUs, int requests, Consumer<Answer> reply) {
+    Request(Host source, long rttUs, int requests, boolean bulk, Consumer<Answer> reply) {
       this.source = source;
       this.rttUs = rttUs;
       this.reply = reply;
       pool = pools.computeIfAbsent(source.name(), _ -> new ConnectionPool(rttUs));
       for (int i = 0; i < requests; i++) {
-        connections.add(pool.take(site.lane().nowUs()));
+        connections.add(pool.take(bulk, site.lane().nowUs()));
       }
     }
 
@@ -95,12 +96,11 @@ final class OriginPath implements SourcePort {
       Consumer<Answer> waiting = reply;
       reply = null;
       if (waiting != null && site.life() == life) {
-        int roundTrips = connections.getLast().furtherRoundTrips(answer.bytes());
-        connections.getFirst().furtherRoundTrips(0);
+        long nowUs = site.lane().nowUs();
         site.later(
-            site.lane().nowUs() + roundTrips * rttUs,
+            rttUs == 0 ? nowUs : connections.getLast().wholeAtUs(answer.bytes(), nowUs),
             () -> {
-              connections.forEach(connection -> pool.release(connection, site.lane().nowUs()));
+              connections.forEach(pool::release);
               machine.accept(() -> waiting.accept(answer));
             });
       }
@@ -110,6 +110,7 @@ final class OriginPath implements SourcePort {
       Consumer<Answer> waiting = reply;
       reply = null;
       if (waiting != null) {
+        connections.forEach(pool::close);
         machine.accept(() -> waiting.accept(failure));
       }
     }

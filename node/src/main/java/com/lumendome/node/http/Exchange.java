@@ -14,28 +14,35 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One request of a {@link NodeClient} and its answer, which must state its length. */
+/**
+ * One request of a {@link NodeClient} and its answer, which must state its length. Those that share
+ * a connection stand in its pipeline in order, and each leaves once it has its answer.
+ */
 @ChannelHandler.Sharable
 final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
   /** Three times the largest pack. */
   private static final int MAX_BODY_BYTES = 32 << 20;
 
+  /** When a connection last brought a part of any answer. */
+  private static final AttributeKey<Long> READ_AT_NS = AttributeKey.valueOf("readAtNs");
+
   private final String node;
   private final FullHttpRequest request;
   private final Network network;
   private final int stallMs;
-  private final Consumer<Channel> pool;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private volatile long progressNs = System.nanoTime();
+  private volatile @Nullable Channel inUse;
+  private final AtomicReference<Runnable> ended = new AtomicReference<>(() -> {});
 
   // Owned by the thread of the channel in use.
   private int status;
@@ -44,13 +51,12 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
   private boolean finished;
   private Runnable unanswered = this::hungUp;
 
-  Exchange(
-      String node, FullHttpRequest request, Network network, int stallMs, Consumer<Channel> pool) {
+  Exchange(String node, FullHttpRequest request, Network network, int stallMs) {
     this.node = node;
     this.request = request;
     this.network = network;
     this.stallMs = stallMs;
-    this.pool = pool;
+    result.whenComplete((_, _) -> end());
     watchAfter(stallMs);
   }
 
@@ -58,14 +64,23 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     return result;
   }
 
-  Channel progressed(Channel channel) {
-    progressNs = System.nanoTime();
-    return channel;
+  /** The task runs once: before the caller has its answer, at a failure, or at the next try. */
+  void whenEnded(Runnable task) {
+    ended.getAndSet(task).run();
+    if (result.isDone()) {
+      end();
+    }
+  }
+
+  private void end() {
+    ended.getAndSet(() -> {}).run();
   }
 
   /** {@code ifDead} runs if the connection closes before the first byte of an answer. */
   void begin(Channel channel, Runnable ifDead) {
-    progressed(channel).eventLoop().execute(() -> write(channel, ifDead));
+    progressNs = System.nanoTime();
+    inUse = channel;
+    channel.eventLoop().execute(() -> write(channel, ifDead));
   }
 
   void hungUp() {
@@ -81,8 +96,9 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
 
   private void write(Channel channel, Runnable ifDead) {
     if (result.isDone()) {
-      pool.accept(channel);
-    } else if (!channel.isActive()) {
+      return;
+    }
+    if (!channel.isActive()) {
       ifDead.run();
     } else {
       unanswered = ifDead;
@@ -100,7 +116,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    progressed(context.channel());
+    context.channel().attr(READ_AT_NS).set(System.nanoTime());
     if (result.isDone()) {
       return;
     }
@@ -125,7 +141,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof LastHttpContent) {
       finished = true;
       context.pipeline().remove(this);
-      pool.accept(context.channel());
+      end();
       if (status / 100 == 2) {
         result.complete(body);
       } else {
@@ -141,6 +157,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       hungUp();
     }
+    context.fireChannelInactive();
   }
 
   /** A timer outlives the request by far, and must not keep its answer in memory meanwhile. */
@@ -151,7 +168,10 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void watch() {
-    long leftMs = stallMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - progressNs);
+    Channel channel = inUse;
+    Long readAtNs = channel == null ? null : channel.attr(READ_AT_NS).get();
+    long lastNs = readAtNs == null ? progressNs : Math.max(progressNs, readAtNs);
+    long leftMs = stallMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastNs);
     if (leftMs <= 0) {
       fail("sent nothing for " + stallMs + " ms");
     } else if (!result.isDone()) {

@@ -13,16 +13,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import java.util.Deque;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Makes HTTP requests of other nodes, as this node. Any thread may call it, and nothing blocks.
- * Each request under way has its own connection, so the caller bounds their number.
+ * Requests share connections as {@link HttpPool} says, and the caller bounds their number.
  *
  * <p>A future completes on a network thread. It fails with {@link HttpError} for a status other
  * than success, and with {@link IOException} if the node is unreachable, closes early, or sends
@@ -30,18 +28,28 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * connection is sent again, so it must be safe to repeat.
  */
 public final class NodeClient {
+  /** To each node. The 120 sites of a fleet then stay within what an origin accepts. */
+  public static final int MAX_CONNECTIONS = 96;
+
+  public static final int MAX_BULK_CONNECTIONS = 64;
+
   /** Below the server's, so that it does not close a connection just as we use it again. */
   private static final int IDLE_TIMEOUT_S = 45;
 
   private final Network network;
-  private final Map<Member, Deque<Channel>> idle = new ConcurrentHashMap<>();
+  private final Map<Member, HttpPool> pools = new ConcurrentHashMap<>();
 
   public NodeClient(Network network) {
     this.network = network;
   }
 
   public CompletableFuture<byte[]> get(String node, String path, int stallMs) {
-    return send(node, request(HttpMethod.GET, path, new byte[0]), stallMs);
+    return send(node, request(HttpMethod.GET, path, new byte[0]), false, stallMs);
+  }
+
+  /** For what may be slow in coming, since no other kind of request ever waits behind it. */
+  public CompletableFuture<byte[]> getBulk(String node, String path, int stallMs) {
+    return send(node, request(HttpMethod.GET, path, new byte[0]), true, stallMs);
   }
 
   /** Gets {@code length} bytes from {@code offset} on. */
@@ -49,11 +57,11 @@ public final class NodeClient {
       String node, String path, long offset, int length, int stallMs) {
     FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
     request.headers().set("range", "bytes=" + offset + "-" + (offset + length - 1));
-    return send(node, request, stallMs);
+    return send(node, request, false, stallMs);
   }
 
   public CompletableFuture<byte[]> post(String node, String path, byte[] body, int stallMs) {
-    return send(node, request(HttpMethod.POST, path, body), stallMs);
+    return send(node, request(HttpMethod.POST, path, body), false, stallMs);
   }
 
   private static FullHttpRequest request(HttpMethod method, String path, byte[] body) {
@@ -64,41 +72,51 @@ public final class NodeClient {
     return request;
   }
 
-  private CompletableFuture<byte[]> send(String node, FullHttpRequest request, int stallMs) {
+  private CompletableFuture<byte[]> send(
+      String node, FullHttpRequest request, boolean bulk, int stallMs) {
     Optional<Member> found = network.membership().find(node);
     if (found.isEmpty()) {
       return CompletableFuture.failedFuture(new IOException(node + " is not in the cluster file"));
     }
     Member target = found.get();
     request.headers().set("host", target.address().toString());
-    Deque<Channel> pool = idle.computeIfAbsent(target, _ -> new ConcurrentLinkedDeque<>());
-    Exchange exchange = new Exchange(node, request, network, stallMs, pool::addFirst);
-    Channel reused = pool.pollFirst();
-    if (reused == null) {
-      dial(target, pool, exchange);
-    } else {
-      exchange.begin(
-          reused,
-          () -> {
-            // The node has restarted without a word, so its other connections are dead too.
-            pool.forEach(Channel::close);
-            dial(target, pool, exchange);
-          });
-    }
+    Exchange exchange = new Exchange(node, request, network, stallMs);
+    begin(
+        exchange, pools.computeIfAbsent(target, _ -> new HttpPool(() -> dial(target))), bulk, true);
     return exchange.result();
   }
 
-  /** A connection that comes too late for this exchange goes to the pool for the next. */
-  private void dial(Member target, Deque<Channel> pool, Exchange exchange) {
-    network
-        .connect(target)
-        .thenCompose(channel -> network.secure(exchange.progressed(channel), target))
-        .thenAccept(channel -> exchange.begin(prepare(channel, pool), exchange::hungUp))
+  private static void begin(Exchange exchange, HttpPool pool, boolean bulk, boolean firstTry) {
+    HttpPool.Lease lease = pool.take(bulk);
+    HttpPool.Connection connection = lease.connection();
+    Runnable ifDead =
+        () -> {
+          pool.forget(connection);
+          if (lease.use() == HttpPool.Use.IDLE) {
+            // The node has restarted without a word, so its other connections are dead too.
+            pool.closeIdle();
+          }
+          if (firstTry && lease.use() != HttpPool.Use.NEW) {
+            begin(exchange, pool, bulk, false);
+          } else {
+            exchange.hungUp();
+          }
+        };
+    exchange.whenEnded(() -> pool.giveBack(connection));
+    connection
+        .ready
+        .thenAccept(channel -> exchange.begin(channel, ifDead))
         .exceptionally(exchange::unreachable);
   }
 
-  private static Channel prepare(Channel channel, Deque<Channel> pool) {
-    channel.closeFuture().addListener(_ -> pool.remove(channel));
+  private CompletableFuture<Channel> dial(Member target) {
+    return network
+        .connect(target)
+        .thenCompose(channel -> network.secure(channel, target))
+        .thenApply(NodeClient::prepare);
+  }
+
+  private static Channel prepare(Channel channel) {
     channel
         .pipeline()
         .addLast(

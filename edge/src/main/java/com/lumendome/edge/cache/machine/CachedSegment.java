@@ -65,6 +65,10 @@ final class CachedSegment {
     return place(piece) != Slabs.NOWHERE;
   }
 
+  boolean hasHadSharp() {
+    return placesKnown() > 1;
+  }
+
   /** No piece from this one on is in memory. */
   int placesKnown() {
     return pieces.length() / 2;

@@ -17,6 +17,15 @@ final class CachedShow implements Library.Show {
   /** What a fetch takes on a connection that has been idle. */
   private static final int LEAD_ROUND_TRIPS = 5;
 
+  /** What a fetch of large tiles takes on a new connection. */
+  private static final int COLD_ROUND_TRIPS = 10;
+
+  /** What comes this soon is worth the wait, even for the segment on screen. */
+  private static final long LEAST_LEAD_MS = 200;
+
+  /** Its tiles fit in the first window of a connection. */
+  private static final int HURRIED_LEVEL = 2;
+
   final Digest id;
 
   /** Written by the machine's thread. */
@@ -82,10 +91,16 @@ final class CachedShow implements Library.Show {
   }
 
   @Override
-  public int maxLevel(int segment) {
+  public int maxLevel(int segment, long leadUs) {
     int limit = levelLimit.level();
-    CachedSegment cached = limit < Grid.TOP_LEVEL && has(segment) ? segments.get(segment) : null;
-    return cached == null || cached.whole ? Grid.TOP_LEVEL : limit;
+    boolean hurried =
+        Math.max(leadUs / 1_000, LEAST_LEAD_MS) < COLD_ROUND_TRIPS * remotes.roundTripMs();
+    CachedSegment cached =
+        (hurried || limit < Grid.TOP_LEVEL) && has(segment) ? segments.get(segment) : null;
+    if (cached == null || cached.whole) {
+      return Grid.TOP_LEVEL;
+    }
+    return hurried && !cached.hasHadSharp() ? Math.min(limit, HURRIED_LEVEL) : limit;
   }
 
   @Override

@@ -14,6 +14,11 @@ final class FetchLane {
   /** A viewer who has just come needs about this many fetches a second, in each layer. */
   private static final int FETCHES_A_VIEWER_SECOND = 4;
 
+  /** In slow start, which is when the window matters. */
+  private static final int ROUND_TRIPS_A_FETCH = 4;
+
+  private static final int MAX_FETCHES = 4_096;
+
   /** Answers are on the heap until they are checked. */
   private static final long MAX_BYTES = 128 << 20;
 
@@ -44,8 +49,10 @@ final class FetchLane {
   }
 
   void tick(long roundTripMs) {
-    maxFetches = leastFetches + roundTripMs / 1e3 * FETCHES_A_VIEWER_SECOND * limits.viewers();
-    maxBytes = Math.min(MAX_BYTES, leastBytes + limits.linkBytesPerSecond() * roundTripMs / 1e3);
+    double seconds = ROUND_TRIPS_A_FETCH * roundTripMs / 1e3;
+    maxFetches =
+        Math.min(MAX_FETCHES, leastFetches + seconds * FETCHES_A_VIEWER_SECOND * limits.viewers());
+    maxBytes = Math.min(MAX_BYTES, leastBytes + seconds * limits.linkBytesPerSecond());
     width = Math.min(1, width * WIDENING);
   }
 

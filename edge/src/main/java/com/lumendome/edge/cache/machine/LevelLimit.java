@@ -28,7 +28,7 @@ final class LevelLimit {
   /** A sudden backlog, as at a cold start, takes it no lower. Only one that lasts does. */
   private static final int LOWEST_AT_ONCE = 2;
 
-  private static final long LASTING_MS = 2_000;
+  private static final long LASTING_MS = 4_000;
 
   private volatile int level = Grid.TOP_LEVEL;
   private double bytesPerSecond;

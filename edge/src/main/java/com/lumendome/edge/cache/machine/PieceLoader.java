@@ -14,6 +14,11 @@ final class PieceLoader {
   /** A fetch takes tiles until it has this size, which a working source sends well in time. */
   private static final int BATCH_BYTES = 512 * 1024;
 
+  /** From afar, each doubling costs a round trip of slow start, and fetches go side by side. */
+  private static final int FAR_BATCH_BYTES = 128 * 1024;
+
+  private static final long FAR_MS = 30;
+
   /** Their ranges must fit in a URL. */
   private static final int MAX_BATCH_PIECES = 128;
 
@@ -110,9 +115,10 @@ final class PieceLoader {
   }
 
   private void fetchInBatches(CachedSegment segment, List<Integer> pieces, Need need) {
+    int batchBytes = tools.remotes().roundTripMs() > FAR_MS ? FAR_BATCH_BYTES : BATCH_BYTES;
     for (int from = 0, until = 0; from < pieces.size(); from = until) {
       int bytes = 0;
-      while (until < pieces.size() && until - from < MAX_BATCH_PIECES && bytes < BATCH_BYTES) {
+      while (until < pieces.size() && until - from < MAX_BATCH_PIECES && bytes < batchBytes) {
         bytes += Pieces.size(segment.index, pieces.get(until++));
       }
       int[] batch = pieces.subList(from, until).stream().mapToInt(Integer::intValue).toArray();

@@ -17,10 +17,12 @@ final class Remotes {
   private static final int WARM_EVERY_PINGS = 20;
 
   /** A new connection costs two round trips, so a far source gets more that are kept open. */
-  private static final double CONNECTIONS_A_VIEWER_SECOND = 0.5;
+  private static final double CONNECTIONS_A_VIEWER_SECOND = 2;
 
   private static final int LEAST_CONNECTIONS = 2;
-  private static final int MOST_CONNECTIONS = 256;
+
+  /** A node's client opens no more. */
+  private static final int MOST_CONNECTIONS = 96;
 
   /** A source that was once slow to answer must not make every later wait endless. */
   private static final long LONGEST_ROUND_TRIP_MS = 500;

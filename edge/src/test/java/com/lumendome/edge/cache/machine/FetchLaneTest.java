@@ -37,7 +37,7 @@ class FetchLaneTest {
     IntStream.range(0, 100).forEach(_ -> add(Need.NOW, 100_000));
     assertThat(takeAll()).hasSize(10);
 
-    lane.tick(500);
+    lane.tick(125);
 
     assertThat(takeAll()).hasSize(5);
   }

@@ -161,7 +161,7 @@ class FetchingTest {
     }
 
     assertThat(rig.waitMs(() -> show.base(60))).isLessThan(5);
-    assertThat(tiles()).as("the window is full").hasSizeBetween(96, 110);
+    assertThat(tiles()).as("the window is full").hasSize(96 + 32);
   }
 
   @Test
@@ -198,7 +198,7 @@ class FetchingTest {
     rig.pass(155);
 
     assertThat(IntStream.range(0, 100)).allMatch(segment -> show.base(segment) != null);
-    assertThat(rig.origin1.mostPings).isEqualTo(150);
+    assertThat(rig.origin1.mostPings).isEqualTo(96);
   }
 
   @Test
@@ -211,7 +211,7 @@ class FetchingTest {
     IntStream.range(0, 50).forEach(segment -> show.tile(segment, 0, 5));
     rig.pass(5);
 
-    assertThat(tiles()).hasSizeBetween(12, 14);
+    assertThat(tiles()).hasSizeBetween(12, 16);
   }
 
   private static Answer nextSegmentInstead(Wanted wanted) {

@@ -1,0 +1,103 @@
+package com.lumendome.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.report.Report;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.media.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A hundred viewers, each alone in its part of a show, at a site that is cold or badly equipped.
+ */
+class FarOriginAndSlowDiskTest {
+  private static final Assets ASSETS = new Assets();
+  private static final String WARM = "cache: {disk_mb: 20000, warm: true}\n";
+
+  @TempDir Path folder;
+
+  @Test
+  void farOriginsCostAWaitAtTheStartAndLittleQuality() throws IOException {
+    Report near = play("");
+    Report far = play("origin_rtt_ms: 150");
+
+    assertThat(far.readyMs().max()).isBetween(near.readyMs().max() + 300, 1_500.0);
+    assertThat(far.quality().stallS()).isZero();
+    // Nobody shares a tile here, so each turn of a head that was not foreseen waits a round trip.
+    assertThat(far.quality().view().worst5Db())
+        .isGreaterThan(near.quality().view().worst5Db() - 1.5);
+  }
+
+  @Test
+  void narrowOriginsCostLevelsAndNeverTheBaseLayer() throws IOException {
+    Report report = play("origin_mbps: 200");
+
+    assertThat(report.quality().stallS()).isZero();
+    assertThat(report.quality().view().meanDb())
+        .isBetween(32.0, play("").quality().view().meanDb() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aSlowOrHungDiskCostsNoQuality(int iops) throws IOException {
+    Report report = play(WARM + slowDisk("s1", iops));
+
+    assertThat(report.quality().stallS()).isZero();
+    assertThat(report.quality().view().worst5Db())
+        .isGreaterThan(play(WARM).quality().view().worst5Db() - 0.2);
+  }
+
+  @Test
+  void withNoOriginAWarmedDiskIsAllThatCounts() throws IOException {
+    String noOrigins =
+        WARM
+            + "faults:\n- {at_s: 0, do: crash, target: origin1}\n- {at_s: 0, do: crash, target: origin2}\n";
+
+    assertThat(play(noOrigins).quality().view().meanDb()).isGreaterThan(36);
+    assertThat(play(noOrigins + slowDisk("s1", 20).replace("faults:\n", "")).quality().stallS())
+        .isPositive();
+  }
+
+  @Test
+  void anOriginWhoseDiskHangsIsPassedOver() throws IOException {
+    assertThat(play(slowDisk("origin1", 0)).quality().stallS()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"traces1, a simulated trace store cannot", "registrar1, in memory"})
+  void aDiskThatCannotBeSlowedIsRefused(String node, String cause) {
+    assertThatThrownBy(() -> play(slowDisk(node, 20)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
+  }
+
+  private static String slowDisk(String node, int iops) {
+    return "faults:\n- {at_s: 0, do: slow_disk, target: %s, iops: %d, for_s: 60}"
+        .formatted(node, iops);
+  }
+
+  private Report play(String keys) throws IOException {
+    String yaml =
+        """
+        name: test
+        seed: 5
+        duration_s: 20
+        generate: {viewers: 100, show_seconds: 600, timing: scattered, join_over_s: 5, history: 0}
+        """;
+    Scenario scenario =
+        ScenarioReader.read(Files.writeString(folder.resolve("scenario.yaml"), yaml + keys));
+    Settings settings = new Settings(new LumenPolicy(), 1, 1, Weather.CALM, List.of());
+    return new Simulation(scenario, settings, ASSETS).measure();
+  }
+}
