@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * Viewers pay for what they buy, and each round's takings are returned to all in equal parts. A
- * viewer deep in debt finds its bids discounted, so no way of bidding gets more than a fair share
- * for long. Balances are in seconds of a fair share.
+ * viewer deep in debt finds its bids discounted, so no way of bidding gets much more than a fair
+ * share for long. Balances are in seconds of a fair share.
  */
 final class Credit {
   /** Accounts outlive their connections, so that reconnecting sheds no debt. */
@@ -15,6 +15,12 @@ final class Credit {
 
   /** An honest viewer that turns with a firework or two stays within this. */
   private static final double FREE_DEBT = 3;
+
+  /**
+   * What a viewer may spend beyond a fair share for ever. A lively head needs more than a still
+   * one, and the site cannot tell it from a faked one. A tenth more bytes is worth 0.3 dB at most.
+   */
+  private static final double ALLOWANCE = 0.1;
 
   /** Each further so much halves what its bids are worth. */
   private static final double HALVING_DEBT = 1;
@@ -103,7 +109,7 @@ final class Credit {
   }
 
   private void settle(Account account, double dividend, double writeDown) {
-    double income = account.bidding ? dividend : 0;
+    double income = account.bidding ? (1 + ALLOWANCE) * dividend : 0;
     // With no price to pay, nobody takes anything from anybody, and time repays debts.
     double change = dividend > 0 ? (income - account.spent) / fairShare : account.bidding ? 1 : 0;
     account.setBalance(account.balance * writeDown + change);

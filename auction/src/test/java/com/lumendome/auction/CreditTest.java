@@ -23,17 +23,26 @@ class CreditTest {
   @Test
   void aDebtStandsWhileThePriceDoes() {
     round(CHEAP, 1_000, 0);
-    round(CHEAP, 100, 100);
+    round(CHEAP, 122, 100);
     assertThat(spender.boostSteps()).isEqualTo(-6 * Price.STEPS_PER_OCTAVE);
   }
 
-  /** The two debts, of 9.054 and 9.071 shares, lie a hundredth either side of half a step. */
+  /** The two debts, of 9.046 and 9.071 shares, lie on either side of half a step. */
   @ParameterizedTest
-  @CsvSource({"106, -48", "108, -49"})
+  @CsvSource({"128, -48", "131, -49"})
   void aDebtCostsTheNearestStep(int spenderBytes, int steps) {
     round(CHEAP, 1_000, 0);
     round(CHEAP, spenderBytes, 100);
     assertThat(spender.boostSteps()).isEqualTo(steps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"110, false", "120, true"})
+  void aTenthOverAFairShareIsFreeForEver(int spenderBytes, boolean discounted) {
+    for (int second = 0; second < 600; second++) {
+      round(CHEAP, spenderBytes, 100);
+    }
+    assertThat(spender.boostSteps() < 0).isEqualTo(discounted);
   }
 
   @Test
