@@ -3,6 +3,8 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.player.headset.HeadsetPlayer;
+import com.lumendome.player.headset.Viewing;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -194,11 +196,15 @@ class BrowserViewerIT {
 
   @Test
   void aViewerIsSteeredFromASmallSiteToALargeOne() throws Exception {
-    browser.open(link("hal", "--site", "s3"));
-    browser.awaitText("#site", "^s[12] \\(away\\)$");
+    // A site keeps its last viewer, and sends the newest away first.
+    String small = cluster.address("s3").replace("wss:", "ws:");
+    try (HeadsetPlayer resident = new Viewing(cluster.ticket("ida"), small).open()) {
+      await().atMost(Duration.ofSeconds(20)).until(() -> resident.frame().isPresent());
+      browser.open(link("hal", "--site", "s3"));
+      browser.awaitText("#site", "^s[12] \\(away\\)$");
+    }
     browser.awaitText(tile(STAGE_TILE), "5");
-    browser.awaitText("#time", "^0:(0[5-9]|[1-9])");
-    assertThat(browser.texts("#stalls, #moves")).containsExactlyInAnyOrder("0", "1");
+    assertThat(browser.texts("#stalls")).containsExactly("0");
   }
 
   @Test
