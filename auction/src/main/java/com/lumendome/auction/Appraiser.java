@@ -91,7 +91,10 @@ final class Appraiser {
     int timelyStep = curve.lowestStepWithin(OwnLink.timelyBytes(rate, leadUs));
     lot.floorStep = Math.max(floor, Math.max(lot.reserveStep, timelyStep));
     lot.sendingUs = (int) (curve.bytesAt(Math.max(price, lot.floorStep)) * 1e6 / linkRate);
-    lot.dueAtUs = lot.startsAtUs - Math.clamp(leadUs, 0, (long) (HEAD_START * lot.sendingUs));
+    long marginUs = lot.book.bidder.marginUs();
+    lot.dueAtUs =
+        lot.startsAtUs - Math.clamp(leadUs, 0, (long) (HEAD_START * lot.sendingUs) + marginUs);
+    lot.sendingUs += (int) marginUs;
     if (curve.bytesAt(lot.floorStep) == 0) {
       lineup.remove(lot);
       return;

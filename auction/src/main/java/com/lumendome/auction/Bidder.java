@@ -28,6 +28,11 @@ public interface Bidder {
   /** The rate that the viewer's own link has shown. */
   double bytesPerSecond();
 
+  /** How much later than {@link #reachUs} a tile may well arrive, on a path that drops out. */
+  default long marginUs() {
+    return 0;
+  }
+
   /** Null if the segment cannot be sold yet: its base layer is unsent, or its index is not here. */
   @Nullable SegmentIndex index(int segment);
 

@@ -51,7 +51,7 @@ public final class EdgeServer {
     FirstRegistrars.checkAtSite(node.cluster(), node.id());
     SitePlan plan = new SitePlan(node.cluster(), node.id());
     SiteConfig config = plan.config();
-    Outbox outbox = new Outbox();
+    Outbox outbox = new Outbox(config.wireBytesPerSecond());
     cache =
         node.own(
             new Cache(
@@ -76,7 +76,8 @@ public final class EdgeServer {
     driver.site().steer(SteeringConfig.of(node.cluster(), node.id()));
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
-    new NeighborRoutes(cache, config.wireBytesPerSecond()).addTo(node.routes());
+    new NeighborRoutes(cache, config.wireBytesPerSecond(), driver::sentToNeighbor)
+        .addTo(node.routes());
     SharedAccess access = SharedAccess.install(node);
     NodeTickets tickets = node.own(new NodeTickets(node, access));
     UnpublishedShows.install(access, cache);

@@ -22,4 +22,5 @@ record EdgeStatus(
     long fetchedBytes,
     Timings.@Nullable Summary clearingMs,
     double recentClearingMs,
-    Timings.@Nullable Summary tickGapMs) {}
+    Timings.@Nullable Summary tickGapMs,
+    TcpControl.Status transport) {}

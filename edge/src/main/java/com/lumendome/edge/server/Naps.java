@@ -23,10 +23,21 @@ final class Naps implements SelectStrategyFactory {
   private static final long ALERT_US = 2_000;
 
   private final Set<Thread> threads = new CopyOnWriteArraySet<>();
+  private final ThreadLocal<Long> endByUs = ThreadLocal.withInitial(() -> Long.MAX_VALUE);
   private volatile long tickedAtUs = nowUs();
 
   void ticked(long nowUs) {
     tickedAtUs = nowUs;
+  }
+
+  /** The next time at which a tick is near, if ticks go on at their rate. */
+  long nextAlertUs(long nowUs) {
+    return nowUs + Math.floorMod(tickedAtUs - ALERT_US - nowUs, Site.TICK_US);
+  }
+
+  /** Netty's timers do not end a nap, so a thread that sets one must say so. */
+  void endBy(long atUs) {
+    endByUs.set(atUs);
   }
 
   /** Netty wakes only a thread that waits on its sockets. */
@@ -44,7 +55,7 @@ final class Naps implements SelectStrategyFactory {
     if (hasTasks) {
       return readySockets.get();
     }
-    long napUs = tickedAtUs + Site.TICK_US - ALERT_US - nowUs();
+    long napUs = Math.min(tickedAtUs + Site.TICK_US - ALERT_US, endByUs.get()) - nowUs();
     if (napUs <= 0) {
       return SelectStrategy.SELECT;
     }

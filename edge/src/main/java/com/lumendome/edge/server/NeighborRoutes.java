@@ -15,6 +15,7 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,10 +32,13 @@ final class NeighborRoutes {
   private static final Pattern PACK = Pattern.compile("([0-" + Grid.TOP_LEVEL + "])\\.pack");
 
   private final Cache cache;
+  private final IntConsumer sent;
   private final TokenBucket sharpBytes; // guarded by this
 
-  NeighborRoutes(Cache cache, double wireBytesPerSecond) {
+  /** {@code sent} is told the length of each answer, for the site to book. */
+  NeighborRoutes(Cache cache, double wireBytesPerSecond, IntConsumer sent) {
     this.cache = cache;
+    this.sent = sent;
     double perSecond = wireBytesPerSecond * SHARP_SHARE;
     sharpBytes = new TokenBucket(perSecond, perSecond, nowUs());
   }
@@ -70,6 +74,7 @@ final class NeighborRoutes {
       throw new HttpError(503, "this site's link is for its own viewers");
     }
     byte[] bytes = await(cache.pack(show(request), segment, level, from, from + length));
+    sent.accept(length);
     return Response.ranged(range, out -> out.write(bytes));
   }
 
@@ -81,7 +86,8 @@ final class NeighborRoutes {
     return Digest.parse(request.path("show"));
   }
 
-  private static Response whole(Request request, byte[] file) {
+  private Response whole(Request request, byte[] file) {
+    sent.accept(file.length);
     return Response.ranged(request, ByteBuffer.wrap(file));
   }
 }

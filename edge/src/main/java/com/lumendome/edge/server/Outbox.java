@@ -1,61 +1,61 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.edge.site.WirePlan;
 import com.lumendome.node.MachineLoop;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers what the site writes, so that each network thread is woken once for a whole tick. The
- * site's thread only, but for {@link #afterWrites}.
+ * Gathers what the site writes, gives each write its time on the wire, and hands each network
+ * thread a whole tick at once. The site's thread only, but for {@link #afterWrites}.
  */
 final class Outbox {
   final Naps naps = new Naps();
+  final WirePlan plan;
+  final TcpControl tcp;
 
-  /** Every thread that has ever been written to stays in it. */
-  private final Map<EventLoop, List<Runnable>> writes = new HashMap<>();
+  /** Every thread that has ever had a viewer stays in it. */
+  private final Map<EventLoop, WriteQueue> queues = new ConcurrentHashMap<>();
 
+  private final List<Gathered> gathered = new ArrayList<>();
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
 
-  /** Those handed to network threads, oldest first. One goes once it and all before it have run. */
-  private final Queue<Batch> dispatched = new ArrayDeque<>();
+  private record Gathered(WriteQueue queue, @Nullable LongUnaryOperator turn, Runnable write) {}
 
-  private static final class Batch implements Runnable {
-    final long atUs = MachineLoop.nowUs();
-    final List<Runnable> writes;
-    volatile boolean done;
-
-    Batch(List<Runnable> writes) {
-      this.writes = writes;
-    }
-
-    @Override
-    public void run() {
-      try {
-        writes.forEach(Runnable::run);
-      } finally {
-        writes.clear();
-        done = true;
-      }
-    }
+  Outbox(double wireBytesPerSecond) {
+    tcp = new TcpControl(TcpControl.BBR, wireBytesPerSecond);
+    plan = new WirePlan(wireBytesPerSecond);
   }
 
-  /** How long the oldest write that is not done has waited; 0 if there is none. */
+  /** How long the oldest write that is due and not done has waited; 0 if there is none. */
   long behindUs(long nowUs) {
-    while (!dispatched.isEmpty() && dispatched.element().done) {
-      dispatched.remove();
-    }
-    return dispatched.isEmpty() ? 0 : nowUs - dispatched.element().atUs;
+    return queues.values().stream().mapToLong(queue -> queue.behindUs(nowUs)).max().orElse(0);
   }
 
+  /** Any thread may ask. */
+  WriteQueue queueOf(EventLoop loop) {
+    return queues.computeIfAbsent(loop, _ -> new WriteQueue(loop, naps));
+  }
+
+  /** Adds a write that needs no time on the wire. It follows those before it on its thread. */
   void add(EventLoop loop, Runnable write) {
-    writes.computeIfAbsent(loop, _ -> new ArrayList<>()).add(write);
+    gathered.add(new Gathered(queueOf(loop), null, write));
+  }
+
+  /**
+   * Takes a function from the earliest time of the write to its actual time, which books it in the
+   * plan.
+   */
+  void add(EventLoop loop, LongUnaryOperator turn, Runnable write) {
+    gathered.add(new Gathered(queueOf(loop), turn, write));
   }
 
   /**
@@ -71,32 +71,34 @@ final class Outbox {
     for (Runnable task = waiting.poll(); task != null; task = waiting.poll()) {
       addToAll(task);
     }
-    boolean any = false;
-    for (Map.Entry<EventLoop, List<Runnable>> entry : writes.entrySet()) {
-      List<Runnable> batch = entry.getValue();
-      if (!batch.isEmpty()) {
-        any = true;
-        entry.setValue(new ArrayList<>(batch.size()));
-        Batch handed = new Batch(batch);
-        dispatched.add(handed);
-        entry.getKey().execute(handed);
+    if (gathered.isEmpty()) {
+      return;
+    }
+    long lastUs = queues.values().stream().mapToLong(WriteQueue::endsAtUs).max().orElseThrow();
+    long fromUs = Math.max(MachineLoop.nowUs(), lastUs);
+    for (Gathered each : gathered) {
+      if (each.turn == null) {
+        each.queue.add(each.write);
+      } else {
+        each.queue.add(each.turn.applyAsLong(fromUs), each.write);
       }
     }
-    if (any) {
-      naps.wake();
-    }
+    gathered.clear();
+    queues.values().forEach(WriteQueue::wake);
+    naps.wake();
   }
 
   /** The last thread to come to the task runs it. */
   private void addToAll(Runnable task) {
-    AtomicInteger left = new AtomicInteger(writes.size() + 1);
+    List<EventLoop> loops = List.copyOf(queues.keySet());
+    AtomicInteger left = new AtomicInteger(loops.size() + 1);
     Runnable arrive =
         () -> {
           if (left.decrementAndGet() == 0) {
             task.run();
           }
         };
-    writes.values().forEach(batch -> batch.add(arrive));
+    loops.forEach(loop -> add(loop, arrive));
     arrive.run();
   }
 }

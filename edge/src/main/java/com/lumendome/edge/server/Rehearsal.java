@@ -89,7 +89,7 @@ final class Rehearsal {
     MeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     RehearsalShow show = new RehearsalShow();
     EventLoopGroup clients = ViewerPort.group("rehearsal", 2, EpollIoHandler.newFactory());
-    Outbox outbox = new Outbox();
+    Outbox outbox = new Outbox(WIRE_BYTES_PER_SECOND);
     try (Cache cache =
         new Cache(
             folder,

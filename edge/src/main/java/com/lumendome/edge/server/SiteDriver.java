@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   private final Queue<Supplier<LongConsumer>> inbox = new ConcurrentLinkedQueue<>();
+  private final LongAdder neighborBytes = new LongAdder();
   private final Outbox outbox;
 
   // The site's thread only.
@@ -72,7 +74,13 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
         fetchedBytes,
         clearings.summary(),
         clearings.recentMaxMs(),
-        tickGaps.summary());
+        tickGaps.summary(),
+        outbox.tcp.status());
+  }
+
+  /** Any thread may call it. The next tick pays. */
+  void sentToNeighbor(int bytes) {
+    neighborBytes.add(bytes);
   }
 
   /** The clock is read afresh, here and in a tick, so that the site never sees it step back. */
@@ -89,6 +97,8 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     tickStartUs = dueUs;
     outbox.naps.ticked(dueUs);
     site.writesBehind(outbox.behindUs(dueUs));
+    site.wireBehind(outbox.plan.backlogUs(dueUs));
+    site.sentToNeighbor(neighborBytes.sumThenReset());
     for (var event = inbox.poll(); event != null; event = inbox.poll()) {
       polled.add(event);
     }

@@ -3,7 +3,9 @@ package com.lumendome.edge.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.ViewerMeters.Cut;
+import com.lumendome.edge.site.TcpState;
 import com.lumendome.edge.site.ViewerLink;
+import com.lumendome.edge.site.WirePlan;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import io.netty.buffer.ByteBuf;
@@ -12,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,25 +35,47 @@ final class SocketLink implements ViewerLink {
   private final int maxQueuedBytes;
   private final ViewerMeters meters;
   private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicInteger unwrittenBursts = new AtomicInteger();
+  private final TcpWatch watch;
   private boolean ended; // the event loop only
+
+  // The site's thread only.
+  private final WirePlan.Flow flow = new WirePlan.Flow();
+  private long sentBytes;
 
   SocketLink(Channel channel, Outbox outbox, int maxQueuedBytes, ViewerMeters meters) {
     this.channel = channel;
     this.outbox = outbox;
     this.maxQueuedBytes = maxQueuedBytes;
     this.meters = meters;
+    watch = new TcpWatch(channel, outbox);
   }
 
   @Override
   public void send(List<SiteMessage> burst) {
     int bound = Bursts.bound(burst);
-    queuedBytes.addAndGet(bound);
-    outbox.add(channel.eventLoop(), () -> write(burst, bound));
+    unwrittenBursts.incrementAndGet();
+    sentBytes += bound;
+    outbox.add(
+        channel.eventLoop(),
+        fromUs -> outbox.plan.place(flow, bound, tcp(), fromUs),
+        () -> write(burst, bound));
+  }
+
+  @Override
+  public @Nullable TcpState tcp() {
+    return watch.latest(sentBytes);
+  }
+
+  @Override
+  public void probeAgain() {
+    outbox.add(channel.eventLoop(), watch::probeAgain);
   }
 
   @Override
   public boolean writable() {
-    return queuedBytes.get() <= WRITABLE_BYTES;
+    // The last tick's burst may still be waiting for its turn on the wire.
+    return queuedBytes.get() <= WRITABLE_BYTES && unwrittenBursts.get() <= 1;
   }
 
   @Override
@@ -91,10 +116,12 @@ final class SocketLink implements ViewerLink {
   }
 
   private void write(List<SiteMessage> burst, int bound) {
+    int waitingBytes = queuedBytes.addAndGet(bound);
+    unwrittenBursts.decrementAndGet();
     if (ended || !channel.isActive()) {
       return;
     }
-    if (queuedBytes.get() > maxQueuedBytes) {
+    if (waitingBytes > maxQueuedBytes) {
       meters.count(Cut.NOT_READING);
       ended = true;
       drop();
@@ -114,5 +141,6 @@ final class SocketLink implements ViewerLink {
     meters.mediaBytes.increment(Bursts.mediaBytes(burst));
     meters.sentBytes.increment(frames.readableBytes());
     channel.writeAndFlush(frames).addListener(_ -> queuedBytes.addAndGet(-bound));
+    watch.written(bound);
   }
 }

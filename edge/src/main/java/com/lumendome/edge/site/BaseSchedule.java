@@ -9,6 +9,8 @@ final class BaseSchedule {
   /** A viewer always holds at least this much, which rides out the slowest failover. */
   private static final long DUE_US = 3_500_000;
 
+  private static final long LATEST_DUE_US = DUE_US + ViewerPath.MAX_RESERVE_US + Grid.SEGMENT_US;
+
   /** What is due may queue this long on a viewer's link, which keeps the slowest link busy. */
   private static final long DUE_QUEUE_US = 100_000;
 
@@ -44,7 +46,7 @@ final class BaseSchedule {
     sort(all);
     for (int i = 0; i < count && budget.left() > 0; i++) {
       Stream stream = stream(i);
-      long latestUs = budget.left() > keptBytes ? DUE_US + Grid.SEGMENT_US : EMPTY_US;
+      long latestUs = budget.left() > keptBytes ? LATEST_DUE_US : EMPTY_US;
       if (order[i] >> INDEX_BITS > latestUs / 1_000) {
         break;
       }
@@ -113,7 +115,8 @@ final class BaseSchedule {
   /** Viewers fall due at different points of a second, so a scheduled showing makes no burst. */
   private static boolean isDue(Stream stream) {
     long staggerUs = Math.floorMod(stream.session.hello.nonce(), Grid.SEGMENT_US);
-    return !stream.base.started() || stream.baseSlackUs() < DUE_US + staggerUs;
+    return !stream.base.started()
+        || stream.baseSlackUs() < DUE_US + stream.session.path.reserveUs() + staggerUs;
   }
 
   private Stream stream(int rank) {

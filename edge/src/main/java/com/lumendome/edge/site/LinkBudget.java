@@ -75,9 +75,14 @@ final class LinkBudget {
     grantedBytes += bytes;
   }
 
-  /** Framing and control messages are known only after a clearing, so the next tick pays. */
-  void spendOnOverhead(int bytes) {
+  /** Framing, control messages and retransmissions are known only later, so the next tick pays. */
+  void spendOnOverhead(long bytes) {
     owed += bytes;
+  }
+
+  /** Bursts will wait this long for the wire, so the next ticks leave them some of it. */
+  void wireBehind(long backlogUs) {
+    owed += (long) (Math.max(0, backlogUs - MAX_BACKDATE_US) * bytesPerSecond / 2e6);
   }
 
   long nextGrantNumber() {

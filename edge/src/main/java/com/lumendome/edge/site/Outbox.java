@@ -13,6 +13,7 @@ final class Outbox {
   /** A viewer hears something at least every 200 ms. */
   private static final long MAX_QUIET_US = 200_000 - Site.TICK_US / 2;
 
+  private static final long LONG_QUEUE_US = 500_000;
   private static final int WEBSOCKET_HEAD_BYTES = 4;
 
   /** Notices are advice or are asked for again, so past this many they are dropped. */
@@ -20,7 +21,7 @@ final class Outbox {
 
   private final ViewerLink link;
   private final LinkBudget budget;
-  private final Pacer pacer;
+  private final ViewerPath path;
   private final List<SiteMessage> media = new ArrayList<>();
   private final List<SiteMessage> notices = new ArrayList<>();
   private long grantNumber;
@@ -28,20 +29,30 @@ final class Outbox {
   private boolean prompt = true;
   private long sentAtUs;
 
-  Outbox(ViewerLink link, LinkBudget budget, Pacer pacer) {
+  Outbox(ViewerLink link, LinkBudget budget, ViewerPath path) {
     this.link = link;
     this.budget = budget;
-    this.pacer = pacer;
+    this.path = path;
+  }
+
+  /** Brings the path up to date, and books what TCP has resent on it. */
+  void startTick(long nowUs) {
+    budget.spendOnOverhead(path.tick(link.tcp(), nowUs));
+    if (path.takeProbe(nowUs)) {
+      link.probeAgain();
+    }
   }
 
   /** What fits in the site's tick without making the viewer's queue longer than {@code queueUs}. */
   long roomBytes(long queueUs) {
-    return link.writable() ? Math.min(budget.left(), pacer.roomBytes(queueUs)) : 0;
+    // What may queue for long may also wait for TCP's window to open.
+    long window = queueUs > LONG_QUEUE_US ? Long.MAX_VALUE : path.windowRoomBytes();
+    return link.writable() ? Math.min(Math.min(budget.left(), window), path.roomBytes(queueUs)) : 0;
   }
 
   /** What the viewer's link carries in so long. */
   long bytesIn(long us) {
-    return (long) Math.ceil(pacer.bytesPerSecond() * us / 1e6);
+    return (long) Math.ceil(path.bytesPerSecond() * us / 1e6);
   }
 
   /** A head cannot be cut, so it may overrun the viewer's queue, but never the site's tick. */
@@ -52,7 +63,7 @@ final class Outbox {
   void addBase(SiteMessage message) {
     int bytes = SiteCodec.size(message);
     budget.spendOnBase(bytes);
-    pacer.sent(bytes);
+    path.sent(bytes);
     media.add(message);
   }
 
@@ -67,7 +78,7 @@ final class Outbox {
   void addSharp(TilePiece piece) {
     int bytes = SiteCodec.size(piece);
     budget.spendOnGrant(bytes);
-    pacer.sent(bytes);
+    path.sent(bytes);
     grantBytes += bytes;
     media.add(piece);
   }
@@ -140,7 +151,7 @@ final class Outbox {
   private SiteMessage charged(SiteMessage message) {
     int bytes = SiteCodec.size(message);
     budget.spendOnOverhead(bytes);
-    pacer.sent(bytes);
+    path.sent(bytes);
     return message;
   }
 

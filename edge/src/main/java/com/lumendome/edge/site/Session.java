@@ -23,7 +23,7 @@ public final class Session {
   final Hello hello;
   final ViewerLink link;
   final Outbox outbox;
-  final Pacer pacer;
+  final ViewerPath path;
   final MissWatch misses;
   final ViewerClock clock = new ViewerClock();
 
@@ -66,14 +66,14 @@ public final class Session {
     this.hello = hello;
     this.link = link;
     this.residence = Residence.of(hello.can(Ability.STEER));
-    this.pacer = new Pacer(byteScale, nowUs);
-    this.outbox = new Outbox(link, budget, pacer);
+    this.path = new ViewerPath(byteScale, nowUs);
+    this.outbox = new Outbox(link, budget, path);
     this.playhead = hello.playhead();
     this.misses = new MissWatch(playhead, nowUs);
     this.place = new Place(Place.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
     clock.report(playhead, hello.link(), nowUs);
-    pacer.report(hello.link(), nowUs);
+    path.report(hello.link(), nowUs);
   }
 
   Session inUse() {
@@ -88,7 +88,7 @@ public final class Session {
     bidAtUs = nowUs;
     playhead = latest.playhead();
     clock.report(playhead, latest.link(), nowUs);
-    pacer.report(latest.link(), nowUs);
+    path.report(latest.link(), nowUs);
     if (latest.urgent()) {
       turnedAtUs = nowUs;
       outbox.prompt();

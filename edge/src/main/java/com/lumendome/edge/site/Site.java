@@ -210,6 +210,16 @@ public final class Site implements PeerMachine {
     }
   }
 
+  /** Before a tick: how far ahead the {@link WirePlan} is booked. */
+  public void wireBehind(long backlogUs) {
+    budget.wireBehind(backlogUs);
+  }
+
+  /** Books bytes that have left on the site's link for others than its viewers. */
+  public void sentToNeighbor(long bytes) {
+    budget.spendOnOverhead(bytes);
+  }
+
   /** One clearing. Call it every {@link #TICK_US}, at a fixed rate, with a fresh clock reading. */
   @Override
   public void tick(long nowUs) {

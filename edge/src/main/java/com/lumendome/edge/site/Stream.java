@@ -58,7 +58,7 @@ final class Stream implements Bidder {
   void startTick(boolean baseOnly, long tickNowUs) {
     dueBaseOnly = baseOnly;
     nowUs = tickNowUs;
-    session.pacer.drain(nowUs);
+    session.outbox.startTick(nowUs);
     ViewerClock clock = session.clock;
     boolean live =
         session.standing == Standing.SEATED
@@ -129,12 +129,17 @@ final class Stream implements Bidder {
 
   @Override
   public long reachUs() {
-    return session.clock.reachUs(nowUs) + session.pacer.queuedUs();
+    return session.clock.reachUs(nowUs) + session.path.queuedUs();
   }
 
   @Override
   public double bytesPerSecond() {
-    return session.pacer.bytesPerSecond();
+    return session.path.bytesPerSecond();
+  }
+
+  @Override
+  public long marginUs() {
+    return session.path.marginUs();
   }
 
   @Override

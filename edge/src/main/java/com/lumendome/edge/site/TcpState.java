@@ -1,19 +1,48 @@
 package com.lumendome.edge.site;
 
 /**
- * What TCP knows of one connection at a moment. Totals are since it began.
+ * What TCP knows of one connection at a moment.
  *
- * @param deliveredBytes of the messages sent, what the viewer has acknowledged, in order or not
- * @param unsentBytes what waits in the socket, and has not been on the wire yet
- * @param wireBytes the payload that has gone on the wire, resent bytes included
- * @param timedOut whether a retransmission timer has run out, and nothing has been heard since
- * @param allowedBytesPerSecond what the congestion control would let through
+ * @param unreadableBytes of all that the site has sent, what lies past the last acknowledged byte
+ * @param undeliveredBytes the same, less what has arrived behind a gap
+ * @param resentBytes since the connection began
+ * @param recovering whether it is repairing a loss
  */
 public record TcpState(
-    long deliveredBytes,
-    long unsentBytes,
-    long wireBytes,
+    long unreadableBytes,
+    long undeliveredBytes,
     long resentBytes,
-    boolean timedOut,
+    long roundTripUs,
     long leastRoundTripUs,
-    double allowedBytesPerSecond) {}
+    boolean recovering,
+    double pacingBytesPerSecond,
+    long windowBytes) {
+
+  private static final long NEAR_US = 5_000;
+
+  /**
+   * Whether the other end is so close, and the way so clean, that TCP is no limit. It is then often
+   * a proxy, and says nothing of the viewer.
+   */
+  public boolean near() {
+    return leastRoundTripUs < NEAR_US && resentBytes == 0;
+  }
+
+  /** With bytes that the site has sent, but that TCP had not been given when it was asked. */
+  public TcpState plus(long bytes) {
+    return new TcpState(
+        unreadableBytes + bytes,
+        undeliveredBytes + bytes,
+        resentBytes,
+        roundTripUs,
+        leastRoundTripUs,
+        recovering,
+        pacingBytesPerSecond,
+        windowBytes);
+  }
+
+  /** What the congestion control lets through. */
+  double allowedBytesPerSecond() {
+    return Math.min(pacingBytesPerSecond, windowBytes * 1e6 / roundTripUs);
+  }
+}

@@ -19,6 +19,9 @@ public interface ViewerLink {
     return null;
   }
 
+  /** Has the congestion control search for the path's rate anew, from the window that it has. */
+  default void probeAgain() {}
+
   /** Closes after what has been sent, or soon if that does not drain. */
   void close();
 }

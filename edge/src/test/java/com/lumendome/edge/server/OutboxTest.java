@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OutboxTest {
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox = new Outbox(1e9);
   private final EmbeddedChannel quick = new EmbeddedChannel();
   private final EmbeddedChannel slow = new EmbeddedChannel();
   private final List<String> events = new ArrayList<>();

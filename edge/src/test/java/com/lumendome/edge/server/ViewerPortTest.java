@@ -63,7 +63,7 @@ class ViewerPortTest {
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final ViewerMeters meters = new ViewerMeters(registry);
   private final HttpClient http = HttpClient.newHttpClient();
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox = new Outbox(1e9);
   private final BlockingQueue<Guest> guests = new LinkedBlockingQueue<>();
   private final BlockingQueue<Consumer<Goodbye>> enders = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> slowCheckStarted = new CompletableFuture<>();

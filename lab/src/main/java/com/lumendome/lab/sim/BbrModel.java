@@ -62,6 +62,15 @@ final class BbrModel {
     pacingRate = STARTUP_GAIN * FIRST_WINDOW / roundTripUs;
   }
 
+  /** A new model, which has only this one's window to go by. */
+  BbrModel restarted(long smoothRoundTripUs, long delivered) {
+    BbrModel fresh = new BbrModel(roundTripUs);
+    fresh.window = window;
+    fresh.pacingRate = STARTUP_GAIN * window / smoothRoundTripUs;
+    fresh.roundEndsAtDelivered = delivered;
+    return fresh;
+  }
+
   int window() {
     return window;
   }

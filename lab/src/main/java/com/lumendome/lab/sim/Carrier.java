@@ -29,6 +29,8 @@ interface Carrier {
   /** The site has heard that the viewer is gone. */
   void reset();
 
+  void probeAgain();
+
   boolean writable();
 
   @Nullable TcpState tcp();

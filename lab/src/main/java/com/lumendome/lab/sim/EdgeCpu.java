@@ -1,6 +1,7 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.WirePlan;
 import com.lumendome.node.PeerMachine;
 import java.util.ArrayDeque;
 
@@ -29,7 +30,7 @@ final class EdgeCpu {
   }
 
   /** The site, told before each tick how far behind its writes are. */
-  PeerMachine driving(Site site, Lane lane) {
+  PeerMachine driving(Site site, Lane lane, WirePlan plan) {
     unwritten.clear();
     freeAtUs = (double) lane.nowUs();
     return new PeerMachine() {
@@ -41,6 +42,7 @@ final class EdgeCpu {
       @Override
       public void tick(long nowUs) {
         site.writesBehind(behindUs(lane.nowUs()));
+        site.wireBehind(plan.backlogUs(lane.nowUs()));
         site.tick(nowUs);
       }
     };

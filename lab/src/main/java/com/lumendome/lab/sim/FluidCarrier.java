@@ -69,6 +69,9 @@ final class FluidCarrier implements Carrier {
   public void reset() {}
 
   @Override
+  public void probeAgain() {}
+
+  @Override
   public boolean writable() {
     return acknowledged.backlogUs(host.lane().nowUs()) <= SimulatedViewer.MAX_BACKLOG_US;
   }

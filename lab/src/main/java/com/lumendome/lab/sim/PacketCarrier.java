@@ -3,6 +3,7 @@ package com.lumendome.lab.sim;
 import static com.lumendome.lab.link.AccessLink.LOST;
 
 import com.lumendome.edge.site.TcpState;
+import com.lumendome.edge.site.WirePlan;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.sim.Outages.Way;
 import com.lumendome.protocol.SiteCodec;
@@ -26,12 +27,13 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   private final long oneWayUs;
   private final Delivery delivery;
   private final TcpSender sender;
+  private final WirePlan.Flow flow = new WirePlan.Flow();
 
   // Two copies of the viewer's link, since each lane needs its own.
   private final AccessLink atSite;
   private final AccessLink atViewer;
 
-  private long messageBytes;
+  private long unwrittenBytes;
 
   PacketCarrier(
       SiteProgram edge, Host host, Supplier<AccessLink> links, long oneWayUs, Delivery delivery) {
@@ -41,7 +43,7 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
     this.delivery = delivery;
     atSite = links.get();
     atViewer = links.get();
-    sender = new TcpSender(host, this, 2 * oneWayUs);
+    sender = new TcpSender(host, this, 2 * oneWayUs, edge.wireBytesPerSecond());
   }
 
   /** TCP's handshake and that of TLS 1.3 come before the WebSocket request. */
@@ -71,8 +73,9 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   @Override
   public void send(List<SiteMessage> burst) {
     int bytes = burst.stream().mapToInt(SiteCodec::size).sum();
+    unwrittenBytes += bytes;
     host.later(
-        edge.turnToWrite(bytes, host.lane().nowUs() + Pipe.SEND_DELAY_US),
+        turnToWrite(bytes),
         () -> {
           int overhead = TLS_RECORD_BYTES;
           for (SiteMessage message : burst) {
@@ -81,7 +84,7 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
                 atUs -> delivery.messages(List.of(message), new long[] {atUs}));
             overhead = 0;
           }
-          messageBytes += bytes;
+          unwrittenBytes -= bytes;
           sender.push();
         });
   }
@@ -89,11 +92,16 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   @Override
   public void close() {
     host.later(
-        edge.turnToWrite(0, host.lane().nowUs() + Pipe.SEND_DELAY_US),
+        turnToWrite(0),
         () -> {
           sender.write(TLS_RECORD_BYTES, delivery::end);
           sender.push();
         });
+  }
+
+  @Override
+  public void probeAgain() {
+    sender.restartBbr();
   }
 
   @Override
@@ -108,7 +116,7 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
 
   @Override
   public TcpState tcp() {
-    return sender.state(messageBytes);
+    return sender.state().plus(unwrittenBytes);
   }
 
   @Override
@@ -124,6 +132,10 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   public long back(long atUs) {
     boolean crosses = atSite.up(atUs) && !host.outages().cut(Way.FROM_VIEWERS, atUs + oneWayUs);
     return crosses ? atUs + oneWayUs : LOST;
+  }
+
+  private long turnToWrite(int bytes) {
+    return edge.plan().place(flow, bytes, sender.state(), host.lane().nowUs() + Pipe.SEND_DELAY_US);
   }
 
   private boolean answered(long sentUs) {

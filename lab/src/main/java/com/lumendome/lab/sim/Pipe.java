@@ -149,6 +149,11 @@ final class Pipe {
     }
 
     @Override
+    public void probeAgain() {
+      carrier.probeAgain();
+    }
+
+    @Override
     public boolean writable() {
       return unwritten == 0 && carrier.writable();
     }

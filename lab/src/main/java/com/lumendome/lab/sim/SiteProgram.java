@@ -6,13 +6,13 @@ import com.lumendome.edge.server.RecordFile;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.WirePlan;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.Json;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.viewer.Line;
 import com.lumendome.node.PeerMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +33,7 @@ final class SiteProgram implements Program, SiteLog {
   private final @Nullable Path runFolder;
   private final double linkMbps;
   private final SharedLink link;
-  private final Line writes;
+  private final WirePlan plan;
   private final EdgeCpu cpu;
   private final List<GrantTimes> starts = new ArrayList<>();
   private final PhantomDisk disk;
@@ -52,7 +52,7 @@ final class SiteProgram implements Program, SiteLog {
     this.runFolder = runFolder;
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
     link = new SharedLink(linkMbps * 1e6, spec.queueUs());
-    writes = new Line(linkMbps);
+    plan = new WirePlan(linkMbps * 1e6 / 8);
     cpu = new EdgeCpu(linkMbps * world.settings().weather().cpuShare());
   }
 
@@ -81,11 +81,13 @@ final class SiteProgram implements Program, SiteLog {
     return link.offer(wireBytes, atUs);
   }
 
-  /** An edge writes its bursts one after another, at the rate of its link. */
-  long turnToWrite(int messageBytes, long readyUs) {
-    long turnUs = readyUs + writes.backlogUs(readyUs);
-    writes.carry(Line.wireBytes(messageBytes), readyUs);
-    return turnUs;
+  double wireBytesPerSecond() {
+    return linkMbps * 1e6 / 8;
+  }
+
+  /** It is on the true clock, and only paths that are played by packets are in it. */
+  WirePlan plan() {
+    return plan;
   }
 
   @Override
@@ -120,7 +122,7 @@ final class SiteProgram implements Program, SiteLog {
             new Site.Ports(cache.machine(), host, this, world.settings().policy().allocator()),
             host.clockUs());
     site.steer(new SteeringConfig(scenario.steering(), OptionalInt.empty()));
-    return cache.beside(cpu.driving(site, host.lane()));
+    return cache.beside(cpu.driving(site, host.lane(), plan));
   }
 
   /** Answers a neighbor's fetch. */

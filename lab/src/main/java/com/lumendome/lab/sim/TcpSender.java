@@ -62,12 +62,13 @@ final class TcpSender {
   private final Host host;
   private final Route route;
   private final long roundTripUs;
-  private final BbrModel bbr;
+  private final double maxBytesPerSecond;
   private final ArrayDeque<Message> messages = new ArrayDeque<>();
   private final ArrayDeque<Segment> unreceived = new ArrayDeque<>();
   private final ArrayDeque<Segment> lost = new ArrayDeque<>();
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
   private final ArrayDeque<Ack> acks = new ArrayDeque<>();
+  private BbrModel bbr;
   private long writtenBytes;
   private long sentBytes;
   private long resentBytes;
@@ -84,7 +85,8 @@ final class TcpSender {
   private boolean probed;
   private int timeouts;
 
-  TcpSender(Host host, Route route, long roundTripUs) {
+  TcpSender(Host host, Route route, long roundTripUs, double maxBytesPerSecond) {
+    this.maxBytesPerSecond = maxBytesPerSecond;
     this.host = host;
     this.route = route;
     this.roundTripUs = roundTripUs;
@@ -128,22 +130,40 @@ final class TcpSender {
     return writtenBytes - sentBytes;
   }
 
-  /** Takes the total of the messages' own bytes that have been written. */
-  TcpState state(long messageBytes) {
+  TcpState state() {
     long pending = unsentBytes();
     for (Flight flight : flights) {
       pending += flight.segment.bytes;
     }
     pending += (long) lost.size() * SEGMENT_BYTES;
-    double segmentsPerUs = Math.min(bbr.segmentsPerUs(), (double) bbr.window() / smoothRoundTripUs);
     return new TcpState(
-        messageBytes - pending,
-        unsentBytes(),
-        sentBytes + resentBytes,
+        writtenBytes - readableBytes(),
+        pending,
         resentBytes,
-        timeouts > 0,
+        smoothRoundTripUs,
         roundTripUs,
-        segmentsPerUs * SEGMENT_BYTES * 1e6);
+        recoverAtByte > 0,
+        bytesPerUs() * 1e6,
+        (long) bbr.window() * SEGMENT_BYTES);
+  }
+
+  void restartBbr() {
+    bbr = bbr.restarted(smoothRoundTripUs, delivered);
+  }
+
+  private double bytesPerUs() {
+    return Math.min(maxBytesPerSecond / 1e6, bbr.segmentsPerUs() * SEGMENT_BYTES);
+  }
+
+  private long readableBytes() {
+    long bytes = sentBytes;
+    for (Flight flight : flights) {
+      bytes = Math.min(bytes, flight.segment.endsAt - flight.segment.bytes);
+    }
+    for (Segment segment : lost) {
+      bytes = Math.min(bytes, segment.endsAt - segment.bytes);
+    }
+    return bytes;
   }
 
   private boolean maySend() {
@@ -191,8 +211,7 @@ final class TcpSender {
     boolean starved = delivered < starvedUntilDelivered;
     flights.add(
         new Flight(++flightCount, segment, nowUs, delivered, deliveredAtUs, firstSentUs, starved));
-    paceAtUs =
-        Math.max(paceAtUs, (double) nowUs) + segment.bytes / (bbr.segmentsPerUs() * SEGMENT_BYTES);
+    paceAtUs = Math.max(paceAtUs, (double) nowUs) + segment.bytes / bytesPerUs();
     long arrivalUs = route.down(segment.bytes + HEADER_BYTES, nowUs);
     if (arrivalUs != LOST) {
       receive(segment, arrivalUs);

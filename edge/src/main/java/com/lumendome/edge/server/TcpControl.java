@@ -1,0 +1,165 @@
+package com.lumendome.edge.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.lumendome.edge.site.TcpState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What the edge asks of Linux's TCP for viewers' sockets. What the kernel denies is left undone,
+ * and shows in the status. Any thread may use it.
+ */
+final class TcpControl {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpControl.class);
+
+  /** It does not take random loss for congestion, and does not start slowly after a pause. */
+  static final String BBR = "bbr";
+
+  /** Every kernel has it, and anybody may choose it. */
+  private static final String RENO = "reno";
+
+  private static final int SOL_SOCKET = 1;
+  private static final int IPPROTO_TCP = 6;
+  private static final int NAME_BYTES = 16;
+  private static final int TCP_CA_RECOVERY = 3;
+
+  /** Up to tcpi_bytes_retrans, which came with Linux 4.19. */
+  private static final int INFO_BYTES = 216;
+
+  private static final RawUnixChannelOption INFO =
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, 11, INFO_BYTES);
+  private static final RawUnixChannelOption CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, 13, NAME_BYTES);
+  private static final IntegerUnixChannelOption MAX_PACING_RATE =
+      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", SOL_SOCKET, 47);
+
+  /**
+   * An edge's {@code transport}.
+   *
+   * @param congestionControl on the paths that need one of the edge's choice
+   * @param denied each socket option that the kernel refuses, with its reason
+   */
+  record Status(String congestionControl, List<String> denied) {}
+
+  private final String wanted;
+  private final int maxPaceBytesPerSecond;
+  private final Map<String, String> denied = new ConcurrentSkipListMap<>();
+  private final String inUse;
+
+  /** Tries everything on a socket of its own, so that the status is known before any viewer. */
+  TcpControl(String wanted, double linkBytesPerSecond) {
+    this.wanted = wanted;
+    maxPaceBytesPerSecond = (int) linkBytesPerSecond;
+    Epoll.ensureAvailability();
+    Channel trial = new EpollSocketChannel();
+    ask(trial, CONGESTION.name(), () -> choose(trial, wanted));
+    ask(trial, MAX_PACING_RATE.name(), () -> limitPace(trial));
+    ask(trial, INFO.name(), () -> trial.config().getOption(INFO));
+    inUse = chosen(trial);
+    trial.unsafe().closeForcibly();
+    denied.forEach(
+        (option, why) -> LOG.warn("the kernel denies {}: {}; see docs/paths.md", option, why));
+  }
+
+  Status status() {
+    return new Status(
+        inUse,
+        denied.entrySet().stream().map(each -> each.getKey() + ": " + each.getValue()).toList());
+  }
+
+  /** A limit on the pace also makes TCP pace a socket whose congestion control would not. */
+  void tune(Channel channel) {
+    if (inUse.equals(wanted)) {
+      ask(channel, CONGESTION.name(), () -> choose(channel, wanted));
+    }
+    ask(channel, MAX_PACING_RATE.name(), () -> limitPace(channel));
+  }
+
+  /** A congestion control that is chosen anew starts from the window that the socket has. */
+  void probeAgain(Channel channel) {
+    if (inUse.equals(wanted)) {
+      ask(
+          channel,
+          CONGESTION.name(),
+          () -> {
+            choose(channel, RENO);
+            choose(channel, wanted);
+          });
+    }
+  }
+
+  /** Counts only what has been written to the socket. Null if the kernel does not tell. */
+  @Nullable TcpState state(Channel channel) {
+    if (denied.containsKey(INFO.name())) {
+      return null;
+    }
+    ByteBuffer info = channel.config().getOption(INFO).order(ByteOrder.nativeOrder());
+    boolean recovering = info.get(1) >= TCP_CA_RECOVERY; // tcpi_ca_state
+    long segmentBytes = info.getInt(16); // tcpi_snd_mss
+    long segmentsOut = info.getInt(24); // tcpi_unacked
+    long segmentsSacked = info.getInt(28); // tcpi_sacked
+    long roundTripUs = Math.max(1, info.getInt(68)); // tcpi_rtt
+    long windowBytes = info.getInt(80) * segmentBytes; // tcpi_snd_cwnd
+    long pace = info.getLong(104); // tcpi_pacing_rate, which is all ones for none
+    long acknowledged = info.getLong(120); // tcpi_bytes_acked
+    long unsent = info.getInt(144); // tcpi_notsent_bytes
+    long leastRoundTripUs = Integer.toUnsignedLong(info.getInt(148)); // tcpi_min_rtt
+    long sent = info.getLong(200); // tcpi_bytes_sent
+    long resent = info.getLong(208); // tcpi_bytes_retrans
+    long out = Math.clamp(sent - resent - acknowledged, 0, segmentsOut * segmentBytes);
+    return new TcpState(
+        unsent + out,
+        unsent + Math.max(0, out - segmentsSacked * segmentBytes),
+        resent,
+        roundTripUs,
+        Math.min(leastRoundTripUs, roundTripUs),
+        recovering,
+        pace > 0 ? pace : Double.POSITIVE_INFINITY,
+        windowBytes);
+  }
+
+  private void limitPace(Channel channel) {
+    channel.config().setOption(MAX_PACING_RATE, maxPaceBytesPerSecond);
+  }
+
+  private static void choose(Channel channel, String name) {
+    channel
+        .config()
+        .setOption(CONGESTION, ByteBuffer.wrap(Arrays.copyOf(name.getBytes(US_ASCII), NAME_BYTES)));
+  }
+
+  private static String chosen(Channel channel) {
+    try {
+      return US_ASCII
+          .decode(channel.config().getOption(CONGESTION))
+          .toString()
+          .replaceFirst("(?s)\0.*", "");
+    } catch (ChannelException e) {
+      return "unknown";
+    }
+  }
+
+  private void ask(Channel channel, String option, Runnable request) {
+    try {
+      request.run();
+    } catch (ChannelException e) {
+      if (channel.isOpen()) {
+        denied.putIfAbsent(option, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+}

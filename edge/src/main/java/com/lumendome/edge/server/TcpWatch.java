@@ -1,0 +1,82 @@
+package com.lumendome.edge.server;
+
+import static com.lumendome.node.MachineLoop.nowUs;
+
+import com.lumendome.edge.site.TcpState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the kernel about one viewer's socket before each tick, for as long as bytes are on their
+ * way. It runs on the socket's event loop, but for {@link #latest}.
+ */
+final class TcpWatch {
+  /** A near path is asked only whether it still is one. */
+  private static final long NEAR_GAP_US = 500_000;
+
+  private record Reading(TcpState state, long writtenBytes) {}
+
+  private final Channel channel;
+  private final Outbox outbox;
+  private volatile @Nullable Reading reading;
+  private long writtenBytes;
+  private long restUntilUs = Long.MIN_VALUE;
+  private boolean watched;
+  private boolean tuned;
+
+  TcpWatch(Channel channel, Outbox outbox) {
+    this.channel = channel;
+    this.outbox = outbox;
+    look();
+  }
+
+  /** Takes the total that the site has sent, some of which may not have been written yet. */
+  @Nullable TcpState latest(long sentBytes) {
+    Reading last = reading;
+    if (last == null) {
+      return null;
+    }
+    boolean whole = sentBytes == last.writtenBytes || last.state.near();
+    return whole ? last.state : last.state.plus(sentBytes - last.writtenBytes);
+  }
+
+  void written(int bytes) {
+    writtenBytes += bytes;
+    if (!watched && nowUs() >= restUntilUs) {
+      watched = true;
+      outbox.queueOf(channel.eventLoop()).watch(this::look);
+    }
+  }
+
+  void probeAgain() {
+    outbox.tcp.probeAgain(channel);
+    read();
+  }
+
+  /** Returns whether to look again. */
+  private boolean look() {
+    TcpState state = read();
+    boolean near = state != null && state.near();
+    restUntilUs = near ? nowUs() + NEAR_GAP_US : restUntilUs;
+    watched = watched && state != null && !near && state.unreadableBytes() > 0;
+    // BBR's timers cost CPU, which a near path would not repay.
+    if (!near && !tuned && channel.isActive()) {
+      tuned = true;
+      outbox.tcp.tune(channel);
+      read();
+    }
+    return watched;
+  }
+
+  private @Nullable TcpState read() {
+    ChannelOutboundBuffer above = channel.unsafe().outboundBuffer();
+    TcpState inSocket = above != null && channel.isActive() ? outbox.tcp.state(channel) : null;
+    if (above == null || inSocket == null) {
+      return null;
+    }
+    TcpState state = inSocket.plus(above.totalPendingWriteBytes() - above.currentProgress());
+    reading = new Reading(state, writtenBytes);
+    return state;
+  }
+}

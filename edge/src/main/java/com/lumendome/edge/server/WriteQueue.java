@@ -1,0 +1,136 @@
+package com.lumendome.edge.server;
+
+import static com.lumendome.node.MachineLoop.nowUs;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One network thread's part in a tick: it makes its writes in order, none before its time, and then
+ * asks TCP what became of them. The site's thread adds to it, and {@link #watch} is for the event
+ * loop. The site bounds the queue, by selling less when it is behind.
+ */
+final class WriteQueue {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final long UNTIMED = Long.MIN_VALUE / 2;
+
+  /** Writes that are due within this go together, which saves wake-ups. */
+  private static final long EARLY_US = 500;
+
+  /** A thread that is later than this keeps the gaps between its writes, and does not catch up. */
+  private static final long CATCH_UP_US = 1_500;
+
+  /** The first of a batch is the first since the last {@link #wake}. */
+  private record Write(long atUs, boolean firstOfBatch, Runnable action) {}
+
+  private final EventLoop loop;
+  private final Naps naps;
+  private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
+
+  // The site's thread only.
+  private long lastAtUs = Long.MIN_VALUE / 2;
+  private boolean batchOpen;
+
+  // The event loop only, but that the site's thread reads the lag.
+  private final List<BooleanSupplier> watched = new ArrayList<>();
+  private volatile long lagUs;
+  private long lookAtUs = NEVER;
+  private long alarmUs = NEVER;
+
+  WriteQueue(EventLoop loop, Naps naps) {
+    this.loop = loop;
+    this.naps = naps;
+  }
+
+  void add(long atUs, Runnable write) {
+    writes.add(new Write(atUs, !batchOpen, write));
+    batchOpen = true;
+    lastAtUs = atUs;
+  }
+
+  /** Adds something that puts nothing on the wire, and only has to follow the rest. */
+  void add(Runnable task) {
+    writes.add(new Write(UNTIMED, false, task));
+  }
+
+  void wake() {
+    batchOpen = false;
+    if (!writes.isEmpty()) {
+      loop.execute(this::work);
+    }
+  }
+
+  /** When the last write will be made, as far as is known. */
+  long endsAtUs() {
+    return lastAtUs + lagUs;
+  }
+
+  /** How long the oldest write has been due. */
+  long behindUs(long nowUs) {
+    return writes.stream()
+        .filter(write -> write.atUs != UNTIMED)
+        .findFirst()
+        .map(write -> Math.max(0, nowUs - write.atUs))
+        .orElse(0L);
+  }
+
+  /** Calls {@code look} just before each tick, until it returns false. */
+  void watch(BooleanSupplier look) {
+    watched.add(look);
+    lookAtUs = Math.min(lookAtUs, naps.nextAlertUs(nowUs()));
+  }
+
+  private void work() {
+    try {
+      // A thread that is behind must still read its sockets, so it stops at what was due on entry.
+      long untilUs = nowUs() + EARLY_US;
+      for (Write next = writes.peek();
+          next != null && dueUs(next) <= untilUs;
+          next = writes.peek()) {
+        if (next.atUs != UNTIMED) {
+          long lateUs = nowUs() - next.atUs - CATCH_UP_US;
+          lagUs = Math.max(lateUs, next.firstOfBatch ? 0 : lagUs);
+        }
+        writes.remove().action.run();
+        lookIfDue();
+      }
+      lookIfDue();
+    } finally {
+      Write next = writes.peek();
+      setAlarm(Math.min(lookAtUs, next == null ? NEVER : dueUs(next)));
+    }
+  }
+
+  private long dueUs(Write write) {
+    return write.firstOfBatch ? write.atUs : write.atUs + lagUs;
+  }
+
+  private void lookIfDue() {
+    long nowUs = nowUs();
+    if (lookAtUs <= nowUs + EARLY_US) {
+      watched.removeIf(look -> !look.getAsBoolean());
+      lookAtUs = watched.isEmpty() ? NEVER : naps.nextAlertUs(nowUs + 2 * EARLY_US);
+    }
+  }
+
+  private void setAlarm(long atUs) {
+    if (atUs < alarmUs) {
+      alarmUs = atUs;
+      naps.endBy(atUs);
+      loop.schedule(() -> ring(atUs), Math.max(0, atUs - nowUs()), MICROSECONDS);
+    }
+  }
+
+  private void ring(long setForUs) {
+    if (setForUs == alarmUs) {
+      alarmUs = NEVER;
+      naps.endBy(NEVER);
+      work();
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package com.lumendome.edge.site;
+
+import com.lumendome.protocol.LinkReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of the path to one viewer: its rate, its queue, and how late it has been. The
+ * player's reports see all the way, past any proxy, but are rare and are fooled by loss. TCP sees
+ * every acknowledgement. The more cautious of the two counts. See journal/real-paths.md.
+ */
+final class ViewerPath {
+  /** The slowest link that allows the base layer: 1.6 Mbps. */
+  private static final double SLOWEST_BYTES_PER_SECOND = 200_000;
+
+  /** Heads, beats and the smallest tiles do not shrink with the byte scale. */
+  private static final double LEAST_BYTES_PER_SECOND = 4_000;
+
+  /** 1 Gbps. Whatever a viewer claims, one tick of this bounds what may wait above its socket. */
+  private static final double MOST_BYTES_PER_SECOND = 125e6;
+
+  /** A burst may wait a tick for the wire, and take another to cross. Past that it is overdue. */
+  private static final long USUAL_WAIT_US = 2 * Site.TICK_US;
+
+  /** With bytes overdue and none delivered for this long, the path has dropped out. */
+  private static final long STALL_US = 50_000;
+
+  /** A round trip that is this much above the least shows a queue on the way. */
+  private static final long QUEUE_US = 20_000;
+
+  /** More than a few lost packets. */
+  private static final int BACKLOG_BYTES = 6_000;
+
+  // How fast the estimates follow what is seen.
+  private static final double CARRIED_FALL_US = 200_000;
+  private static final double CARRIED_RISE_US = 300_000;
+  private static final double ALLOWED_US = 200_000;
+  private static final double DELAY_MEMORY_US = 100e6;
+
+  /** A window grows as it is used, so a lot can count on more than it carries at present. */
+  private static final double WINDOW_GROWTH = 3;
+
+  /** While BBR searches for the rate, its pace never falls. */
+  private static final double SETTLED_PACE = 0.7;
+
+  /** A repaired loss is less late than this, and to buy early for it costs more than it saves. */
+  private static final long HARMLESS_DELAY_US = 200_000;
+
+  /** The next dropout may well be longer than the last. */
+  private static final double MARGIN_FACTOR = 3;
+
+  private static final long MAX_MARGIN_US = 600_000;
+  private static final double RESERVE_FACTOR = 4;
+  static final long MAX_RESERVE_US = 5_000_000;
+
+  private final double slowestBytesPerSecond;
+  private final SendTimes sendTimes = new SendTimes();
+  private double reportedBytesPerSecond;
+  private double bytesPerSecond;
+  private double queuedBytes;
+  private long sentBytes;
+  private long atUs;
+
+  // From TCP, unless it is near.
+  private @Nullable TcpState tcp;
+  private double allowedBytesPerSecond = Double.POSITIVE_INFINITY;
+  private double carriedBytesPerSecond = Double.POSITIVE_INFINITY;
+  private long deliveredBytes;
+  private long tickedUs;
+  private long progressUs;
+  private boolean backlogged;
+  private boolean stalled;
+  private double worstDelayUs;
+  private double bestPace;
+  private long probeFromUs = Long.MIN_VALUE;
+
+  ViewerPath(double byteScale, long nowUs) {
+    slowestBytesPerSecond = Math.max(LEAST_BYTES_PER_SECOND, SLOWEST_BYTES_PER_SECOND * byteScale);
+    bytesPerSecond = slowestBytesPerSecond;
+    atUs = nowUs;
+    tickedUs = nowUs;
+    progressUs = nowUs;
+  }
+
+  void report(LinkReport report, long nowUs) {
+    drain(nowUs);
+    if (report.bytesPerSecond() > 0) {
+      reportedBytesPerSecond = Math.min(report.bytesPerSecond(), MOST_BYTES_PER_SECOND);
+      settleRate();
+    }
+    long roundTripUs = report.roundTripMs() * 1_000L;
+    // Where TCP sees most of the way, it knows the queue better: a report may have been held up.
+    if (tcp == null || tcp.leastRoundTripUs() < roundTripUs / 2) {
+      queueAtLeast(sentBytes - report.receivedBytes(), roundTripUs);
+    }
+  }
+
+  /** Call it at the start of each tick. Returns the bytes that TCP has resent since the last. */
+  long tick(@Nullable TcpState latest, long nowUs) {
+    drain(nowUs);
+    long resentBytes = 0;
+    if (latest != null && !latest.near()) {
+      resentBytes = latest.resentBytes() - (tcp == null ? 0 : tcp.resentBytes());
+      observe(latest, nowUs);
+      tcp = latest;
+    } else if (tcp != null) {
+      forgetTcp();
+    }
+    tickedUs = nowUs;
+    return resentBytes;
+  }
+
+  /**
+   * Whether the congestion control should search for the rate anew, which the caller then sees to.
+   * BBR takes a round with little in flight, as after a loss, for the path's rate, and then needs
+   * seconds of full load to find out better. Only a queue shows that the path really is full.
+   */
+  boolean takeProbe(long nowUs) {
+    if (tcp == null || nowUs < probeFromUs) {
+      return false;
+    }
+    bestPace = Math.max(bestPace, tcp.pacingBytesPerSecond());
+    if (tcp.pacingBytesPerSecond() >= SETTLED_PACE * bestPace || tcp.recovering() || queues(tcp)) {
+      return false;
+    }
+    bestPace = 0;
+    probeFromUs = nowUs + USUAL_WAIT_US;
+    return true;
+  }
+
+  void sent(int bytes) {
+    sentBytes += bytes;
+    queuedBytes += bytes;
+  }
+
+  /** What may be added without making the queue longer than this. */
+  long roomBytes(long queueUs) {
+    return stalled ? 0 : (long) (bytesPerSecond * queueUs / 1e6 - queuedBytes);
+  }
+
+  /** What TCP's window would let out within this tick. More would leave at a time unknown. */
+  long windowRoomBytes() {
+    if (tcp == null) {
+      return Long.MAX_VALUE;
+    }
+    double rounds = Math.max(1, (double) Site.TICK_US / tcp.roundTripUs());
+    return (long) (rounds * tcp.windowBytes()) - (sentBytes - deliveredBytes);
+  }
+
+  long queuedUs() {
+    return (long) (queuedBytes * 1e6 / bytesPerSecond);
+  }
+
+  double bytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  /** How much sooner to send sharp tiles, since the path may drop out again. */
+  long marginUs() {
+    return Math.clamp(
+        (long) (MARGIN_FACTOR * (worstDelayUs - HARMLESS_DELAY_US)), 0, MAX_MARGIN_US);
+  }
+
+  /** How much more base layer the viewer should hold, for the same reason. */
+  long reserveUs() {
+    return Math.clamp(
+        (long) (RESERVE_FACTOR * (worstDelayUs - HARMLESS_DELAY_US / 2.0)), 0, MAX_RESERVE_US);
+  }
+
+  private void observe(TcpState latest, long nowUs) {
+    long sinceUs = Math.max(1, nowUs - tickedUs);
+    long arrivedBytes = Math.max(0, sentBytes - latest.undeliveredBytes() - deliveredBytes);
+    deliveredBytes += arrivedBytes;
+    sendTimes.add(sentBytes, tickedUs);
+    sendTimes.forgetUpTo(sentBytes - latest.unreadableBytes());
+    long dueIfSentByUs = nowUs - latest.leastRoundTripUs() - USUAL_WAIT_US;
+    long overdueBytes = sendTimes.sentBy(dueIfSentByUs) - deliveredBytes;
+    progressUs = arrivedBytes > 0 || overdueBytes <= 0 ? nowUs : progressUs;
+    stalled = nowUs - progressUs >= STALL_US;
+    boolean wasBacklogged = backlogged;
+    backlogged = overdueBytes > BACKLOG_BYTES && queues(latest);
+    // A dropout says nothing of the rate that will follow it.
+    if (!stalled) {
+      // Only a link that had a queue throughout has shown all that it can carry.
+      carriedBytesPerSecond =
+          wasBacklogged && overdueBytes > BACKLOG_BYTES
+              ? follow(bytesPerSecond, arrivedBytes * 1e6 / sinceUs, sinceUs / CARRIED_FALL_US)
+              : carriedBytesPerSecond * (1 + sinceUs / CARRIED_RISE_US);
+      allowedBytesPerSecond =
+          follow(allowedBytesPerSecond, latest.allowedBytesPerSecond(), sinceUs / ALLOWED_US);
+      settleRate();
+    }
+    queuedBytes = Math.max(queuedBytes, (double) overdueBytes);
+    queueAtLeast(sentBytes - deliveredBytes, latest.leastRoundTripUs());
+    worstDelayUs = follow(worstDelayUs, 0, sinceUs / DELAY_MEMORY_US);
+    // Slow start is late too, but only once.
+    if (latest.resentBytes() > 0 || backlogged || stalled) {
+      worstDelayUs = Math.max(worstDelayUs, (double) (dueIfSentByUs - sendTimes.oldestUs(nowUs)));
+    }
+  }
+
+  /** The first round trips of a near connection may have met a queue. */
+  private void forgetTcp() {
+    tcp = null;
+    stalled = false;
+    worstDelayUs = 0;
+    allowedBytesPerSecond = Double.POSITIVE_INFINITY;
+    carriedBytesPerSecond = Double.POSITIVE_INFINITY;
+    settleRate();
+  }
+
+  private void drain(long nowUs) {
+    queuedBytes = Math.max(0, queuedBytes - bytesPerSecond * (nowUs - atUs) / 1e6);
+    atUs = nowUs;
+  }
+
+  private void queueAtLeast(long unreceivedBytes, long roundTripUs) {
+    double inFlight = bytesPerSecond * (roundTripUs + Site.TICK_US) / 1e6;
+    queuedBytes = Math.max(queuedBytes, unreceivedBytes - inFlight);
+  }
+
+  /** A poor measurement must not hold back a base layer that the link could carry. */
+  private void settleRate() {
+    double byTcp = Math.min(WINDOW_GROWTH * allowedBytesPerSecond, carriedBytesPerSecond);
+    bytesPerSecond = Math.max(slowestBytesPerSecond, Math.min(reportedBytesPerSecond, byTcp));
+  }
+
+  private static boolean queues(TcpState tcp) {
+    return tcp.roundTripUs() > tcp.leastRoundTripUs() + QUEUE_US;
+  }
+
+  /** A moving average, which starts at the first value that it is given. */
+  private static double follow(double average, double value, double share) {
+    return Double.isInfinite(average) ? value : average + (value - average) * Math.min(1, share);
+  }
+}

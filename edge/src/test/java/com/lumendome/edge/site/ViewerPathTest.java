@@ -1,0 +1,134 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.protocol.LinkReport;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ViewerPathTest {
+  private static final long ROUND_TRIP_US = 40_000;
+
+  private final ViewerPath path = new ViewerPath(1, 0);
+  private long nowUs;
+  private long pendingBytes;
+  private long resentBytes;
+  private long roundTripUs = ROUND_TRIP_US;
+  private double pace = 20e6;
+  private long windowBytes = 800_000;
+
+  @BeforeEach
+  void reportTenMegabytesASecond() {
+    path.report(new LinkReport(10_000_000, 40, 0), 0);
+    tick();
+  }
+
+  @Test
+  void aCleanPathKeepsThePlayersRateAndNeedsNoMargin() {
+    for (int i = 0; i < 100; i++) {
+      send(100_000);
+      tick();
+      pendingBytes = 0;
+    }
+
+    assertThat(path.bytesPerSecond()).isEqualTo(10e6);
+    assertThat(path.marginUs()).isZero();
+    assertThat(path.reserveUs()).isZero();
+  }
+
+  @Test
+  void aSmallWindowOverrulesThePlayer() {
+    windowBytes = 8_000;
+    ticks(80);
+
+    assertThat(path.bytesPerSecond()).isBetween(600_000.0, 610_000.0);
+    assertThat(path.windowRoomBytes()).isEqualTo(8_000);
+  }
+
+  @Test
+  void aLinkThatQueuesIsAsFastAsItDrains() {
+    roundTripUs = 200_000;
+    send(5_000_000);
+    for (int i = 0; i < 80; i++) {
+      pendingBytes -= 25_000;
+      tick();
+    }
+
+    assertThat(path.bytesPerSecond()).isBetween(1e6, 1.01e6);
+    assertThat(path.queuedUs()).isBetween(2_900_000L, 3_000_000L);
+  }
+
+  @Test
+  void aDropoutStopsMediaAtOnceAndLeavesAMarginButNoLowerRate() {
+    send(10_000);
+    ticks(3);
+    assertThat(path.roomBytes(Site.TICK_US)).isPositive();
+    ticks(2);
+    assertThat(path.roomBytes(Site.TICK_US)).isZero();
+
+    ticks(20);
+    pendingBytes = 0;
+    tick();
+
+    assertThat(path.roomBytes(Site.TICK_US)).isPositive();
+    assertThat(path.bytesPerSecond()).isEqualTo(10e6);
+    assertThat(path.marginUs()).isEqualTo(600_000);
+    assertThat(path.reserveUs()).isBetween(1_500_000L, 2_000_000L);
+  }
+
+  @Test
+  void eachResentByteIsBookedOnce() {
+    resentBytes = 3_000;
+    assertThat(tick()).isEqualTo(3_000);
+    assertThat(tick()).isZero();
+  }
+
+  @Test
+  void aPaceThatFallsIsProbedAgainUnlessAQueueExplainsIt() {
+    assertThat(path.takeProbe(nowUs)).isFalse();
+    pace /= 2;
+    roundTripUs = ROUND_TRIP_US + 20_001;
+    tick();
+    assertThat(path.takeProbe(nowUs)).isFalse();
+
+    roundTripUs--;
+    tick();
+    assertThat(path.takeProbe(nowUs)).isTrue();
+    ticks(4);
+    assertThat(path.takeProbe(nowUs)).isFalse();
+  }
+
+  @Test
+  void noClaimMakesOneTickHoldMoreThanAGigabitLinkCarries() {
+    ViewerPath unseen = new ViewerPath(1, 0);
+    unseen.report(new LinkReport(Integer.MAX_VALUE, 1, 0), 0);
+
+    assertThat(unseen.roomBytes(Site.TICK_US)).isEqualTo(3_125_000);
+  }
+
+  private void send(int bytes) {
+    path.sent(bytes);
+    pendingBytes += bytes;
+  }
+
+  private void ticks(int count) {
+    for (int i = 0; i < count; i++) {
+      tick();
+    }
+  }
+
+  private long tick() {
+    nowUs += Site.TICK_US;
+    return path.tick(
+        new TcpState(
+            pendingBytes,
+            pendingBytes,
+            resentBytes,
+            roundTripUs,
+            ROUND_TRIP_US,
+            false,
+            pace,
+            windowBytes),
+        nowUs);
+  }
+}
