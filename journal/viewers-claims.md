@@ -28,6 +28,10 @@ confirmed within 600 ms. It loses nothing by that, since the old seat takes 1.2 
 The pool for unconfirmed viewers was first half of the capacity. At a byte scale of 0.01, where heads and beats are half of a
 base layer's cost, that would be half of the link that is spare. It is now sized by that spare link.
 
+That broke promise 3 in a simulation: an empty neighbor was cut off just as its audience came, and more arrived than the pool held. A site
+that hears nobody proves nothing, so the pool now grows to its whole capacity. Liars beside an empty site of the same size can then
+take 35% of the sharp tiles.
+
 A drain cannot tell a viewer that ignores it from one that cannot reach the neighbor either. It dismisses neither: it stops waiting
 for them, and says how many there are.
 

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.Place.Ground;
+import com.lumendome.edge.site.SiteReport.Offer;
 import com.lumendome.edge.site.SiteReport.Room;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -82,7 +83,7 @@ final class Admission {
           // A crash shows in the reports a little later than its first viewers come.
           case UNCONFIRMED ->
               (lastResort || (inReserve && !lateSites.isEmpty()))
-                  && unconfirmed < maxUnconfirmed
+                  && unconfirmed < Math.max(maxUnconfirmed, watch.unprovenCapacity(nowUs))
                   && fitsBesideReserve(rate);
         };
     return admitted ? book(new Place(ground, lateSites, rate, nowUs)) : null;
@@ -152,7 +153,11 @@ final class Admission {
     return others() > capacity + reserve;
   }
 
-  Room offer() {
+  Offer offer() {
+    return new Offer(roomOffered(), capacity);
+  }
+
+  private Room roomOffered() {
     if (!fits(usualBaseRate)) {
       return Room.NOBODY;
     }

@@ -119,7 +119,21 @@ final class NeighborWatch {
 
   /** Whether a neighbor would admit a viewer on its word alone. */
   boolean roomForNewcomers(long nowUs) {
-    return anyNeighbor(report -> report.room == Room.NEWCOMERS, nowUs);
+    return anyNeighbor(
+        report -> report.room == Room.NEWCOMERS && report.condition == Condition.WELL, nowUs);
+  }
+
+  /**
+   * The audience of the neighbors that hear nobody. Such a site cannot tell whether viewers can
+   * reach it, so all of them may have to come here.
+   */
+  long unprovenCapacity(long nowUs) {
+    long capacity = 0;
+    for (String id : neighbors) {
+      SiteReport report = latest(id, nowUs);
+      capacity += report != null && report.hearsNobody() ? report.capacity : 0;
+    }
+    return capacity;
   }
 
   /** Whether this site's own viewers have somewhere to go. */

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.SiteReport.Condition;
+import com.lumendome.edge.site.SiteReport.Offer;
 import com.lumendome.edge.site.SiteReport.Room;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,7 @@ final class OwnCondition {
   private long unheardUntilUs = Long.MIN_VALUE;
 
   SiteReport report(
-      List<Session> sessions, Room room, boolean draining, boolean cutOff, long nowUs) {
+      List<Session> sessions, Offer offer, boolean draining, boolean cutOff, long nowUs) {
     List<String> heard = new ArrayList<>(sessions.size());
     for (Session session : sessions) {
       if (session.clock.silentUs(nowUs) < UNHEARD_US) {
@@ -27,8 +28,11 @@ final class OwnCondition {
       unheardUntilUs = heard.isEmpty() ? nowUs + UNHEARD_FOR_US : nowUs;
     }
     if (draining || cutOff) {
-      return SiteReport.of(draining ? Condition.DRAINING : Condition.CUT_OFF, Room.NOBODY, heard);
+      return SiteReport.of(
+          draining ? Condition.DRAINING : Condition.CUT_OFF,
+          new Offer(Room.NOBODY, offer.capacity()),
+          heard);
     }
-    return SiteReport.of(nowUs < unheardUntilUs ? Condition.UNHEARD : Condition.WELL, room, heard);
+    return SiteReport.of(nowUs < unheardUntilUs ? Condition.UNHEARD : Condition.WELL, offer, heard);
   }
 }

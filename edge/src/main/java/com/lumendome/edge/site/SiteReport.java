@@ -9,12 +9,12 @@ import java.util.List;
  * What a site tells nearby sites about itself, so that they need not take a viewer's word for it.
  *
  * <pre>
- * 'V' | condition u8 | room u8 | for each viewer that it hears, its name's hash i32, rising
+ * 'V' | condition u8 | room u8 | capacity i32 | for each viewer that it hears, its name's hash i32, rising
  * </pre>
  */
 public final class SiteReport {
   private static final byte TYPE = 'V';
-  private static final int HEAD_BYTES = 3;
+  private static final int HEAD_BYTES = 7;
   private static final List<Condition> CONDITIONS = List.of(Condition.values());
   private static final List<Room> ROOMS = List.of(Room.values());
 
@@ -35,20 +35,25 @@ public final class SiteReport {
     NEWCOMERS
   }
 
+  /** What a site can take: whom now, and how many newcomers when it is empty. */
+  public record Offer(Room room, int capacity) {}
+
   final Condition condition;
   final Room room;
+  final int capacity;
   private final int[] hashes;
 
-  private SiteReport(Condition condition, Room room, int[] hashes) {
+  private SiteReport(Condition condition, Offer offer, int[] hashes) {
     this.condition = condition;
-    this.room = room;
+    this.room = offer.room();
+    this.capacity = offer.capacity();
     this.hashes = hashes;
   }
 
-  public static SiteReport of(Condition condition, Room room, List<String> viewers) {
+  public static SiteReport of(Condition condition, Offer offer, List<String> viewers) {
     int[] hashes = viewers.stream().mapToInt(String::hashCode).toArray();
     Arrays.sort(hashes);
-    return new SiteReport(condition, room, hashes);
+    return new SiteReport(condition, offer, hashes);
   }
 
   static boolean matches(byte[] message) {
@@ -57,21 +62,29 @@ public final class SiteReport {
 
   public static SiteReport decode(byte[] message) {
     if (!matches(message)
-        || message.length % Integer.BYTES != HEAD_BYTES
+        || message.length < HEAD_BYTES
+        || (message.length - HEAD_BYTES) % Integer.BYTES != 0
         || Byte.toUnsignedInt(message[1]) >= CONDITIONS.size()
         || Byte.toUnsignedInt(message[2]) >= ROOMS.size()) {
       throw new BadInputException("a site's report is malformed");
     }
-    int[] hashes = new int[message.length / Integer.BYTES];
+    int[] hashes = new int[(message.length - HEAD_BYTES) / Integer.BYTES];
     ByteBuffer.wrap(message).position(HEAD_BYTES).asIntBuffer().get(hashes);
-    return new SiteReport(CONDITIONS.get(message[1]), ROOMS.get(message[2]), hashes);
+    return new SiteReport(
+        CONDITIONS.get(message[1]),
+        new Offer(ROOMS.get(message[2]), ByteBuffer.wrap(message).getInt(3)),
+        hashes);
   }
 
   public byte[] encode() {
     ByteBuffer out = ByteBuffer.allocate(HEAD_BYTES + hashes.length * Integer.BYTES);
     out.put(TYPE).put((byte) CONDITIONS.indexOf(condition)).put((byte) ROOMS.indexOf(room));
-    out.asIntBuffer().put(hashes);
+    out.putInt(capacity).asIntBuffer().put(hashes);
     return out.array();
+  }
+
+  boolean hearsNobody() {
+    return hashes.length == 0;
   }
 
   /** Names are the operator's, so a viewer cannot choose one that collides. */

@@ -31,7 +31,7 @@ class ClaimsTest {
   void twoNeighborsWithRoom() {
     rig.site.neighbors(Map.of("s2", "ws://s2", "s3", "ws://s3"));
     report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 100));
-    report("s3", Condition.WELL, Room.NEWCOMERS, List.of());
+    report("s3", Condition.WELL, Room.NEWCOMERS, List.of("bob"));
     run(250);
   }
 
@@ -53,6 +53,27 @@ class ClaimsTest {
     run(750);
     assertThat(admitted("liar", 50, DISPLACED)).hasSize(10); // in their own places
     assertThat(admitted("away", 50, DISPLACED)).hasSize(4);
+  }
+
+  @Test
+  void theWholeAudienceOfAnEmptyNeighborIsServedSinceItMayBeOutOfReach() {
+    admitted("v", 20, NEWCOMER);
+    report("s3", Condition.WELL, Room.NEWCOMERS, List.of());
+    run(250);
+
+    assertThat(admitted("new", 50, LAST_RESORT)).hasSize(20);
+  }
+
+  @Test
+  void roomAtANeighborThatHasLostItsViewersDoesNotCount() {
+    admitted("v", 20, NEWCOMER);
+    reports.remove("s3");
+    report("s2", Condition.UNHEARD, Room.NEWCOMERS, List.of());
+    run(750);
+
+    assertThat(admitted("new", 50, LAST_RESORT))
+        .hasSize(45)
+        .noneMatch(viewer -> viewer.session.place.baseOnly);
   }
 
   @ParameterizedTest
@@ -183,7 +204,7 @@ class ClaimsTest {
   }
 
   private void report(String site, Condition condition, Room room, List<String> viewers) {
-    reports.put(site, SiteReport.of(condition, room, viewers));
+    reports.put(site, SiteReport.of(condition, new SiteReport.Offer(room, 20), viewers));
   }
 
   private void run(int ms) {

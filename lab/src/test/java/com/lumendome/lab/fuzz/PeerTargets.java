@@ -41,7 +41,10 @@ final class PeerTargets {
   private static final Entry.Chunk ENTRY = new Entry.Chunk(SHOW, "ann", CHUNK);
   private static final Entry TOMBSTONE = new Entry.Tombstone(SHOW, "bob");
   private static final SiteReport REPORT =
-      SiteReport.of(SiteReport.Condition.WELL, SiteReport.Room.DISPLACED, List.of("ann", "bob"));
+      SiteReport.of(
+          SiteReport.Condition.WELL,
+          new SiteReport.Offer(SiteReport.Room.DISPLACED, 20),
+          List.of("ann", "bob"));
   private static final Peers NOBODY = (_, _) -> {};
 
   private PeerTargets() {}
