@@ -55,8 +55,7 @@ final class Unpublisher implements AutoCloseable {
       Listing listing = access.caughtUpRules().listing(show.toString());
       try {
         if (listing.unpublished() && threads.call(show.toString(), () -> isBack(show, listing))) {
-          Listing back = new Listing(listing.serial() + 1, false, listing.title());
-          access.merge(AccessRules.ofShows(Map.of(show.toString(), back)));
+          access.merge(AccessRules.ofShows(Map.of(show.toString(), listing.returned())));
         }
       } catch (IOException | HttpError e) {
         LOG.debug("show {} stays unpublished", show, e);

@@ -40,6 +40,7 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   @Override
   public Holder check(String text) {
     Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
+    access.learnFrom(admitted.ticket());
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),

@@ -166,9 +166,8 @@ class AccessTest {
         .atMost(WAIT)
         .until(() -> Files.exists(folder.resolve("shows/.unpublished/" + show + ".1")));
     publishEncore();
-    String fresh = ticket("bob", 600);
-    await().atMost(WAIT).until(() -> answer("s1", fresh) instanceof Welcome);
-    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Welcome);
+    assertThat(answer("s1", ticket("bob", 600))).isInstanceOf(Welcome.class);
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
     assertThat(packsIn("shows")).isEqualTo(6 * 6);
   }
 

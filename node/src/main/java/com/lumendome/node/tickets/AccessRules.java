@@ -36,6 +36,11 @@ public record AccessRules(
     public Listing {
       require(title != null);
     }
+
+    /** What follows this unpublishing when the show is published again. */
+    public Listing returned() {
+      return new Listing(serial + 1, false, title);
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.OriginClocks.Reading;
 import io.micrometer.core.instrument.Counter;
 import java.nio.file.Path;
@@ -80,7 +81,9 @@ public final class SharedAccess implements AutoCloseable {
     this.node = node;
     // An origin's own folder holds its shows, and may be shared, read-only or served to others.
     Path folder =
-        isOrigin() ? node.cluster().settings().data().resolve(node.id()) : node.dataFolder();
+        hasRole(node.id(), Role.EDGE)
+            ? node.dataFolder()
+            : node.cluster().settings().data().resolve(node.id());
     file = new AccessRulesFile(folder.resolve("access.json"), this::rules);
     adopt(file.read());
     unanswered = node.metrics().counter("lumen.access.unanswered");
@@ -125,6 +128,17 @@ public final class SharedAccess implements AutoCloseable {
 
   public void onChange(Listener listener) {
     listeners.add(listener);
+  }
+
+  /** A ticket that was sold after its show's return may be the first word of that. */
+  public void learnFrom(Ticket genuine) {
+    if (genuine.showSerial() > 0) {
+      String id = genuine.show().toString();
+      AccessRules.Listing listing = rules().listing(id);
+      if (listing.unpublished() && genuine.showSerial() == listing.returned().serial()) {
+        merge(AccessRules.ofShows(Map.of(id, listing.returned())));
+      }
+    }
   }
 
   /** Tells the operator how many connections a change ends, by which a misspelt name shows. */

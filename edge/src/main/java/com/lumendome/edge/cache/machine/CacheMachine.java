@@ -159,7 +159,7 @@ public final class CacheMachine implements Library {
 
   /** Drops a show from memory and disk. It opens again only if an origin still has it. */
   public void forget(Digest id) {
-    shows.deny(id);
+    shows.forget(id);
     disk.delete(id);
   }
 

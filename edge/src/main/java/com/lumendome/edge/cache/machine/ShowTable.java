@@ -61,9 +61,18 @@ final class ShowTable {
 
   /** Its files stay: an origin that has lost its disk may get the same show back. */
   void deny(Digest id) {
+    deny(id, tools.time().nowMs());
+  }
+
+  /** Unlike a denial, it lets the next viewer ask the origins at once: the show may be back. */
+  void forget(Digest id) {
+    deny(id, tools.time().nowMs() - UNKNOWN_MS);
+  }
+
+  private void deny(Digest id, long atMs) {
     ShowLoader loader = loaders.get(id);
     remove(id);
-    deniedAtMs.put(id, tools.time().nowMs());
+    deniedAtMs.put(id, atMs);
     publishUnknown();
     tools.time().after(UNKNOWN_MS, this::publishUnknown);
     if (loader != null) {
