@@ -71,6 +71,27 @@ class RunIT {
   }
 
   @Test
+  void aFullSiteSteersViewersToItsNeighborAndTakesThemBackWhenThatDies() throws Exception {
+    Files.writeString(
+        folder.resolve("scenario.yaml"),
+        """
+        name: test
+        seed: 1
+        duration_s: 11
+        byte_scale: 0.1
+        generate: {site_viewers: [8, 1], site_link_mbps: [40], history: 0, detour_ms: 15}
+        faults: [{at_s: 7, do: crash, target: s2}]
+        """);
+
+    assertThat(run("loopback").exitsWith(0)).contains("3 moves by steering", "Every promise held.");
+
+    JsonNode report = json("report.json");
+    assertThat(report.at("/sites/s2/guest_quality/viewer_seconds").asInt()).isPositive();
+    assertThat(report.at("/steering/never_grantable").asInt()).isZero();
+    assertThat(report.at("/failover/moved").asInt()).isEqualTo(4);
+  }
+
+  @Test
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     Files.writeString(
