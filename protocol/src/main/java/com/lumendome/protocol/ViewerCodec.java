@@ -185,6 +185,9 @@ public final class ViewerCodec {
     }
     byte[] weights = new byte[TILES];
     in.get(weights, 0, count);
+    for (int i = 0; i < count; i++) {
+      Wire.inRange(weights[i] & 0xff, 1, 255, "weight");
+    }
     for (int tile = TILES - 1; tile >= 0; tile--) {
       weights[tile] = (mask[tile >> 3] >> (tile & 7) & 1) == 0 ? 0 : weights[--count];
     }

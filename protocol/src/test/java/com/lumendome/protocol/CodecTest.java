@@ -142,6 +142,14 @@ class CodecTest {
   }
 
   @Test
+  void aListedTileWithAWeightOfZeroIsRefused() {
+    byte[] bytes = ViewerCodec.encode(bid());
+    bytes[bytes.length - 1] = 0;
+    assertThatThrownBy(() -> ViewerCodec.decode(ByteBuffer.wrap(bytes)))
+        .hasMessageContaining("weight");
+  }
+
+  @Test
   void damagedMessagesAreReadOrRefusedButNeverCrash() {
     damage(ViewerCodec.encode(bid()), ViewerCodec::decode);
     siteMessages().forEach(message -> damage(encode(message), SiteCodec::decode));
