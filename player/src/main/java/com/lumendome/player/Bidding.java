@@ -91,6 +91,7 @@ final class Bidding {
     if (!changed && !departed && sinceUs < MAX_GAP_US && !(watching && predictor.stale(sinceUs))) {
       return;
     }
+    predictor.roundTrip(meter.roundTripUs());
     List<Window> windows =
         watching ? predictor.predict(nowUs, clock.positionUs(), clock.waitUs(nowUs)) : List.of();
     connection.socket.send(

@@ -45,9 +45,15 @@ public final class CalibratedPredictor implements Predictor {
   private long observedAtUs = Long.MIN_VALUE / 2;
   private long observedPositionUs;
   private long predictedPositionUs;
-  private Drift predicted = new Drift(head);
+  private Drift predicted = new Drift(head, 0);
   private BlurredViewport view = BlurredViewport.STANDARD;
   private boolean lensChanged;
+  private long roundTripUs;
+
+  @Override
+  public void roundTrip(long latestUs) {
+    roundTripUs = latestUs;
+  }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // a view that will do is kept
@@ -76,7 +82,7 @@ public final class CalibratedPredictor implements Predictor {
     double watchedS = Math.clamp((positionUs - predictedPositionUs) / 1e6, 0, 0.5);
     haunts.watched(segment, head.pose(), watchedS);
     predictedPositionUs = positionUs;
-    predicted = new Drift(head);
+    predicted = new Drift(head, roundTripUs);
     lensChanged = false;
 
     Forecast forecast =
@@ -95,7 +101,7 @@ public final class CalibratedPredictor implements Predictor {
           aheadMs < FINE_UNTIL_MS ? FINE_MS : aheadMs < COARSE_UNTIL_MS ? COARSE_MS : SEGMENT_MS;
       int untilMs = (fromMs / gridMs + 1) * gridMs;
       forecast.shares(Math.max(positionUs, fromMs * 1_000L), untilMs * 1_000L, shares);
-      deferral.apply(fromMs, aheadMs, shares);
+      deferral.apply(fromMs, aheadMs, roundTripUs, shares);
       windows.add(Window.of(fromMs, untilMs - fromMs, shares));
     }
     return windows;
@@ -106,7 +112,7 @@ public final class CalibratedPredictor implements Predictor {
   public boolean stale(long sinceLastBidUs) {
     return lensChanged
         || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(observedPositionUs))
-        || predicted.surpriseDeg(new Drift(head), sinceLastBidUs / 1e6)
+        || predicted.surpriseDeg(new Drift(head, roundTripUs), sinceLastBidUs / 1e6)
             > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
   }
 

@@ -33,7 +33,10 @@ final class Drift {
   /** Turns flatten as they end. */
   private static final double PITCH_PART = 0.92;
 
-  private static final double STILL_ERROR_DEG = 1.5;
+  /** The longer a correction takes, the more a hedge is worth. */
+  private static final double ERROR_DEG_PER_ROUND_TRIP_S = 55;
+
+  private static final double STILL_ERROR_DEG = 0.5;
   private static final double ERROR_PER_ROOT_SPEED = 0.3;
   private static final double ERROR_POWER = 0.71;
   private static final double MAX_DOUBTED_SPEED = 150;
@@ -51,11 +54,14 @@ final class Drift {
   private final double yawSpeed;
   private final double pitchSpeed;
   private final double rootSpeed;
+  private final double stillErrorDeg;
 
   /** How far the head has come after each step, in seconds at its present speed. */
   private final double[] carriedS = new double[STEPS + 1];
 
-  Drift(HeadMotion head) {
+  Drift(HeadMotion head, long roundTripUs) {
+    stillErrorDeg =
+        STILL_ERROR_DEG + ERROR_DEG_PER_ROUND_TRIP_S * Math.min(MAX_DOUBT_S, roundTripUs / 1e6);
     double speed = head.speed();
     pose = head.pose();
     yawSpeed = head.yawSpeed();
@@ -107,7 +113,7 @@ final class Drift {
 
   /** A standard deviation in yaw. */
   double errorDeg(double horizonS) {
-    return (STILL_ERROR_DEG + ERROR_PER_ROOT_SPEED * rootSpeed)
+    return (stillErrorDeg + ERROR_PER_ROOT_SPEED * rootSpeed)
         * Math.pow(Math.min(horizonS, MAX_DOUBT_S), ERROR_POWER);
   }
 

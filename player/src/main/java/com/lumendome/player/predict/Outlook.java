@@ -40,6 +40,9 @@ final class Outlook {
   /** A map counts only the turns that were alike, which leaves out about one in six. */
   private static final double ALL_PER_ALIKE = 1.2;
 
+  /** Lets either half of a crowd that splits count as a rush. */
+  private static final double RUSH_LENIENCE = 1.6;
+
   /** A map's turns leave out their slow ends. */
   private static final double WHOLE_PER_FAST = 1.05;
 
@@ -112,7 +115,7 @@ final class Outlook {
       // Bayes' rule: the viewer has not turned in the part that is past.
       double past = Math.clamp((double) (seenUs - fromUs) / (untilUs - fromUs), 0, 1);
       double ahead = left * chance * (1 - past) / (1 - chance * past);
-      if (ahead > 0 && surge.isRush(trust.chance())) {
+      if (ahead > 0 && surge.isRush(RUSH_LENIENCE * trust.chance())) {
         left -= ahead;
         prospects.add(
             new Prospect(

@@ -38,6 +38,9 @@ public interface Predictor {
    */
   default void lens(Lens lens) {}
 
+  /** The round trip to the site, or 0 if it is not known yet. It comes before each prediction. */
+  default void roundTrip(long roundTripUs) {}
+
   /** Earlier viewers' behavior in a segment that is a few seconds ahead. It may be malformed. */
   default void crowdMap(int segment, byte[] map) {}
 }

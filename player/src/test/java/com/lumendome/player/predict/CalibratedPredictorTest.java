@@ -105,6 +105,14 @@ class CalibratedPredictorTest {
   }
 
   @Test
+  void defersLessWhenALaterBidWouldTakeLonger() {
+    moveUntil(1_000, 150);
+    double near = shareNear(yawDeg + 120, 1_400);
+    predictor.roundTrip(200_000);
+    assertThat(shareNear(yawDeg + 120, 1_400)).isGreaterThan(near + 0.02);
+  }
+
+  @Test
   void bidsAgainWhenASlowTurnStarts() {
     moveUntil(500, 0);
     bid();
