@@ -52,10 +52,18 @@ public final class NodeLauncher {
   private static final List<String> SMALL =
       List.of("-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=2");
 
-  /** On huge pages: a tick is mostly cache and TLB misses. */
+  /**
+   * On huge pages: a tick is mostly cache and TLB misses. With less inlining the compiler has half
+   * the work, and a crowd that takes a new path undoes less of it. See journal/cheap-joins.md.
+   */
   private static final List<String> LARGE =
       List.of(
-          "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch", "-XX:TrimNativeHeapInterval=5000");
+          "-XX:+UseTransparentHugePages",
+          "-XX:+AlwaysPreTouch",
+          "-XX:TrimNativeHeapInterval=5000",
+          "-XX:MaxInlineLevel=5",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000");
 
   private NodeLauncher() {}
 

@@ -20,6 +20,7 @@ import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeServer {
   /** After this many the compiler has little left to do. */
   private static final int REHEARSALS = 5;
+
+  private static final Duration IDLE_POLL = Duration.ofMillis(250);
 
   private final Node node;
   private final Cache cache;
@@ -104,7 +107,7 @@ public final class EdgeServer {
 
   /**
    * Blocks while it warms the JVM up, if this is a large site. It serves viewers meanwhile. It is
-   * ready after the first rehearsal, and gives up the others when a viewer comes.
+   * ready after the first rehearsal, and plays the others only while no viewer is there.
    */
   public void rehearse(Supplier<Allocator> allocators) throws IOException, InterruptedException {
     if (!NodeLauncher.isSmallEdge(node.cluster(), node.id())) {
@@ -114,8 +117,13 @@ public final class EdgeServer {
       rehearseOnce(allocators.get(), () -> false);
       rehearsing = false;
       BooleanSupplier over = () -> meters.connections.get() > 0 || node.loop().ended().isDone();
-      for (int done = 1; done < REHEARSALS && !over.getAsBoolean(); done++) {
-        rehearseOnce(allocators.get(), over);
+      for (int done = 1; done < REHEARSALS && !node.loop().ended().isDone(); ) {
+        if (over.getAsBoolean()) {
+          Thread.sleep(IDLE_POLL);
+        } else {
+          rehearseOnce(allocators.get(), over);
+          done += over.getAsBoolean() ? 0 : 1;
+        }
       }
     }
   }

@@ -23,6 +23,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -43,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -51,17 +53,20 @@ import java.util.function.BooleanSupplier;
  * the real one but its code. The JVM has then loaded and compiled that code before a crowd comes.
  */
 final class Rehearsal {
-  /**
-   * Enough calls for the optimising compiler to take up everything that is done for each viewer.
-   */
-  private static final int VIEWERS = 400;
+  /** Those who stay to the end. More would take the CPU that the compiler needs on two cores. */
+  private static final int VIEWERS = 100;
 
-  private static final Duration LENGTH = Duration.ofSeconds(3);
+  /**
+   * Others come and go, so many at a time, since a join's code is compiled only after thousands.
+   */
+  private static final int PASSERS_BY = 60;
+
+  private static final Duration HALF = Duration.ofMillis(1_500);
 
   private static final String SITE = "rehearsal";
   private static final List<String> REGISTRARS = List.of("r1", "r2", "r3");
   private static final double WIRE_BYTES_PER_SECOND =
-      VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
+      2 * VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
 
   private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketCheck {
     @Override
@@ -74,7 +79,7 @@ final class Rehearsal {
   private Rehearsal() {}
 
   /**
-   * Blocks, and returns the site's status at the end. Nothing is written to the folder.
+   * Blocks, and returns the site's status half-way. Nothing is written to the folder.
    *
    * @param ticketCheck does the work of checking a ticket
    * @param over ends it early
@@ -115,14 +120,21 @@ final class Rehearsal {
                 .trustManager(InsecureTrustManagerFactory.INSTANCE)
                 .endpointIdentificationAlgorithm(null)
                 .build();
-        // They join in the first half.
-        for (int step = 0; step < 2 * VIEWERS && !over.getAsBoolean(); step++) {
-          if (step < VIEWERS) {
-            connect(step, port.address(), tls.map(_ -> clientTls), clients);
-          }
-          Thread.sleep(LENGTH.dividedBy(2 * VIEWERS));
+        Optional<SslContext> dialTls = tls.map(_ -> clientTls);
+        for (int number = 0; number < VIEWERS && !over.getAsBoolean(); number++) {
+          connect(number, false, port.address(), dialTls, clients);
+          Thread.sleep(HALF.dividedBy(VIEWERS));
         }
         SiteStatus status = Answers.await(loop.call(_ -> driver.site().status()));
+        // Only now, since a site that is short of CPU sells nothing, and its auction stays cold.
+        Semaphore places = new Semaphore(PASSERS_BY);
+        long endUs = nowUs() + HALF.toNanos() / 1_000;
+        for (int number = VIEWERS; nowUs() < endUs && !over.getAsBoolean(); ) {
+          if (places.tryAcquire(Site.TICK_US, TimeUnit.MICROSECONDS)) {
+            connect(number++, true, port.address(), dialTls, clients)
+                .addListener(_ -> places.release());
+          }
+        }
         clients.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
         Thread.sleep(Duration.ofNanos(2 * Site.TICK_US * 1_000)); // it sees them leave
         return status;
@@ -149,7 +161,7 @@ final class Rehearsal {
             1,
             WIRE_BYTES_PER_SECOND,
             BYTE_SCALE,
-            VIEWERS,
+            2 * VIEWERS + PASSERS_BY,
             Map.of(),
             seats,
             List.of(List.of("t1", "t2", "t3")));
@@ -160,15 +172,20 @@ final class Rehearsal {
         meters);
   }
 
-  private static void connect(
-      int number, InetSocketAddress site, Optional<SslContext> tls, EventLoopGroup group) {
-    RehearsalViewer viewer = new RehearsalViewer(number);
+  /** Completes when the stand-in has left. */
+  private static ChannelFuture connect(
+      int number,
+      boolean passing,
+      InetSocketAddress site,
+      Optional<SslContext> tls,
+      EventLoopGroup group) {
+    RehearsalViewer viewer = new RehearsalViewer(number, passing);
     WebSocketClientProtocolConfig webSocket =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://localhost" + ViewerCodec.target("v" + number, viewer.hello()))
             .maxFramePayloadLength(SiteCodec.MAX_MESSAGE_BYTES)
             .build();
-    new Bootstrap()
+    return new Bootstrap()
         .group(group)
         .channel(EpollSocketChannel.class)
         .handler(
@@ -183,6 +200,8 @@ final class Rehearsal {
                     .addLast(new WebSocketClientProtocolHandler(webSocket), viewer);
               }
             })
-        .connect(site);
+        .connect(site)
+        .channel()
+        .closeFuture();
   }
 }

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 
 /** A stand-in for a player in a {@link Rehearsal}: it turns, bids, and counts what comes. */
 final class RehearsalViewer extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
@@ -31,7 +32,15 @@ final class RehearsalViewer extends SimpleChannelInboundHandler<BinaryWebSocketF
   private static final int WINDOW_MS = 250;
   private static final int WINDOWS = 10;
   private static final int UPLOAD_EVERY_BIDS = 20;
+  private static final int BUFFER_SEGMENTS = 5;
+  private static final int YAW_STEP_DEG = 10;
 
+  /** Made once, since whatever a stand-in computes is compiled too, and to no purpose. */
+  private static final List<byte[]> WEIGHTS =
+      IntStream.range(0, 360 / YAW_STEP_DEG).mapToObj(RehearsalViewer::weights).toList();
+
+  private final int lastBid;
+  private final int heldSegments;
   private final Random random;
   private final int startMs;
   private final int bytesPerSecond;
@@ -39,14 +48,17 @@ final class RehearsalViewer extends SimpleChannelInboundHandler<BinaryWebSocketF
   private int bids;
   private double yawDeg;
 
-  RehearsalViewer(int number) {
+  /** One that is {@code passing} leaves after its first bid, and mostly brings its base layer. */
+  RehearsalViewer(int number, boolean passing) {
+    lastBid = passing ? 1 : Integer.MAX_VALUE;
+    heldSegments = passing && number % 4 != 0 ? BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS + 1 : 0;
     random = new Random(number * 0x9E37_79B9L);
     startMs = random.nextInt(Grid.SEGMENT_MS);
     bytesPerSecond = (int) (random.nextDouble(2e5, 2e7) * RehearsalShow.BYTE_SCALE);
   }
 
   Hello hello() {
-    return new Hello(1, 1, Hello.Need.NEWCOMER, 5, playhead(), link());
+    return new Hello(1, 1, Hello.Need.NEWCOMER, BUFFER_SEGMENTS, playhead(), link());
   }
 
   @Override
@@ -68,21 +80,21 @@ final class RehearsalViewer extends SimpleChannelInboundHandler<BinaryWebSocketF
   }
 
   private void bid(Channel channel) {
-    bids++;
+    if (++bids > lastBid) {
+      channel.close();
+      return;
+    }
     boolean turns = random.nextInt(8) == 0;
     yawDeg = (yawDeg + 180 + (turns ? 40 : 1)) % 360 - 180;
     Pose pose = new Pose(yawDeg, random.nextDouble(-20, 20));
-    float[] shares = new float[Grid.TILES];
-    Arrays.fill(shares, 1e-3f);
-    Viewport.STANDARD.addShares(pose.yawDeg(), pose.pitchDeg(), 0.9f, shares);
     Playhead playhead = playhead();
-    byte[] weights = Window.of(0, WINDOW_MS, shares).weights();
-    List<Window> windows = new ArrayList<>();
-    for (int i = 0; i < WINDOWS; i++) {
-      windows.add(new Window(playhead.positionMs() + i * WINDOW_MS, WINDOW_MS, weights));
-    }
     // Most ticks of a real site find no new bid from a viewer.
     if (turns || bids % 3 == 1) {
+      byte[] weights = WEIGHTS.get((int) (yawDeg + 180) / YAW_STEP_DEG);
+      List<Window> windows = new ArrayList<>();
+      for (int i = 0; i < WINDOWS; i++) {
+        windows.add(new Window(playhead.positionMs() + i * WINDOW_MS, WINDOW_MS, weights));
+      }
       send(channel, new Bid(bids, turns, playhead, link(), Grid.TOP_LEVEL, pose, windows));
     }
     if (random.nextInt(UPLOAD_EVERY_BIDS) == 0) {
@@ -91,9 +103,16 @@ final class RehearsalViewer extends SimpleChannelInboundHandler<BinaryWebSocketF
     }
   }
 
+  private static byte[] weights(int step) {
+    float[] shares = new float[Grid.TILES];
+    Arrays.fill(shares, 1e-3f);
+    Viewport.STANDARD.addShares(step * YAW_STEP_DEG - 180, step % 5 * 10 - 20, 0.9f, shares);
+    return Window.of(0, WINDOW_MS, shares).weights();
+  }
+
   private Playhead playhead() {
     int positionMs = startMs + bids * BID_EVERY_MS;
-    return new Playhead(0, positionMs, 0, positionMs / Grid.SEGMENT_MS);
+    return new Playhead(0, positionMs, 0, positionMs / Grid.SEGMENT_MS + heldSegments);
   }
 
   private LinkReport link() {

@@ -98,6 +98,7 @@ final class ViewerPort implements AutoCloseable {
 
   @Override
   public void close() {
+    listener.close().awaitUninterruptibly();
     handshaking.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     serving.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }

@@ -23,7 +23,7 @@ class RehearsalTest {
     assertThat(status.refused()).isZero();
     assertThat(status.seated()).isPositive();
     assertThat(status.grantedRate()).isPositive();
-    assertThat(tickets).hasValueGreaterThanOrEqualTo(status.seated());
+    assertThat(tickets).as("some come and go").hasValueGreaterThan(status.viewers());
     assertThat(folder).isEmptyDirectory();
   }
 
