@@ -46,13 +46,23 @@ public final class Cache implements Library, AutoCloseable {
    * @param afterReaders runs a task once no payload that the site has been given so far is in use
    */
   public Cache(Path folder, CacheLimits limits, Executor afterReaders, MeterRegistry meters) {
+    this(folder, limits, afterReaders, meters, LOG::warn);
+  }
+
+  /** {@code notices} takes what the operator should hear about sources and the disk. */
+  public Cache(
+      Path folder,
+      CacheLimits limits,
+      Executor afterReaders,
+      MeterRegistry meters,
+      Consumer<String> notices) {
     diskLimitBytes = limits.diskBytes();
     disk = new DiskThreads(new CacheFolder(folder), thread);
     OffHeapSlabs slabs = new OffHeapSlabs(task -> afterReaders.execute(() -> thread.execute(task)));
     machine =
         new CacheMachine(
             limits,
-            new CacheMachine.Ports(sources, disk, slabs, thread::gather, LOG::warn, meters),
+            new CacheMachine.Ports(sources, disk, slabs, thread::gather, notices, meters),
             MachineLoop.nowUs());
     thread.start(machine);
   }

@@ -100,7 +100,8 @@ final class Rehearsal {
             folder,
             new CacheLimits(32 << 20, 8 << 20, 0, VIEWERS, 0),
             outbox::afterWrites,
-            meters)) {
+            meters,
+            _ -> {})) {
       MachineLoop loop = new MachineLoop(meters);
       cache.useSources(Map.of("origin", show), Map.of());
       SiteDriver driver = driver(cache, outbox, allocator, loop, meters);
