@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * move before the first frame costs nothing.
  */
 final class MovePlan {
-  /** At this price a viewer gets 30 Mbps of the reference show, and more would hardly show. */
-  static final double AMPLE_PRICE = 1.0 / 25;
+  /** At this price a viewer gets 48 Mbps of the reference show, and more would hardly show. */
+  static final double AMPLE_PRICE = 1.0 / 40;
 
   /** Prices must differ by this factor before moves begin; journal/steering.md has the trials. */
-  private static final double START_FACTOR = 1.12;
+  private static final double START_FACTOR = 1.08;
 
   /** Moves that have begun go on until they differ by this one. */
   private static final double STOP_FACTOR = 1.03;

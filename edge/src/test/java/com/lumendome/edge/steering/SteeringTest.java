@@ -11,7 +11,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Each site's link gives 200 viewers 5 Mbps, and 33 viewers an ample 30. */
+/** Each site's link gives 200 viewers 5 Mbps, and 20 viewers an ample 50. */
 class SteeringTest {
   private final Region region = new Region(SteeringMode.PRICE);
   private final Place a = region.site("a", "b");
@@ -29,20 +29,20 @@ class SteeringTest {
 
   @Test
   void nobodyMovesWhileTheShareIsAmpleAndAQuietSiteSaysNothing() {
-    a.join(16);
+    a.join(10);
     region.run(5);
     assertThat(region.messages).isZero();
-    a.join(17);
+    a.join(11);
     region.run(5);
     assertThat(region.moves()).isZero();
     a.join(7);
     region.run(5);
-    assertThat(a.viewers).hasSize(34);
+    assertThat(a.viewers).hasSize(21);
   }
 
   @Test
   void aSmallDifferenceMovesNobody() {
-    a.join(110);
+    a.join(109);
     b.join(100);
     region.run(5);
     assertThat(region.moves()).isZero();
@@ -87,7 +87,7 @@ class SteeringTest {
     a.join(200);
     region.run(5);
     a.viewers.clear();
-    b.viewers.subList(20, b.viewers.size()).clear();
+    b.viewers.subList(16, b.viewers.size()).clear();
     region.run(2);
     assertThat(b.viewers).isEmpty();
   }

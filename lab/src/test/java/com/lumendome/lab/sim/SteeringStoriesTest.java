@@ -1,0 +1,92 @@
+package com.lumendome.lab.sim;
+
+import static com.lumendome.lab.sim.Story.us;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.lab.report.Report;
+import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.scenario.Fault.Crash;
+import com.lumendome.lab.scenario.Fault.Direction;
+import com.lumendome.lab.scenario.Fault.Drain;
+import com.lumendome.lab.scenario.Fault.From;
+import com.lumendome.lab.scenario.Fault.Isolate;
+import com.lumendome.lab.scenario.Fault.Pause;
+import com.lumendome.lab.scenario.Fault.Restart;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Moves between two sites, played by the production state machines. */
+class SteeringStoriesTest {
+  @TempDir Path folder;
+
+  @Test
+  void aFullSiteSharesItsViewersBeforeTheirFirstFrameAndFireworksMoveNobody() throws IOException {
+    Report alone = play(new Story(30).viewers(20, "A"));
+    Report steered = play(new Story(30).viewers(20, "A").steered());
+
+    assertThat(steered.steering().moves()).isEqualTo(9);
+    assertThat(steered.steering().lastMoveS()).isLessThan(2);
+    assertThat(steered.failover().needless()).isZero();
+    assertThat(steered.quality().view().worst5Db())
+        .isGreaterThan(alone.quality().view().worst5Db() + 2);
+    assertThat(steered.sites().get("B").guestQuality().viewerSeconds()).isEqualTo(9 * 28);
+  }
+
+  @Test
+  void guestsGoHomeInMidShowWithTheirSeatsHandedOver() throws IOException {
+    Story story = new Story(14).admitting(12).viewers(12, "A").steered();
+    IntStream.range(0, 12).forEach(i -> story.viewer("b" + i, "B", 6));
+
+    Report report = play(story);
+
+    assertThat(report.steering().moves())
+        .as("five out, and back until it is nearly even")
+        .isBetween(9L, 10L);
+    assertThat(report.steering().mostForOneViewer()).isEqualTo(2);
+    assertThat(report.steering().grantGapMs().max()).isLessThan(100);
+    assertThat(report.promises().get("one_site").undecided()).isZero();
+    assertThat(report.overload()).as("guests take none of B's own room").isZero();
+  }
+
+  /** B's own viewers come at 6 s, and its guests go home within the next half second. */
+  static Stream<Fault> faultsInMidMove() {
+    return IntStream.range(0, 8)
+        .mapToObj(step -> us(6.05 + 0.05 * step))
+        .flatMap(
+            atUs ->
+                Stream.of("A", "B")
+                    .flatMap(
+                        site ->
+                            Stream.of(
+                                new Crash(atUs, site),
+                                new Restart(atUs, site, false),
+                                new Pause(atUs, site, us(1.5)),
+                                new Drain(atUs, site),
+                                new Isolate(atUs, site, us(2), From.CLUSTER, Direction.BOTH),
+                                new Isolate(atUs, site, us(2), From.VIEWERS, Direction.BOTH))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("faultsInMidMove")
+  void aFaultInMidMoveBreaksNoPromise(Fault fault) throws IOException {
+    Story story = new Story(11).admitting(6).viewers(6, "A").steered().then(fault);
+    List.of("b0", "b1", "b2", "b3", "b4", "b5").forEach(id -> story.viewer(id, "B", 6));
+
+    assertThat(play(story).steering().moves()).isGreaterThanOrEqualTo(2);
+  }
+
+  private Report play(Story story) throws IOException {
+    Simulation.Checked result = story.simulation().check(folder);
+    assertThat(result.doubleGrants()).isEmpty();
+    assertThat(result.verdict().held()).as(result.verdict().summary()).isTrue();
+    assertThat(result.report().quality().stallS()).isZero();
+    return result.report();
+  }
+}
