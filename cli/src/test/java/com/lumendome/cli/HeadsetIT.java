@@ -95,6 +95,24 @@ class HeadsetIT {
   }
 
   @Test
+  void aWideViewIsSharpAtItsEndsHoweverItRolls() throws Exception {
+    int right = 32;
+    int above = 6;
+    try (HeadsetPlayer player = viewing("dan", "s1").fieldOfView(170, 10).open()) {
+      await(() -> isSharper(player, 0, right, above));
+      await(() -> isSharper(player, 90, above, right));
+    }
+  }
+
+  private static boolean isSharper(HeadsetPlayer player, double rollDeg, int tile, int other) {
+    player.look(Pose.FRONT, rollDeg);
+    return player
+        .frame()
+        .filter(frame -> frame.tiles().get(tile).level() > frame.tiles().get(other).level())
+        .isPresent();
+  }
+
+  @Test
   void aForgedTicketIsATypedError() throws Exception {
     String real = cluster.ticket("eve");
     String forged = real.substring(0, real.length() - 8) + "AAAAAAAA";
