@@ -43,6 +43,8 @@ public final class CacheMachine implements Library {
   private final Remotes remotes;
   private final DiskTier disk;
   private final Fetcher fetcher;
+  private final Memory memory;
+  private final double linkBytesPerSecond;
   private final ShowTable shows;
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
@@ -56,7 +58,8 @@ public final class CacheMachine implements Library {
     remotes = new Remotes(limits, ports, time);
     disk = new DiskTier(limits, ports, remotes, time);
     fetcher = new Fetcher(limits, ports, remotes, disk, time);
-    Memory memory = new Memory(limits, ports.slabs(), time, ports.meters());
+    linkBytesPerSecond = limits.linkBytesPerSecond();
+    memory = new Memory(limits, ports.slabs(), time, ports.meters());
     shows =
         new ShowTable(
             new ShowLoader.Tools(
@@ -79,6 +82,7 @@ public final class CacheMachine implements Library {
   public void tick(long nowUs) {
     time.set(nowUs);
     time.tick();
+    memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble());
     remotes.tick();
     disk.tick();
     fetcher.tick();
@@ -94,7 +98,10 @@ public final class CacheMachine implements Library {
     remotes.useStores(stores);
   }
 
-  /** Sets how to learn one viewer's share of the link, which decides how few make a crowd. */
+  /**
+   * Sets how to learn one viewer's share of the link, which decides how few make a crowd, and how
+   * much memory is filled.
+   */
   public void useShare(DoubleSupplier bytesPerSecond) {
     shareBytesPerSecond = bytesPerSecond;
   }

@@ -45,6 +45,12 @@ final class Memory {
 
   private static final long INDEX_SWEEP_MS = 1_000;
 
+  /** Slabs are never given back, so a small audience takes only these: the disk has the rest. */
+  private static final long IDLE_BYTES = 64 << 20;
+
+  /** Three seconds of one viewer's tiles at the top level, and its base layer read ahead. */
+  private static final long BYTES_A_VIEWER = 16 << 20;
+
   private final long limitBytes;
   private final long heapBytes;
   private final long reserveBytes;
@@ -56,6 +62,7 @@ final class Memory {
   private final Counter evictedBytes;
   private final Counter skippedBytes;
   private long sweptAtMs;
+  private long audienceBytes = Long.MAX_VALUE;
 
   /** A segment, and its last use when it was looked at: a sort needs keys that stand still. */
   private record Use(CachedSegment segment, long atMs) {}
@@ -72,6 +79,12 @@ final class Memory {
     meters.gauge("lumen.cache.memory.bytes", bytes);
     evictedBytes = meters.counter("lumen.cache.memory.evicted.bytes");
     skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");
+  }
+
+  /** Lets the pieces fill what so many viewers need, or the slabs that are already full. */
+  void follow(double viewers) {
+    long kept = Math.min(audienceBytes, slabs.filledBytes());
+    audienceBytes = Math.max(kept, (long) (IDLE_BYTES + BYTES_A_VIEWER * viewers));
   }
 
   /** A piece where it lies, for a reader that {@link SlabPort#afterReaders} waits for. */
@@ -135,7 +148,8 @@ final class Memory {
   }
 
   private void makeRoom() {
-    while (slabs.filledBytes() > Math.max(slabs.slabBytes(), slabLimitBytes() - reserveBytes)) {
+    while (slabs.filledBytes()
+        > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - reserveBytes))) {
       empty(slabs.takeOldest());
       dropStaleIndexes();
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,26 @@ class MemoryTest {
     assertThat(heldOnceFull).startsWith(most).containsOnly(most, most - 1);
     assertThat(show.segments.get(0)).isNull();
     assertThat(segment.has(1)).isFalse();
+  }
+
+  @Test
+  void aSmallAudienceFillsLittleOfALargeCacheAndWhatIsFullStays() {
+    MeterRegistry own = new SimpleMeterRegistry();
+    CacheLimits limits = new CacheLimits(1 << 30, 1 << 20, 0, 2_000, 1);
+    Memory large = new Memory(limits, SlabsDoor.open(Runnable::run), time, own);
+    DoubleSupplier heldMb = () -> own.get("lumen.cache.memory.bytes").gauge().value() / (1 << 20);
+    large.add(segment, Need.NOW);
+    List<Payload> megabyte = List.of(bytes(0, 1 << 20));
+
+    large.follow(1);
+    IntStream.range(1, 200).forEach(piece -> large.add(segment, new Pieces(piece), megabyte));
+    assertThat(heldMb.getAsDouble()).isBetween(76.0, 81.0);
+
+    large.follow(3);
+    IntStream.range(200, 300).forEach(piece -> large.add(segment, new Pieces(piece), megabyte));
+    large.follow(0);
+    large.add(segment, new Pieces(300), megabyte);
+    assertThat(heldMb.getAsDouble()).isBetween(108.0, 113.0);
   }
 
   /** The show's lookups are not used, so nothing is ever fetched. */
