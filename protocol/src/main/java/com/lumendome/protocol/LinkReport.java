@@ -10,7 +10,6 @@ import com.lumendome.media.BadInputException;
  */
 public record LinkReport(int bytesPerSecond, int roundTripMs, long receivedBytes) {
   public static final int MAX_ROUND_TRIP_MS = 2_000;
-  public static final LinkReport UNKNOWN = new LinkReport(0, 0, 0);
 
   public LinkReport {
     if (bytesPerSecond < 0

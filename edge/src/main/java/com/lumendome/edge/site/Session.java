@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.steering.Residence;
+import com.lumendome.edge.steering.UsableRate;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
@@ -39,6 +40,7 @@ public final class Session {
   @Nullable Bid bid;
   Place place;
   Residence residence;
+  final UsableRate usableRate;
   Playhead playhead;
   Standing standing = Standing.WAITING;
   boolean open = true;
@@ -65,6 +67,7 @@ public final class Session {
     this.show = show;
     this.hello = hello;
     this.link = link;
+    this.usableRate = new UsableRate(nowUs);
     this.residence = Residence.of(hello.can(Ability.STEER));
     this.path = new ViewerPath(byteScale, nowUs);
     this.outbox = new Outbox(link, budget, path);
@@ -89,6 +92,9 @@ public final class Session {
     playhead = latest.playhead();
     clock.report(playhead, latest.link(), nowUs);
     path.report(latest.link(), nowUs);
+    if (latest.link().bytesPerSecond() > 0) {
+      usableRate.report(latest.link().bytesPerSecond() / place.baseBytesPerSecond, nowUs);
+    }
     if (latest.urgent()) {
       turnedAtUs = nowUs;
       outbox.prompt();

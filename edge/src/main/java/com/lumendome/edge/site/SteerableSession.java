@@ -4,7 +4,6 @@ import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.Steerable;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Ability;
-import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.SiteMessage.MoveTo;
 
 /** A session, as steering sees it. */
@@ -35,19 +34,15 @@ record SteerableSession(Session session) implements Steerable {
     return session.place.baseBytesPerSecond;
   }
 
-  /** A viewer that understates its link is paced by that figure, so the figure comes true. */
   @Override
   public double usableRate() {
-    if (session.clock.paused()) {
-      return 0;
-    }
-    int rate = link().bytesPerSecond();
-    return rate == 0 ? Double.POSITIVE_INFINITY : Math.max(rate, baseRate());
+    return session.clock.paused() ? 0 : session.usableRate.inBaseRates() * baseRate();
   }
 
   @Override
   public int roundTripMs() {
-    return link().roundTripMs();
+    // A hello's figure is of the path to another site.
+    return session.bid == null ? 0 : session.bid.link().roundTripMs();
   }
 
   @Override
@@ -67,10 +62,5 @@ record SteerableSession(Session session) implements Steerable {
   public void askToMove(String address) {
     session.outbox.addNotice(new MoveTo(address));
     session.outbox.prompt();
-  }
-
-  /** A hello's figures are of the path to another site. */
-  private LinkReport link() {
-    return session.bid == null ? LinkReport.UNKNOWN : session.bid.link();
   }
 }

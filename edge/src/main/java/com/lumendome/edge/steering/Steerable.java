@@ -13,7 +13,7 @@ public interface Steerable {
   /** Of its show, in bytes a second. A show's sharp levels grow with it. */
   double baseRate();
 
-  /** The most bytes a second that it could use: 0 while paused, and infinite while unknown. */
+  /** The most bytes a second that it could use. It is 0 while paused. */
   double usableRate();
 
   /** 0 if unknown. */
