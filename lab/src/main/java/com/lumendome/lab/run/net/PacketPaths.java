@@ -33,6 +33,8 @@ public final class PacketPaths implements AutoCloseable {
   static final String VIEWERS_NETWORK = "10.128.0.0/9";
 
   private static final int FIRST_VIEWER = 0x0a80_0001;
+  private static final long BITS_A_WRITER = 500_000_000;
+  private static final int MAX_WRITERS = 4;
   private static final int ETHERNET_BYTES = 14;
   private static final int SOURCE_OFFSET = 12;
   private static final int DESTINATION_OFFSET = 16;
@@ -68,10 +70,11 @@ public final class PacketPaths implements AutoCloseable {
     TunDevice siteEnd = new TunDevice(siteDevice, TunDevice.Kind.IP);
     TunDevice viewersEnd = new TunDevice(viewersDevice, TunDevice.Kind.IP);
     SitePaths paths = new SitePaths(site, shared);
+    int writers = Math.clamp(Math.ceilDiv(bitsPerS, BITS_A_WRITER), 1, MAX_WRITERS);
     sharedLinks.put(site, shared);
     devices.addAll(List.of(siteEnd, viewersEnd));
-    pumps.add(new PacketPump(siteEnd, viewersEnd, paths::down));
-    pumps.add(new PacketPump(viewersEnd, siteEnd, paths::up));
+    pumps.add(new PacketPump(siteEnd, viewersEnd, paths::down, writers));
+    pumps.add(new PacketPump(viewersEnd, siteEnd, paths::up, writers));
   }
 
   /** Starts the viewers' links, for a showing that begins at this {@link System#nanoTime}. */

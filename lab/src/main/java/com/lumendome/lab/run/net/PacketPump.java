@@ -3,32 +3,28 @@ package com.lumendome.lab.run.net;
 import com.lumendome.lab.link.AccessLink;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
-import java.util.PriorityQueue;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
-/** A thread that moves packets from one device to another, each at the time that it is given. */
+/**
+ * Moves packets from one device to another, each at the time that it is given. One thread does
+ * nothing but read, so that a sender's bursts keep their shape.
+ */
 public final class PacketPump implements AutoCloseable {
-  /** An MTU of 1,500, and Ethernet's header. */
-  private static final int PACKET_BYTES = 1_536;
-
-  /** See {@link TunDevice.Kind#ETHERNET_BATCHES}. */
-  private static final int BATCH_BYTES = 66_000;
-
-  /** Past this a packet is lost, and counted. */
-  private static final long MAX_HELD_BYTES = 400 << 20;
-
-  /** Reading comes first, so that a sender's bursts keep their shape. */
-  private static final int WRITES_BETWEEN_READS = 16;
-
   /** To sleep and take packets in batches costs far less than to be woken for each. */
   private static final long NAP_NS = 200_000;
 
+  private static final int IDLE_NAPS = 10;
   private static final int IDLE_WAIT_MS = 50;
-  private static final long LATE_US = 5_000;
 
-  /** Called on the pump's thread. */
+  // The last bytes of an IP packet's two addresses.
+  private static final int SOURCE_END = 15;
+  private static final int DESTINATION_END = 19;
+
+  /** Called on the reading thread. */
   public interface Schedule {
     /** When the packet is to arrive, on the clock of {@link #nowUs}, or {@link AccessLink#LOST}. */
     long arrivalUs(MemorySegment packet, int length, long nowUs);
@@ -45,46 +41,31 @@ public final class PacketPump implements AutoCloseable {
     }
   }
 
-  private static final class Packet implements Comparable<Packet> {
-    final MemorySegment bytes;
-    int length;
-    long dueUs;
-    long number;
-
-    Packet(MemorySegment bytes) {
-      this.bytes = bytes;
-    }
-
-    @Override
-    public int compareTo(Packet other) {
-      return dueUs != other.dueUs
-          ? Long.compare(dueUs, other.dueUs)
-          : Long.compare(number, other.number);
-    }
-  }
-
   private final TunDevice from;
-  private final TunDevice to;
   private final Schedule schedule;
-  private final CompletableFuture<?> ended;
-  private final PriorityQueue<Packet> held = new PriorityQueue<>();
-  private final ArrayDeque<Packet> spare = new ArrayDeque<>();
-  private final ArrayDeque<Packet> spareBatches = new ArrayDeque<>();
+  private final Arena arena = Arena.ofAuto();
+  private final MemorySegment packet = arena.allocate(PacketWriter.BATCH_BYTES);
+  private final List<PacketWriter> writers = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private final List<CompletableFuture<?>> ends = new ArrayList<>();
   private volatile boolean closed;
-
-  // Only the pump's thread writes these.
-  private long packets;
-  private long late;
-  private long heldBytes;
-  private volatile Punctuality punctuality = new Punctuality(0, 0);
+  private int naps;
 
   /** Starts it. The devices stay the caller's, to close after the pump. */
   public PacketPump(TunDevice from, TunDevice to, Schedule schedule) {
+    this(from, to, schedule, 1);
+  }
+
+  /** With several writing threads, for IP packets. Those between two addresses stay in order. */
+  public PacketPump(TunDevice from, TunDevice to, Schedule schedule, int writingThreads) {
     this.from = from;
-    this.to = to;
     this.schedule = schedule;
-    ended =
-        CompletableFuture.runAsync(this::run, Thread.ofPlatform().name("packets").daemon()::start);
+    for (int i = 0; i < writingThreads; i++) {
+      writers.add(new PacketWriter(to, arena));
+    }
+    writers.forEach(writer -> repeat(writer::cycle));
+    repeat(this::read);
+    threads.forEach(Thread::start);
   }
 
   public static long nowUs() {
@@ -92,86 +73,44 @@ public final class PacketPump implements AutoCloseable {
   }
 
   public Punctuality punctuality() {
-    return punctuality;
+    return writers.stream().map(PacketWriter::punctuality).reduce(Punctuality::plus).orElseThrow();
   }
 
   @Override
   public void close() {
     closed = true;
-    ended.join();
+    ends.forEach(CompletableFuture::join);
   }
 
-  private void run() {
-    try (Arena arena = Arena.ofConfined()) {
-      while (!closed) {
-        cycle(arena);
-      }
-    }
+  private void repeat(Runnable step) {
+    Runnable loop =
+        () -> {
+          TunDevice.putThreadFirst();
+          while (!closed) {
+            step.run();
+          }
+        };
+    ends.add(CompletableFuture.runAsync(loop, task -> threads.add(Thread.ofPlatform().name("packets").daemon().unstarted(task))));
   }
 
-  private void cycle(Arena arena) {
-    boolean more = true;
-    while (more) {
-      more = take(arena);
-    }
-    if (deliver()) {
-      return;
-    }
-    punctuality = new Punctuality(packets, late);
-    if (held.isEmpty()) {
-      from.await(IDLE_WAIT_MS);
-    } else {
+  private void read() {
+    int length = from.read(packet);
+    if (length > 0) {
+      naps = 0;
+      pass(length);
+    } else if (naps++ < IDLE_NAPS) {
       LockSupport.parkNanos(NAP_NS);
+    } else {
+      from.await(IDLE_WAIT_MS);
     }
   }
 
-  private boolean take(Arena arena) {
-    Packet packet = spare(spareBatches, BATCH_BYTES, arena);
-    int length = from.read(packet.bytes);
-    if (length <= 0) {
-      return false;
+  private void pass(int length) {
+    long dueUs = schedule.arrivalUs(packet, length, nowUs());
+    int pair = packet.get(ValueLayout.JAVA_BYTE, SOURCE_END) + packet.get(ValueLayout.JAVA_BYTE, DESTINATION_END);
+    int writer = Math.floorMod(pair, writers.size());
+    if (dueUs != AccessLink.LOST && writers.get(writer).add(packet, length, dueUs)) {
+      LockSupport.unpark(threads.get(writer));
     }
-    if (length <= PACKET_BYTES) {
-      MemorySegment read = packet.bytes;
-      packet = spare(spare, PACKET_BYTES, arena);
-      MemorySegment.copy(read, 0, packet.bytes, 0, length);
-    }
-    packet.length = length;
-    packet.number = packets++;
-    packet.dueUs = schedule.arrivalUs(packet.bytes, packet.length, nowUs());
-    if (heldBytes >= MAX_HELD_BYTES) {
-      late++;
-    } else if (packet.dueUs != AccessLink.LOST) {
-      held.add(sparesOf(packet).pop());
-      heldBytes += packet.bytes.byteSize();
-    }
-    return true;
-  }
-
-  private static Packet spare(ArrayDeque<Packet> spares, int bytes, Arena arena) {
-    if (spares.isEmpty()) {
-      spares.push(new Packet(arena.allocate(bytes)));
-    }
-    return spares.element();
-  }
-
-  private ArrayDeque<Packet> sparesOf(Packet packet) {
-    return packet.length <= PACKET_BYTES ? spare : spareBatches;
-  }
-
-  /** Returns whether more is due. */
-  private boolean deliver() {
-    long nowUs = nowUs();
-    for (int i = 0; i < WRITES_BETWEEN_READS; i++) {
-      Packet packet = held.peek();
-      if (packet == null || packet.dueUs > nowUs) {
-        return false;
-      }
-      late += nowUs - packet.dueUs > LATE_US ? 1 : 0;
-      to.write(packet.bytes, packet.length);
-      sparesOf(packet).push(held.remove());
-      heldBytes -= packet.bytes.byteSize();
-    }
-    return true;
   }
 }

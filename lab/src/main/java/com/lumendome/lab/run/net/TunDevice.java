@@ -37,7 +37,7 @@ public final class TunDevice implements AutoCloseable {
     }
   }
 
-  // From linux/if_tun.h, fcntl.h and poll.h.
+  // From linux/if_tun.h, fcntl.h, poll.h and resource.h.
   private static final long TUNSETIFF = 0x400454ca;
   private static final long TUNSETOFFLOAD = 0x400454d0;
   private static final MemorySegment CHECKSUMS_AND_TSO4 = MemorySegment.ofAddress(0x1 | 0x2);
@@ -46,6 +46,8 @@ public final class TunDevice implements AutoCloseable {
   private static final int IFNAMSIZ = 16;
   private static final int O_RDWR_NONBLOCK_CLOEXEC = 0x2 | 0x800 | 0x80000;
   private static final short POLLIN = 1;
+  private static final int PRIO_PROCESS = 0;
+  private static final int HIGHEST_PRIORITY = -20;
 
   private static final FunctionDescriptor TRANSFER =
       FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
@@ -57,6 +59,7 @@ public final class TunDevice implements AutoCloseable {
       libc("ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
   private static final MethodHandle POLL =
       libc("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle SET_PRIORITY = libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle CLOSE =
       libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
@@ -89,12 +92,12 @@ public final class TunDevice implements AutoCloseable {
 
   /** The length of the next packet, or less than 1 if there is none. */
   int read(MemorySegment into) {
-    return (int) call(() -> (long) READ.invokeExact(fd, into, into.byteSize()));
+    return transfer(READ, into, into.byteSize());
   }
 
   /** A device that is down loses the packet, as a cable would. */
   void write(MemorySegment packet, int length) {
-    call(() -> (long) WRITE.invokeExact(fd, packet, (long) length));
+    transfer(WRITE, packet, length);
   }
 
   /** Returns when there is a packet to read, or after the time. */
@@ -105,6 +108,20 @@ public final class TunDevice implements AutoCloseable {
   @Override
   public void close() {
     call(() -> (int) CLOSE.invokeExact(fd));
+  }
+
+  /** A real network does not wait for a core. Without the right to ask, this has no effect. */
+  static void putThreadFirst() {
+    call(() -> (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, 0, HIGHEST_PRIORITY));
+  }
+
+  /** Unlike {@link #call}, it makes no garbage. */
+  private int transfer(MethodHandle function, MemorySegment bytes, long length) {
+    try {
+      return (int) (long) function.invokeExact(fd, bytes, length);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static long call(Call call) {
