@@ -37,8 +37,8 @@ final class TcpControl {
   private static final int NAME_BYTES = 16;
   private static final int TCP_CA_RECOVERY = 3;
 
-  /** Up to tcpi_bytes_retrans, which came with Linux 4.19. */
-  private static final int INFO_BYTES = 216;
+  /** Up to tcpi_snd_wnd, which came with Linux 5.4. Older kernels leave zeros. */
+  private static final int INFO_BYTES = 232;
 
   private static final RawUnixChannelOption INFO =
       new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, 11, INFO_BYTES);
@@ -120,6 +120,7 @@ final class TcpControl {
     long leastRoundTripUs = Integer.toUnsignedLong(info.getInt(148)); // tcpi_min_rtt
     long sent = info.getLong(200); // tcpi_bytes_sent
     long resent = info.getLong(208); // tcpi_bytes_retrans
+    long receiverBytes = info.getInt(228); // tcpi_snd_wnd
     long out = Math.clamp(sent - resent - acknowledged, 0, segmentsOut * segmentBytes);
     return new TcpState(
         unsent + out,
@@ -129,7 +130,7 @@ final class TcpControl {
         Math.min(leastRoundTripUs, roundTripUs),
         recovering,
         pace > 0 ? pace : Double.POSITIVE_INFINITY,
-        windowBytes);
+        receiverBytes > 0 ? Math.min(windowBytes, receiverBytes) : windowBytes);
   }
 
   private void limitPace(Channel channel) {

@@ -136,9 +136,10 @@ public final class Crowd {
   }
 
   /** Leaves a third of the machine to the nodes, and to the crowd's own garbage collector. */
-  public static int threadsFor(Scenario scenario, Part part, int crowdsOnMachine) {
+  public static int threadsFor(Scenario scenario, Part part, int crowdsOnMachine, boolean packets) {
     int cores = Runtime.getRuntime().availableProcessors() * 2 / 3 / crowdsOnMachine;
-    return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers(), part.of() * 200));
+    int weight = packets ? PacketPaths.VIEWER_WEIGHT : 1;
+    return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * 200));
   }
 
   /** A pause would show as late tiles, so the collector is concurrent and the heap is ready. */

@@ -30,7 +30,12 @@ public final class Rehearsal {
 
   /** The scenario with the site to rehearse on, if it has enough viewers to need one. */
   public static Scenario withSite(Scenario scenario) {
-    if (scenario.peakViewers() < FROM_VIEWERS || models(scenario).isEmpty()) {
+    return withSite(scenario, 1);
+  }
+
+  /** The same, where each viewer costs its crowd as much as {@code weight} usual ones. */
+  public static Scenario withSite(Scenario scenario, int weight) {
+    if (scenario.peakViewers() * weight < FROM_VIEWERS || models(scenario).isEmpty()) {
       return scenario;
     }
     List<Site> sites =

@@ -23,6 +23,8 @@ public record Failover(
   /** A viewer that dials this long after a pause or a partition has ended was not driven by it. */
   private static final long AFTERMATH_US = 3_000_000;
 
+  private static final long LONGEST_DRAIN_US = 30_000_000;
+
   static Failover of(List<Move> moves, List<Move> flights, List<Fault> faults) {
     Map<String, List<Fault>> bySite = faults.stream().collect(groupingBy(Fault::target));
     Distribution resumeUs = new Distribution();
@@ -54,7 +56,9 @@ public record Failover(
   /** Unlike a cause, this may have begun before the viewer came, or during its dial. */
   private static boolean explains(Fault fault, Move move) {
     long sinceFaultUs = move.dialedUs() - fault.atUs();
-    return fault.atUs() <= move.resumedUs()
+    // A graceful restart is dated when the process ends, which is after its drain.
+    boolean drains = fault instanceof Fault.Restart restart && restart.graceful();
+    return fault.atUs() <= move.resumedUs() + (drains ? LONGEST_DRAIN_US : 0)
         && switch (fault) {
           case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
           case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;

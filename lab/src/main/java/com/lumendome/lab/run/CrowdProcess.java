@@ -33,9 +33,10 @@ final class CrowdProcess {
   private CrowdProcess(RunPlan plan, Scenario scenario, Crowd.Part part, Rig rig) {
     RunFolder folder = rig.folder();
     List<String> command = command(plan, scenario, part, folder);
-    command.add("--threads=" + Crowd.threadsFor(scenario, part, part.of()));
+    boolean packets = rig.network().includesOwnLinks();
+    command.add("--threads=" + Crowd.threadsFor(scenario, part, part.of(), packets));
     command.add("--start-at=-");
-    command.addAll(rig.network().crowdOptions());
+    command.addAll(packets ? List.of("--packet-network") : List.of());
     process =
         rig.children()
             .start(new ProcessBuilder(command).redirectError(folder.log(part.name()).toFile()));

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.report.RunFacts;
@@ -56,7 +57,7 @@ public final class Runner {
   public Runner(RunPlan plan, NetworkMode mode, Path out, RunListener listener) {
     this.plan = plan;
     this.scenario = plan.checkedScenario();
-    this.staged = Rehearsal.withSite(scenario);
+    this.staged = Rehearsal.withSite(scenario, mode == NetworkMode.PACKET ? PacketPaths.VIEWER_WEIGHT : 1);
     this.mode = mode;
     this.folder = new RunFolder(out);
     this.listener = listener;

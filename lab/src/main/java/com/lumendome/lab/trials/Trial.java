@@ -68,7 +68,7 @@ public record Trial(Scenario scenario, Weather weather, List<Antic> antics, bool
   }
 
   private static String describe(Scenario.Viewer viewer) {
-    return "Viewer[id=%s, site=%s, show=%s, joinUs=%d, watchUs=%d, linkMbps=%s, rttUs=%d]"
+    return "Viewer[id=%s, site=%s, show=%s, joinUs=%d, watchUs=%d, linkMbps=%s, rttUs=%d, %s]"
         .formatted(
             viewer.id(),
             viewer.site(),
@@ -76,6 +76,7 @@ public record Trial(Scenario scenario, Weather weather, List<Antic> antics, bool
             viewer.joinUs(),
             viewer.watchUs(),
             viewer.linkMbps(),
-            viewer.rttUs());
+            viewer.rttUs(),
+ viewer.conditions());
   }
 }

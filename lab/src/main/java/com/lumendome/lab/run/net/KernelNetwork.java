@@ -302,8 +302,8 @@ public final class KernelNetwork implements Network {
   }
 
   @Override
-  public List<String> crowdOptions() {
-    return paths == null ? List.of() : List.of("--packet-network");
+  public boolean includesOwnLinks() {
+    return paths != null;
   }
 
   @Override

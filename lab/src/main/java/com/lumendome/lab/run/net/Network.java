@@ -50,9 +50,9 @@ public interface Network extends AutoCloseable {
   /** A showing begins at this {@link System#nanoTime}. */
   default void start(long zeroNs) {}
 
-  /** What a crowd must be told. */
-  default List<String> crowdOptions() {
-    return List.of();
+  /** Whether it applies viewers' own links, which crowds then leave out. */
+  default boolean includesOwnLinks() {
+    return false;
   }
 
   /** Lines for the run's summary. */

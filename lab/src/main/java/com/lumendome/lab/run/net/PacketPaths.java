@@ -32,6 +32,9 @@ public final class PacketPaths implements AutoCloseable {
   /** Viewer N of the scenario has the Nth address after this network's first. */
   static final String VIEWERS_NETWORK = "10.128.0.0/9";
 
+  /** A viewer that is woken for single packets costs its crowd as much as this many others. */
+  public static final int VIEWER_WEIGHT = 3;
+
   private static final int FIRST_VIEWER = 0x0a80_0001;
   private static final long BITS_A_WRITER = 500_000_000;
   private static final int MAX_WRITERS = 4;
