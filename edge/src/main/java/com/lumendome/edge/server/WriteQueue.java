@@ -1,5 +1,6 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.edge.site.TokenBucket;
 import static com.lumendome.node.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -25,6 +26,14 @@ final class WriteQueue {
   /** A thread that is later than this keeps the gaps between its writes, and does not catch up. */
   private static final long CATCH_UP_US = 1_500;
 
+  /**
+   * That leaves the link idle, so it is done for only 3% of the time. A thread that is late more
+   * often is short of CPU, and must write whenever it gets some.
+   */
+  private static final double FORGONE_US_A_SECOND = 30_000;
+
+  private static final double MOST_FORGONE_US = 100_000;
+
   /** The first of a batch is the first since the last {@link #wake}. */
   private record Write(long atUs, boolean firstOfBatch, Runnable action) {}
 
@@ -38,6 +47,7 @@ final class WriteQueue {
 
   // The event loop only, but that the site's thread reads the lag.
   private final List<BooleanSupplier> watched = new ArrayList<>();
+  private final TokenBucket forgone = new TokenBucket(FORGONE_US_A_SECOND, MOST_FORGONE_US, nowUs());
   private volatile long lagUs;
   private long lookAtUs = NEVER;
   private long alarmUs = NEVER;
@@ -93,8 +103,7 @@ final class WriteQueue {
           next != null && dueUs(next) <= untilUs;
           next = writes.peek()) {
         if (next.atUs != UNTIMED) {
-          long lateUs = nowUs() - next.atUs - CATCH_UP_US;
-          lagUs = Math.max(lateUs, next.firstOfBatch ? 0 : lagUs);
+          keepGaps(next);
         }
         writes.remove().action.run();
         lookIfDue();
@@ -104,6 +113,14 @@ final class WriteQueue {
       Write next = writes.peek();
       setAlarm(Math.min(lookAtUs, next == null ? NEVER : dueUs(next)));
     }
+  }
+
+  /** Puts off the rest of the batch by as much as this write is late. */
+  private void keepGaps(Write write) {
+    long nowUs = nowUs();
+    long lag = write.firstOfBatch ? 0 : lagUs;
+    long moreUs = nowUs - write.atUs - lag - CATCH_UP_US;
+    lagUs = moreUs > 0 && forgone.take(moreUs, nowUs) ? lag + moreUs : lag;
   }
 
   private long dueUs(Write write) {
