@@ -74,7 +74,8 @@ final class CrowdCommand implements Callable<Integer> {
       scenario.refuseLinkConditions("a crowd on its own");
     }
     Crowd.Part own = Crowd.Part.parse(part);
-    int loops = Objects.requireNonNullElse(threads, Crowd.threadsFor(scenario, own, 1, packetNetwork));
+    int loops =
+        Objects.requireNonNullElse(threads, Crowd.threadsFor(scenario, own, 1, packetNetwork));
     if (loops < 1 || loops > 256) {
       throw new BadInputException("--threads is from 1 to 256, not " + loops);
     }

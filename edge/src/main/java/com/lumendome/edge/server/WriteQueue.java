@@ -1,9 +1,9 @@
 package com.lumendome.edge.server;
 
-import com.lumendome.edge.site.TokenBucket;
 import static com.lumendome.node.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.lumendome.edge.site.TokenBucket;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,8 @@ final class WriteQueue {
 
   // The event loop only, but that the site's thread reads the lag.
   private final List<BooleanSupplier> watched = new ArrayList<>();
-  private final TokenBucket forgone = new TokenBucket(FORGONE_US_A_SECOND, MOST_FORGONE_US, nowUs());
+  private final TokenBucket forgone =
+      new TokenBucket(FORGONE_US_A_SECOND, MOST_FORGONE_US, nowUs());
   private volatile long lagUs;
   private long lookAtUs = NEVER;
   private long alarmUs = NEVER;
@@ -120,7 +121,7 @@ final class WriteQueue {
     long nowUs = nowUs();
     long lag = write.firstOfBatch ? 0 : lagUs;
     long moreUs = nowUs - write.atUs - lag - CATCH_UP_US;
-    lagUs = moreUs > 0 && forgone.take(moreUs, nowUs) ? lag + moreUs : lag;
+    lagUs = moreUs > 0 && forgone.take((double) moreUs, nowUs) ? lag + moreUs : lag;
   }
 
   private long dueUs(Write write) {

@@ -1,11 +1,11 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.Rehearsal;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.run.net.Network;
+import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.run.os.Tool;
@@ -57,7 +57,8 @@ public final class Runner {
   public Runner(RunPlan plan, NetworkMode mode, Path out, RunListener listener) {
     this.plan = plan;
     this.scenario = plan.checkedScenario();
-    this.staged = Rehearsal.withSite(scenario, mode == NetworkMode.PACKET ? PacketPaths.VIEWER_WEIGHT : 1);
+    this.staged =
+        Rehearsal.withSite(scenario, mode == NetworkMode.PACKET ? PacketPaths.VIEWER_WEIGHT : 1);
     this.mode = mode;
     this.folder = new RunFolder(out);
     this.listener = listener;

@@ -77,6 +77,6 @@ public record Trial(Scenario scenario, Weather weather, List<Antic> antics, bool
             viewer.watchUs(),
             viewer.linkMbps(),
             viewer.rttUs(),
- viewer.conditions());
+            viewer.conditions());
   }
 }

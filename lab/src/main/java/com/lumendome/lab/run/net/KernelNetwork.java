@@ -160,7 +160,9 @@ public final class KernelNetwork implements Network {
                 .formatted(place(node).viewers().host(), n, CROWD_ADDRESS));
       }
     }
-    Tool.run(List.of(), "ip -batch - <<END\n" + links + "END\n" + TUNE_TCP);
+    Tool.run(
+        List.of(),
+        "ip -batch - <<END\n" + links + "END\n" + TUNE_TCP + PacketPaths.PLAIN_TIMESTAMPS);
   }
 
   private void wire(String node, long linkBitsPerS) {
@@ -184,7 +186,7 @@ public final class KernelNetwork implements Network {
               .formatted(CROWD_ADDRESS, place(node).viewers().host());
     }
     if (sharedLink(node) != null) {
-      script += STOCK_TCP;
+      script += STOCK_TCP + PacketPaths.PLAIN_TIMESTAMPS;
     } else if (originPaths != null && originPaths.carries(node)) {
       script += "ip route replace 10.1.0.0/16 dev cluster congctl cubic\n";
     } else {

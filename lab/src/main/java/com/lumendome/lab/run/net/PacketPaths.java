@@ -35,13 +35,19 @@ public final class PacketPaths implements AutoCloseable {
   /** A viewer that is woken for single packets costs its crowd as much as this many others. */
   public static final int VIEWER_WEIGHT = 3;
 
+  /** Has a namespace stamp its packets with the machine's own clock, with no random offset. */
+  static final String PLAIN_TIMESTAMPS = "echo 2 >/proc/sys/net/ipv4/tcp_timestamps\n";
+
   private static final int FIRST_VIEWER = 0x0a80_0001;
   private static final long BITS_A_WRITER = 500_000_000;
   private static final int MAX_WRITERS = 4;
   private static final int ETHERNET_BYTES = 14;
+  private static final int OPTIONS_OFFSET = 40;
+  private static final int TIMESTAMP_OPTION = 0x0101_080a;
+  private static final int MAX_AGE_MS = 1_000;
   private static final int SOURCE_OFFSET = 12;
   private static final int DESTINATION_OFFSET = 16;
-  private static final ValueLayout.OfInt IP_ADDRESS =
+  private static final ValueLayout.OfInt WORD =
       ValueLayout.JAVA_INT.withOrder(ByteOrder.BIG_ENDIAN);
 
   private final Scenario scenario;
@@ -129,9 +135,9 @@ public final class PacketPaths implements AutoCloseable {
       if (!isIpv4(packet)) {
         return LOST;
       }
-      long leftUs = shared.offer(length + ETHERNET_BYTES, nowUs);
+      long leftUs = shared.offer(length + ETHERNET_BYTES, sentUs(packet, nowUs));
       Viewers all = viewers;
-      int viewer = packet.get(IP_ADDRESS, DESTINATION_OFFSET) - FIRST_VIEWER;
+      int viewer = packet.get(WORD, DESTINATION_OFFSET) - FIRST_VIEWER;
       if (leftUs == LOST || viewer < 0 || viewer >= all.links.size()) {
         return leftUs;
       }
@@ -145,11 +151,24 @@ public final class PacketPaths implements AutoCloseable {
         return LOST;
       }
       Viewers all = viewers;
-      int viewer = packet.get(IP_ADDRESS, SOURCE_OFFSET) - FIRST_VIEWER;
+      int viewer = packet.get(WORD, SOURCE_OFFSET) - FIRST_VIEWER;
       if (viewer < 0 || viewer >= all.links.size()) {
         return nowUs;
       }
-      return all.links.get(viewer).up(nowUs - all.zeroUs) ? nowUs + oneWayUs[viewer] : LOST;
+      long sentUs = sentUs(packet, nowUs);
+      return all.links.get(viewer).up(sentUs - all.zeroUs) ? sentUs + oneWayUs[viewer] : LOST;
+    }
+
+    /**
+     * When the packet left its sender, by TCP's timestamp. A reader that was held up would
+     * otherwise take what had gathered for a burst.
+     */
+    private static long sentUs(MemorySegment packet, long nowUs) {
+      if (packet.get(WORD, OPTIONS_OFFSET) != TIMESTAMP_OPTION) {
+        return nowUs;
+      }
+      int ageMs = (int) (nowUs / 1_000) - packet.get(WORD, OPTIONS_OFFSET + 4);
+      return ageMs > 0 && ageMs < MAX_AGE_MS ? (nowUs / 1_000 - ageMs + 1) * 1_000 : nowUs;
     }
 
     private static boolean isIpv4(MemorySegment packet) {

@@ -85,12 +85,14 @@ public final class PacketPump implements AutoCloseable {
   private void repeat(Runnable step) {
     Runnable loop =
         () -> {
-          TunDevice.putThreadFirst();
           while (!closed) {
             step.run();
           }
         };
-    ends.add(CompletableFuture.runAsync(loop, task -> threads.add(Thread.ofPlatform().name("packets").daemon().unstarted(task))));
+    ends.add(
+        CompletableFuture.runAsync(
+            loop,
+            task -> threads.add(Thread.ofPlatform().name("packets").daemon().unstarted(task))));
   }
 
   private void read() {
@@ -107,7 +109,9 @@ public final class PacketPump implements AutoCloseable {
 
   private void pass(int length) {
     long dueUs = schedule.arrivalUs(packet, length, nowUs());
-    int pair = packet.get(ValueLayout.JAVA_BYTE, SOURCE_END) + packet.get(ValueLayout.JAVA_BYTE, DESTINATION_END);
+    int pair =
+        packet.get(ValueLayout.JAVA_BYTE, SOURCE_END)
+            + packet.get(ValueLayout.JAVA_BYTE, DESTINATION_END);
     int writer = Math.floorMod(pair, writers.size());
     if (dueUs != AccessLink.LOST && writers.get(writer).add(packet, length, dueUs)) {
       LockSupport.unpark(threads.get(writer));

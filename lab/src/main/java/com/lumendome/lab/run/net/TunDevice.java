@@ -37,7 +37,7 @@ public final class TunDevice implements AutoCloseable {
     }
   }
 
-  // From linux/if_tun.h, fcntl.h, poll.h and resource.h.
+  // From linux/if_tun.h, fcntl.h and poll.h.
   private static final long TUNSETIFF = 0x400454ca;
   private static final long TUNSETOFFLOAD = 0x400454d0;
   private static final MemorySegment CHECKSUMS_AND_TSO4 = MemorySegment.ofAddress(0x1 | 0x2);
@@ -46,8 +46,6 @@ public final class TunDevice implements AutoCloseable {
   private static final int IFNAMSIZ = 16;
   private static final int O_RDWR_NONBLOCK_CLOEXEC = 0x2 | 0x800 | 0x80000;
   private static final short POLLIN = 1;
-  private static final int PRIO_PROCESS = 0;
-  private static final int HIGHEST_PRIORITY = -20;
 
   private static final FunctionDescriptor TRANSFER =
       FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
@@ -59,7 +57,6 @@ public final class TunDevice implements AutoCloseable {
       libc("ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
   private static final MethodHandle POLL =
       libc("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle SET_PRIORITY = libc("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle CLOSE =
       libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
@@ -108,11 +105,6 @@ public final class TunDevice implements AutoCloseable {
   @Override
   public void close() {
     call(() -> (int) CLOSE.invokeExact(fd));
-  }
-
-  /** A real network does not wait for a core. Without the right to ask, this has no effect. */
-  static void putThreadFirst() {
-    call(() -> (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, 0, HIGHEST_PRIORITY));
   }
 
   /** Unlike {@link #call}, it makes no garbage. */
