@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * against its site only while its own link is known to work.
  */
 final class MovePolicy {
-  /** Two of a site's beats. */
-  static final long SILENCE_US = 400_000;
+  /** Nearly two of a site's beats, and as long as its neighbors take to miss it. */
+  static final long SILENCE_US = 350_000;
 
   static final long STARVED_US = 700_000;
 

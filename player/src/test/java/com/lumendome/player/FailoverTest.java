@@ -24,11 +24,11 @@ class FailoverTest {
   private final Socket home = rig.last();
 
   @Test
-  void silenceIsNoticedAt400Ms() {
+  void silenceIsNoticedAt350Ms() {
     home.beating = false;
-    rig.runTo(3_390);
+    rig.runTo(3_340);
     assertThat(rig.sockets).hasSize(1);
-    rig.runTo(3_400);
+    rig.runTo(3_350);
     assertThat(rig.last().address).isEqualTo("near");
     assertThat(rig.last().hello.need()).isEqualTo(Need.DISPLACED);
     assertThat(rig.last().hello.playhead().baseFrom()).isEqualTo(10);
@@ -144,7 +144,7 @@ class FailoverTest {
   @Test
   void aPlayerThatIsAlwaysBehindStillLeavesADeadSite() {
     home.beating = false;
-    for (int ms = 3_010; ms <= 4_000; ms += 10) {
+    for (int ms = 3_010; ms <= 3_950; ms += 10) {
       assertThat(rig.sockets).hasSize(1);
       rig.player.heldUp(5_000_000, ms * 1_000L);
       rig.runTo(ms);

@@ -31,10 +31,10 @@ class StandbyTest {
   void aSiteThatItsNeighborHasLostTooIsLeftWithNoHandshake() {
     standby.standBy("home");
     home.beating = false;
-    rig.runTo(6_350);
+    rig.runTo(6_300);
     standby.standBy();
     assertThat(standby.sent(Start.class)).isEmpty();
-    rig.runTo(6_400);
+    rig.runTo(6_350);
 
     Hello hello = standby.sent(Start.class).getFirst().hello();
     assertThat(hello.need()).isEqualTo(Hello.Need.DISPLACED);
@@ -67,9 +67,9 @@ class StandbyTest {
   void aLivingSiteThatIsOutOfReachIsLeftWithinTwoSeconds() {
     standby.standBy("home");
     home.beating = false;
-    rig.runTo(7_890);
+    rig.runTo(7_840);
     assertThat(standby.sent(Start.class)).isEmpty();
-    rig.runTo(7_920);
+    rig.runTo(7_870);
     assertThat(standby.sent(Start.class)).hasSize(1);
   }
 
@@ -91,7 +91,7 @@ class StandbyTest {
   void whenTheStandbyIsSilentTooAThirdSiteIsAsked() {
     standby.standBy("home").ready = null;
     home.beating = false;
-    rig.runTo(6_650);
+    rig.runTo(6_600);
     Socket third = rig.last();
     assertThat(third.address).isNotIn("home", standby.address);
     assertThat(third.hello.can(Ability.STANDBY)).isTrue();

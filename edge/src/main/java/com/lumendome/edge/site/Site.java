@@ -202,7 +202,9 @@ public final class Site implements PeerMachine {
     } else if (Steering.isSteering(message)) {
       steering.receive(from, message, nowUs);
     } else if (SiteReport.matches(message)) {
-      watch.receive(from, SiteReport.decode(message), nowUs);
+      SiteReport report = SiteReport.decode(message);
+      watch.receive(from, report, nowUs);
+      standbys.reported(from, report, nowUs);
     } else if (Neighborhood.isGossip(message)) {
       watch.gossiped(from, nowUs);
       standbys.heard(from, nowUs);

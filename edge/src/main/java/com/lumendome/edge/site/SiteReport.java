@@ -83,6 +83,10 @@ public final class SiteReport {
     return out.array();
   }
 
+  int heardViewers() {
+    return hashes.length;
+  }
+
   boolean hearsNobody() {
     return hashes.length == 0;
   }

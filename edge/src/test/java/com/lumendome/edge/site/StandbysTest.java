@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteReport.Condition;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -22,7 +23,10 @@ import com.lumendome.protocol.ViewerMessage.Start;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Connections that do not play: standbys, and those of paused players. */
 class StandbysTest {
@@ -71,6 +75,17 @@ class StandbysTest {
     assertThat(standby.got).containsExactly(new Ready(12, List.of("s1", "s2")));
     rig.run(25);
     assertThat(standby.got).endsWith(new Ready(12, List.of("s1")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, true", "8, false"})
+  void aSiteThatHasStoppedHearingACrowdIsNotVouchedFor(int viewers, boolean vouched) {
+    Client standby = new Client("ann", STAND_BY);
+    report(Condition.WELL, viewers);
+    report(Condition.UNHEARD, 0);
+    assertThat(((Ready) standby.got.getLast()).hears().contains("s2")).isEqualTo(vouched);
+    report(Condition.WELL, 1);
+    assertThat(((Ready) standby.got.getLast()).hears()).contains("s2");
   }
 
   @Test
@@ -133,6 +148,14 @@ class StandbysTest {
     client.say(new Bid(2, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
     rig.run(100);
     assertThat(rig.site.status().seated()).isEqualTo(1);
+  }
+
+  private void report(Condition condition, int viewers) {
+    SiteReport.Offer offer = new SiteReport.Offer(SiteReport.Room.NEWCOMERS, 10);
+    List<String> heard = IntStream.range(0, viewers).mapToObj(n -> "v" + n).toList();
+    rig.site.receive("s2", SiteReport.of(condition, offer, heard).encode(), rig.nowUs);
+    rig.site.receive("s2", new byte[] {'N'}, rig.nowUs);
+    rig.run(250);
   }
 
   private final class Client implements ViewerLink {
