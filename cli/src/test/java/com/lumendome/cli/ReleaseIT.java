@@ -27,7 +27,9 @@ class ReleaseIT {
     Path link = Files.createSymbolicLink(folder.resolve("lumen"), release.resolve("lumen"));
     Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
     assertThat(run(elsewhere, link.toString(), "demo"))
-        .contains("a firework", "s1 loses power", "5 viewers failed over", "Every promise held.");
+        .contains("a firework", "s1 loses power", "moves by steering", "Every promise held.")
+        .as("s1 has 5 viewers of its own, and guests until it has about half of the 30")
+        .containsPattern(" 1[45] viewers failed over");
     assertThat(elsewhere).isEmptyDirectory();
   }
 

@@ -6,7 +6,7 @@ package com.lumendome.edge.steering;
  * link for some seconds, and a price that believed them would send viewers to and fro.
  */
 public final class UsableRate {
-  private static final double HALF_LIFE_US = 8e6;
+  private static final double HALF_LIFE_US = 4e6;
 
   /**
    * In base rates. A viewer is taken to use more than an ample share until its link says otherwise.

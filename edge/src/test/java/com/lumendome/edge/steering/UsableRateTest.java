@@ -9,9 +9,9 @@ class UsableRateTest {
 
   @Test
   void aSlowStartIsNotBelievedAndASlowLinkIsInTheEnd() {
-    rate.report(2, 8_000_000);
+    rate.report(2, 4_000_000);
     assertThat(rate.inBaseRates()).isEqualTo(40);
-    rate.report(2, 48_000_000);
+    rate.report(2, 24_000_000);
     assertThat(rate.inBaseRates()).isEqualTo(2);
   }
 

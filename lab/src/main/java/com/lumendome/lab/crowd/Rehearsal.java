@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 public final class Rehearsal {
   public static final String SITE = "crowd-rehearsal";
 
-  private static final int FROM_VIEWERS = 500;
+  private static final int FROM_VIEWERS = 300;
   private static final int VIEWERS = 900;
   private static final long JOIN_OVER_US = 5_000_000;
   private static final long WATCH_US = 3_200_000;
