@@ -13,6 +13,7 @@ from conformance import cluster, local, record
 from conformance.campaign import series
 from conformance.client.audience import Audience
 from conformance.client.operator import Operator
+from conformance.client.outcast import Withdrawals
 from conformance.client.probes import Probes
 from conformance.judge import case, report
 
@@ -54,6 +55,13 @@ def _parser() -> argparse.ArgumentParser:
     play.add_argument("--viewers", type=int, default=100)
     play.add_argument("--seconds", type=float, default=60)
     play.add_argument("--processes", type=int, default=1, help="one for each 100 viewers")
+    play.add_argument("--deleted", type=int, default=0, help="more viewers, whose traces go")
+    play.add_argument("--revoked", type=int, default=0, help="more viewers, who are revoked")
+    play.add_argument(
+        "--unpublish", nargs="+", default=[], metavar="TITLE", help="more shows, each with a viewer"
+    )
+    play.add_argument("--crowded", action="store_true", help="fills the first site, to be steered")
+    play.add_argument("--lumen", type=Path, default=LUMEN, help="the product's launcher")
     probe = on_cluster("probe", "tries bad tickets, credentials and messages on a healthy cluster")
     for command in play, probe:
         command.add_argument("--show", default=local.TITLE, help="its title or id")
@@ -80,7 +88,8 @@ def _judge(cluster_file: Path, folder: Path, shows: Path, timeline: bool) -> int
     evidence = case.read(cluster_file, folder, shows)
     if timeline:
         report.print_timeline(evidence)
-    return 0 if report.print_verdicts(evidence, report.JUDGES) else 1
+    judges = report.JUDGES + report.for_withdrawals(evidence)
+    return 0 if report.print_verdicts(evidence, judges) else 1
 
 
 def _run(options: argparse.Namespace) -> int:
@@ -100,7 +109,9 @@ def _run(options: argparse.Namespace) -> int:
     elif options.command == "play":
         Audience(
             cluster.read(options.cluster), options.record.resolve(), options.show,
-            options.viewers, options.seconds, options.processes,
+            options.viewers, options.seconds, options.processes, options.deleted,
+            Withdrawals([str(options.lumen)], options.cluster, options.revoked, options.unpublish),
+            options.crowded,
         ).play()
     else:
         operator = Operator(cluster.read(options.cluster))

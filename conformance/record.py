@@ -152,6 +152,29 @@ class Deleted(NamedTuple):
     t: int
 
 
+class Withdrawn(NamedTuple):
+    """From `since`, the operator revoked this player's viewer or unpublished its show."""
+
+    t: int
+    since: int
+    status: int
+    unconfirmed: list[str]
+    output: str
+
+
+class Resold(NamedTuple):
+    """From now on the player uses a ticket that was sold after its revocation."""
+
+    t: int
+
+
+class Steered(NamedTuple):
+    """The site asked the player to move."""
+
+    t: int
+    link: int
+
+
 class Stored(NamedTuple):
     """A chunk that was read back. The event's player is the store."""
 
@@ -203,7 +226,7 @@ class Lagged(NamedTuple):
 Event = (
     Joined | Started | Stopped | Left | Asked | Welcomed | Beat | Granted | Head | BasePiece
     | TilePiece | Base | Tile | Garbled | Ended | Uploaded | Receipt | Deleted | Stored | Probed
-    | Exported | Operated | Drained | Lagged
+    | Exported | Operated | Drained | Lagged | Withdrawn | Resold | Steered
 )
 Record = dict[str, list[Event]]
 

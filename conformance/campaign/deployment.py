@@ -27,6 +27,7 @@ class Deployment:
             for node in NODES
         }
         self.file = folder / "cluster.yaml"
+        self.brief_titles = [f"brief{number}" for number in range(plan.unpublished)]
         self._lumen = lumen
         self._show_s = int(plan.seconds) + 45
         self._supervisors: dict[str, subprocess.Popen[bytes]] = {}
@@ -50,6 +51,11 @@ class Deployment:
             machine.boot()
         for origin in cluster.ORIGINS:
             self.publish("--origin", origin)
+        for title in self.brief_titles:
+            publish = "publish", str(self.file), title, "--seconds", "5"
+            self.lumen(*publish)
+            for origin in cluster.ORIGINS:
+                self.lumen(*publish, "--origin", origin)
 
     def lumen(self, *arguments: str) -> None:
         tool(*self._lumen, *arguments)

@@ -62,6 +62,9 @@ class Plan:
     delay_scale: float = 1
     clock_rates: dict[str, float] = field(default_factory=dict)
     must_fail: list[str] = field(default_factory=list)
+    revoked: int = 0
+    unpublished: int = 0
+    crowded: bool = False
 
     def __post_init__(self) -> None:
         if unknown := set(self.clock_rates) - set(NODES):

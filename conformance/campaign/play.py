@@ -20,6 +20,7 @@ from conformance.campaign.faults import Faults
 from conformance.client import export
 from conformance.client.audience import Audience
 from conformance.client.operator import Operator
+from conformance.client.outcast import Withdrawals
 from conformance.client.probes import Probes
 from conformance.local import TITLE
 from conformance.machines import isolation
@@ -47,7 +48,9 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     Probes(operator, recorder, TITLE, "probe").run()
     processes = -(-viewers // VIEWERS_A_PROCESS)
     audience = Audience(
-        operator.cluster, record, TITLE, viewers, faults_plan.seconds, processes, LEAVERS
+        operator.cluster, record, TITLE, viewers, faults_plan.seconds, processes, LEAVERS,
+        Withdrawals(lumen, deployment.file, faults_plan.revoked, deployment.brief_titles),
+        faults_plan.crowded,
     )
     with (folder / "faults.log").open("w") as log, _playing(audience):
         faults = Faults(deployment, operator, faults_plan, log.write)

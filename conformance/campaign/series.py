@@ -12,7 +12,10 @@ from conformance.judge import case, report
 from conformance.machines import isolation
 
 PLANS = Path(__file__).parent.parent / "plans"
-ALL = ["control", "sites", "flapping", "backend", "clocks", "upkeep", "deletes", "random-1"]
+ALL = [
+    "control", "sites", "flapping", "backend", "clocks", "upkeep", "deletes", "withdrawals",
+    "steering", "random-1",
+]
 OUTCOMES = {0: "passed", 1: "FAILED", isolation.RUN_FAILED: "DID NOT FINISH"}
 
 
@@ -66,6 +69,7 @@ def _judge(folder: Path) -> None:
     with (folder / "timeline.txt").open("w") as file, redirect_stdout(file):
         report.print_timeline(evidence)
     with redirect_stdout(io.StringIO()) as verdict:
-        passed = report.print_verdicts(evidence, report.CAMPAIGN_JUDGES, must_fail)
+        judges = report.CAMPAIGN_JUDGES + report.for_withdrawals(evidence)
+        passed = report.print_verdicts(evidence, judges, must_fail)
     (folder / "verdict.txt").write_text(verdict.getvalue())
     sys.exit(0 if passed else 1)

@@ -6,18 +6,20 @@ import logging
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from conformance.client.habits import MIX
 from conformance.client.leaver import leave
 from conformance.client.operator import Operator
+from conformance.client.outcast import Withdrawals
 from conformance.client.player import Player
 from conformance.cluster import Cluster
 from conformance.record import SECOND, Joined, Lagged, Left, Recorder, now
 
 JOIN_OVER_S = 3
 NOTABLE_LAG = 100_000
+CROWDED_HOMES = [0, 0, 0, 0, 0, 0, 1, 2]
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,8 @@ class Audience:
     seconds: float
     processes: int = 1
     leavers: int = 0  # besides the viewers
+    withdrawals: Withdrawals | None = None  # and so are these
+    crowded: bool = False  # most are at home at the first site, and a third of them come late
 
     def play(self) -> None:
         with ProcessPoolExecutor(self.processes) as pool:
@@ -43,7 +47,8 @@ class Audience:
         recorder.close()
 
     async def _play(self, part: int, recorder: Recorder) -> None:
-        numbers = range(part, self.viewers + self.leavers, self.processes)
+        outcasts = self.withdrawals.viewers if self.withdrawals else 0
+        numbers = range(part, self.viewers + self.leavers + outcasts, self.processes)
         names = [f"{self.out.name}-{number}" for number in numbers]
         operator = Operator(self.cluster)
         show, tickets = operator.tickets(self.title, names)
@@ -55,14 +60,23 @@ class Audience:
 
     async def _visit(self, operator: Operator, player: Player, number: int, end: int) -> None:
         sites = self.cluster.sites
-        home = list(sites.values())[number % len(sites)]
+        place = CROWDED_HOMES[number % len(CROWDED_HOMES)] if self.crowded else number
+        home = list(sites.values())[place % len(sites)]
         habit, leaves = MIX[number % len(MIX)], number >= self.viewers
         player.rooms = {home.url: 1} | {sites[name].url: 1 for name in home.neighbors}
-        await asyncio.sleep(player.random.uniform(0, JOIN_OVER_S))
+        outcast = number - self.viewers - self.leavers
+        title = self.withdrawals.title_for(outcast) if self.withdrawals else None
+        if title:
+            show, (player.ticket,) = operator.tickets(title, [player.name])
+            player.setting = replace(player.setting, show=show)
+        late = self.crowded and not leaves and number % 3 == 0
+        await asyncio.sleep(player.random.uniform(0, self.seconds * 0.6 if late else JOIN_OVER_S))
         honest = habit.honest and not leaves
         player.log(Joined(now(), time.time(), player.name, player.setting.show, honest))
         player.log(player.playback.seek(0))
-        if leaves:
+        if self.withdrawals and outcast >= 0:
+            await self.withdrawals.visit(player, home.url, operator, end, bool(title))
+        elif leaves:
             await leave(player, home.url, operator, end)
         else:
             with suppress(asyncio.TimeoutError):

@@ -10,7 +10,8 @@ from conformance.client.media import Assembler
 from conformance.client.player import Player
 from conformance.client.websocket import WebSocket
 from conformance.record import (
-    Asked, BasePiece, Beat, Ended, Garbled, Granted, Head, Receipt, TilePiece, Welcomed, now,
+    Asked, BasePiece, Beat, Ended, Garbled, Granted, Head, Receipt, Steered, TilePiece, Welcomed,
+    now,
 )
 
 BID_EVERY = 250_000
@@ -159,6 +160,7 @@ class Connection:
             self._lose()
         elif kind == 16 and {"steer", "invited"} & set(self.can):
             self.move_to = fields.text()
+            player.log(Steered(t, self._link))
         else:
             raise ValueError(f"a message of type {kind} is not allowed here")
 

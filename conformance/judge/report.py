@@ -3,10 +3,12 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 
-from conformance.judge import capacity, media, one_site, service, timeliness, traces
+from conformance.judge import access, capacity, media, one_site, service, timeliness, traces
 from conformance.judge.case import Case
 from conformance.judge.verdict import Verdict
-from conformance.record import SECOND, Beat, Ended, Granted, Lagged, Receipt, Welcomed
+from conformance.record import (
+    SECOND, Beat, Ended, Granted, Lagged, Receipt, Steered, Welcomed, Withdrawn,
+)
 
 Judge = Callable[[Case], Verdict]
 
@@ -15,6 +17,12 @@ JUDGES: list[Judge] = [
     timeliness.base_deadline, timeliness.resume, traces.traces, service.recovery, service.refusals,
 ]
 CAMPAIGN_JUDGES: list[Judge] = [*JUDGES, traces.export, service.operations]
+
+
+def for_withdrawals(case: Case) -> list[Judge]:
+    """Only some runs have them."""
+    made = any(isinstance(event, Withdrawn) for visit in case.visits for event in visit.events)
+    return [access.withdrawals] * made
 
 
 def print_verdicts(case: Case, judges: list[Judge], must_fail: Collection[str] = ()) -> bool:
@@ -59,6 +67,8 @@ def print_timeline(case: Case) -> None:
                 seen.add((second, "lost"))
             elif isinstance(event, Receipt) and event.outcome == traces.SAVED:
                 seen.add((second, "saved"))
+            elif isinstance(event, Steered):
+                seen.add((second, "steered"))
         for second, label in seen:
             seconds[second][label] += 1
     print(f"Second 0 is t={first.t}, Unix time {first.unix_s:.1f}. A site counts those it granted.")

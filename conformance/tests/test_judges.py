@@ -10,6 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from conformance import record
+from conformance.judge.access import withdrawals
 from conformance.judge.capacity import grant_terms, link_capacity
 from conformance.judge.case import Case, Origin
 from conformance.judge.media import order, tile_bytes
@@ -21,8 +22,8 @@ from conformance.judge.traces import export, traces
 from conformance.judge.verdict import Verdict
 from conformance.record import (
     Asked, Base, BasePiece, Beat, Deleted, Drained, Ended, Event, Exported, Garbled, Granted, Head,
-    Joined, Left, Operated, Probed, Receipt, Record, Started, Stopped, Stored, Tile, TilePiece,
-    Uploaded, Welcomed,
+    Joined, Left, Operated, Probed, Receipt, Record, Resold, Started, Stopped, Stored, Tile,
+    TilePiece, Uploaded, Welcomed, Withdrawn,
 )
 
 MS = 1000
@@ -310,6 +311,40 @@ class JudgesTest(unittest.TestCase):
     def test_a_drain_that_had_nobody_to_move(self) -> None:
         self.record["operator"].append(Drained(5000 * MS, "s1", since=2021 * MS))
         self.rejects(operations, "s1: no honest viewer")
+
+    def revoke(self, *later: Event, status: int = 0, unconfirmed: tuple[str, ...] = ()) -> None:
+        """Ann is revoked at 4 s, dials in vain, and gets a new ticket at 40 s."""
+        self.record = good_record()
+        command = Withdrawn(5000 * MS, 4000 * MS, status, list(unconfirmed), "")
+        vain = Asked(39_000 * MS, 8, 0, 1, 0)
+        anew = [Resold(40_000 * MS), *arrival(40_100, 9, 0), *base(41_000, 9, 0), Left(45_000 * MS)]
+        self.change(self.record["ann"][-1:], [command, vain, *anew, *later])
+
+    def test_a_revoked_viewer_that_plays_on(self) -> None:
+        self.revoke(*burst(13_980, 2))
+        self.passes(withdrawals)
+        self.revoke(*burst(13_981, 2))
+        self.rejects(withdrawals, "s2 served it")
+
+    def test_a_site_that_forgets_a_revocation(self) -> None:
+        self.revoke(*arrival(30_000, 3, 0), status=3, unconfirmed=("s2",))
+        self.rejects(withdrawals, "s3 served it")
+
+    def test_a_site_that_missed_a_revocation_and_never_hears(self) -> None:
+        self.revoke(*burst(30_000, 2), status=3, unconfirmed=("s2",))
+        self.passes(withdrawals)
+        self.revoke(*burst(38_000, 2), status=3, unconfirmed=("s2",))
+        self.rejects(withdrawals, "s2 served it")
+
+    def test_a_revocation_that_fails_or_bars_a_later_ticket(self) -> None:
+        self.revoke(status=2)
+        self.rejects(withdrawals, "the command failed")
+        self.change([e for e in self.record["ann"] if isinstance(e, Base)], [])
+        self.rejects(withdrawals, "sold afterwards did not work")
+
+    def test_a_revoked_viewer_that_stops_trying_proves_nothing(self) -> None:
+        self.change([], [Withdrawn(5000 * MS, 4000 * MS, 0, [], "")])
+        self.assertFalse(self.verdict(withdrawals).held)
 
     def test_a_control_passes_only_if_it_breaks_its_promise_and_no_other(self) -> None:
         self.enterContext(redirect_stdout(io.StringIO()))
