@@ -34,22 +34,31 @@ final class WriteQueue {
 
   private static final double MOST_FORGONE_US = 100_000;
 
-  /** The first of a batch is the first since the last {@link #wake}. */
-  private record Write(long atUs, boolean firstOfBatch, Runnable action) {}
+  /** The writes between two calls of {@link #wake}. */
+  private static final class Batch {
+    volatile long lastAtUs;
+
+    /** How long the event loop has put them off. */
+    long lagUs;
+  }
+
+  private record Write(long atUs, Batch batch, Runnable action) {
+    long dueUs() {
+      return atUs + batch.lagUs;
+    }
+  }
 
   private final EventLoop loop;
   private final Naps naps;
   private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
 
-  // The site's thread only.
-  private long lastAtUs = Long.MIN_VALUE / 2;
-  private boolean batchOpen;
+  private Batch open = new Batch(); // the site's thread only
+  private volatile long putOffUntilUs = Long.MIN_VALUE;
 
-  // The event loop only, but that the site's thread reads the lag.
+  // The event loop only.
   private final List<BooleanSupplier> watched = new ArrayList<>();
   private final TokenBucket forgone =
       new TokenBucket(FORGONE_US_A_SECOND, MOST_FORGONE_US, nowUs());
-  private volatile long lagUs;
   private long lookAtUs = NEVER;
   private long alarmUs = NEVER;
 
@@ -59,26 +68,25 @@ final class WriteQueue {
   }
 
   void add(long atUs, Runnable write) {
-    writes.add(new Write(atUs, !batchOpen, write));
-    batchOpen = true;
-    lastAtUs = atUs;
+    open.lastAtUs = atUs;
+    writes.add(new Write(atUs, open, write));
   }
 
   /** Adds something that puts nothing on the wire, and only has to follow the rest. */
   void add(Runnable task) {
-    writes.add(new Write(UNTIMED, false, task));
+    writes.add(new Write(UNTIMED, open, task));
   }
 
   void wake() {
-    batchOpen = false;
+    open = new Batch();
     if (!writes.isEmpty()) {
       loop.execute(this::work);
     }
   }
 
-  /** When the last write will be made, as far as is known. */
+  /** When the last batch that was put off will have been written. */
   long endsAtUs() {
-    return lastAtUs + lagUs;
+    return putOffUntilUs;
   }
 
   /** How long the oldest write has been due. */
@@ -101,7 +109,7 @@ final class WriteQueue {
       // A thread that is behind must still read its sockets, so it stops at what was due on entry.
       long untilUs = nowUs() + EARLY_US;
       for (Write next = writes.peek();
-          next != null && dueUs(next) <= untilUs;
+          next != null && next.dueUs() <= untilUs;
           next = writes.peek()) {
         if (next.atUs != UNTIMED) {
           keepGaps(next);
@@ -112,20 +120,18 @@ final class WriteQueue {
       lookIfDue();
     } finally {
       Write next = writes.peek();
-      setAlarm(Math.min(lookAtUs, next == null ? NEVER : dueUs(next)));
+      setAlarm(Math.min(lookAtUs, next == null ? NEVER : next.dueUs()));
     }
   }
 
   /** Puts off the rest of the batch by as much as this write is late. */
   private void keepGaps(Write write) {
     long nowUs = nowUs();
-    long lag = write.firstOfBatch ? 0 : lagUs;
-    long moreUs = nowUs - write.atUs - lag - CATCH_UP_US;
-    lagUs = moreUs > 0 && forgone.take((double) moreUs, nowUs) ? lag + moreUs : lag;
-  }
-
-  private long dueUs(Write write) {
-    return write.firstOfBatch ? write.atUs : write.atUs + lagUs;
+    long moreUs = nowUs - write.dueUs() - CATCH_UP_US;
+    if (moreUs > 0 && forgone.take((double) moreUs, nowUs)) {
+      write.batch.lagUs += moreUs;
+      putOffUntilUs = write.batch.lastAtUs + write.batch.lagUs;
+    }
   }
 
   private void lookIfDue() {

@@ -82,7 +82,8 @@ final class LinkBudget {
 
   /** Bursts will wait this long for the wire, so the next ticks leave them some of it. */
   void wireBehind(long backlogUs) {
-    owed += (long) (Math.max(0, backlogUs - MAX_BACKDATE_US) * bytesPerSecond / 2e6);
+    // The same backlog is seen again at each tick, and must be paid for only once.
+    owed = Math.max(owed, (long) ((backlogUs - MAX_BACKDATE_US) * bytesPerSecond / 2e6));
   }
 
   long nextGrantNumber() {

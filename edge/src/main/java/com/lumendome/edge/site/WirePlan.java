@@ -20,6 +20,9 @@ public final class WirePlan {
   /** Above what the ticks sell, so that a late tick is caught up with. */
   private static final double LINK_SHARE = 0.99;
 
+  /** TCP's timing is foreseen only roughly, so a burst that it paces takes a little more room. */
+  private static final double DOUBT_FACTOR = 1.01;
+
   /** Slow start sends 31 windows in as many rounds. */
   private static final int MAX_ROUNDS = 5;
 
@@ -54,6 +57,7 @@ public final class WirePlan {
       book(slot, leftBytes, Double.POSITIVE_INFINITY);
       return slot * SLOT_US;
     }
+    leftBytes *= DOUBT_FACTOR;
     long from = Math.max(flow.busyUntilSlot, slot);
     double windowBytes = (double) tcp.windowBytes();
     double pace = tcp.pacingBytesPerSecond();

@@ -52,6 +52,24 @@ class SiteTest {
   }
 
   @Test
+  void whatNeighborsAreSentComesOutOfTheViewersShare() {
+    SiteRig greedy = new SiteRig(new Greedy());
+    greedy.join(10);
+    greedy.run(4_000);
+    long usual = secondOf(greedy);
+
+    greedy.site.sentToNeighbor(usual / 4);
+
+    assertThat((double) secondOf(greedy) / usual).isBetween(0.74, 0.76);
+  }
+
+  private static long secondOf(SiteRig rig) {
+    rig.ticks.clear();
+    rig.run(1_000);
+    return rig.ticks.stream().mapToLong(Tick::bytes).sum();
+  }
+
+  @Test
   void sharpBytesFollowALiveGrantAndFillItExactly() {
     Viewer viewer = rig.join(10).getFirst();
     rig.run(6_000);

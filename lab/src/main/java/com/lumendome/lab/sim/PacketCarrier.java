@@ -34,6 +34,7 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   private final AccessLink atViewer;
 
   private long unwrittenBytes;
+  private int sentInLife = -1;
 
   PacketCarrier(
       SiteProgram edge, Host host, Supplier<AccessLink> links, long oneWayUs, Delivery delivery) {
@@ -74,6 +75,7 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
   public void send(List<SiteMessage> burst) {
     int bytes = burst.stream().mapToInt(SiteCodec::size).sum();
     unwrittenBytes += bytes;
+    sentInLife = host.life();
     host.later(
         turnToWrite(bytes),
         () -> {
@@ -91,6 +93,12 @@ final class PacketCarrier implements Carrier, TcpSender.Route {
 
   @Override
   public void close() {
+    if (sentInLife != host.life()) {
+      // A machine that has restarted has none of its old bytes, and only a reset to send.
+      sender.abort();
+      delivery.end(host.lane().nowUs() + oneWayUs);
+      return;
+    }
     host.later(
         turnToWrite(0),
         () -> {

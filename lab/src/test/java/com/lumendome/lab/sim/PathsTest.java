@@ -1,0 +1,65 @@
+package com.lumendome.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.report.Report;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.scenario.ScenarioReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole sites on paths that are played packet by packet. */
+class PathsTest {
+  private static final Assets ASSETS = new Assets();
+
+  @TempDir Path folder;
+
+  @Test
+  void randomLossCostsLittleAndMovesNobody() throws IOException {
+    Report clean = play("loss_pct: [0]", 1);
+    Report lossy = play("loss_pct: [1]", 1);
+
+    assertThat(lossy.quality().view().worst5Db())
+        .isGreaterThan(clean.quality().view().worst5Db() - 0.5);
+    assertThat(lossy.regrantMs().max()).isGreaterThan(clean.regrantMs().max());
+    assertThat(lossy.failover().needless()).isZero();
+  }
+
+  @Test
+  void slowStartDelaysTheFirstBaseLayer() throws IOException {
+    // Three round trips to connect, and three more until the window has carried 104 packets.
+    assertThat(play("loss_pct: [0]", 1).readyMs().p50()).isBetween(240.0, 340.0);
+  }
+
+  @Test
+  void aShallowQueueDropsNothing() throws IOException {
+    Report.Site site = play("queue_ms: 10", 1).sites().get("s1");
+
+    assertThat(site.wire().drops()).isZero();
+    assertThat(site.sentGbps()).isGreaterThan(0.9 * 0.3);
+  }
+
+  @Test
+  void dropoutsGiveTheSameResultOnAnyNumberOfThreads() throws IOException {
+    String wifi = "wifi: true, link_mbps: [10, 100]";
+    Report report = play(wifi, 1);
+
+    assertThat(report.regrantMs().max()).isGreaterThan(300);
+    assertThat(play(wifi, 3)).isEqualTo(report);
+  }
+
+  private Report play(String keys, int threads) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("scenario.yaml"),
+            "name: t\nseed: 3\nduration_s: 14\ngenerate: {viewers: 60, history: 0, rtt_ms: [40], %s}"
+                .formatted(keys));
+    Scenario scenario = ScenarioReader.read(file);
+    Settings settings = new Settings(new LumenPolicy(), 1, threads).withPackets(true);
+    return new Simulation(scenario, settings, ASSETS).measure();
+  }
+}
