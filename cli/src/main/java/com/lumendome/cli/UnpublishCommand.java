@@ -8,6 +8,7 @@ import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.origin.OriginClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Spec;
     name = "unpublish",
     description = "Takes a show down everywhere: ends its viewings, and deletes its files.")
 final class UnpublishCommand implements Callable<Integer> {
+  /** An origin takes up to 13 s for its disk and its storage. The show is down at once. */
+  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(15);
+
   @Mixin private ClusterArgument clusterFile;
 
   @Parameters(
@@ -37,9 +41,11 @@ final class UnpublishCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-      AccessClient access = new AccessClient(cluster, client);
-      Map<String, String> titles = versions(new OriginClient(cluster, client), access);
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
+        OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT)) {
+      AccessClient access = new AccessClient(cluster, patient);
+      Map<String, String> titles =
+          versions(new OriginClient(cluster, client), new AccessClient(cluster, client));
       AccessClient.Delivery delivery =
           access.send(serial -> unpublishing(titles, serial), System.currentTimeMillis());
       String done =

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.Access;
+import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.Tls;
 import java.io.IOException;
@@ -53,8 +55,8 @@ class HttpTest {
     operator = new OperatorClient(cluster.file, Duration.ofMillis(PATIENT_MS));
     server
         .routes()
-        .get("/file", Access.NODE, request -> Response.file(request, file))
-        .get("/public-file", Access.PUBLIC, request -> Response.file(request, file))
+        .get("/file", Access.NODE, request -> serve(request, file))
+        .get("/public-file", Access.PUBLIC, request -> serve(request, file))
         .get("/echo/{text}", Access.OPERATOR, request -> Response.text(request.path("text")))
         .post("/json", Access.OPERATOR, request -> Response.json(request.json(Map.class)))
         .get(
@@ -254,5 +256,13 @@ class HttpTest {
       socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
+  }
+
+  private static Response serve(Request request, Path file) throws IOException {
+    ByteRange range = ByteRange.of(request, Files.size(file));
+    byte[] bytes = Files.readAllBytes(file);
+    int length = (int) range.length();
+    return Response.ranged(
+        range, out -> out.send(length, buffer -> buffer.put(bytes, (int) range.start(), length)));
   }
 }

@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.Node;
 import com.lumendome.node.http.Access;
+import com.lumendome.node.http.BodyStream;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
@@ -18,13 +19,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 
 /** Serves stored shows to the cluster's nodes, and tickets to its operator. */
 public final class OriginServer {
   public static final String SHOWS_PATH = "/v1/shows";
-
-  private record Start(ByteRange range, byte[] firstPiece) {}
 
   private final ShowStorage storage;
   private final StorageThreads threads;
@@ -55,19 +53,29 @@ public final class OriginServer {
     String show = SHOWS_PATH + "/{show}";
     node.routes()
         .get(SHOWS_PATH, Access.NODE_OR_OPERATOR, _ -> Response.json(shows.list()))
-        .get(show + "/manifest", Access.NODE_OR_OPERATOR, r -> server.file(r, "manifest"))
-        .get(show + "/catalog", Access.NODE_OR_OPERATOR, r -> server.file(r, "catalog"))
+        .get(
+            show + "/manifest",
+            Access.NODE_OR_OPERATOR,
+            server.threads,
+            r -> server.file(r, "manifest"))
+        .get(
+            show + "/catalog",
+            Access.NODE_OR_OPERATOR,
+            server.threads,
+            r -> server.file(r, "catalog"))
         .get(
             show + "/{segment}/index",
             Access.NODE_OR_OPERATOR,
+            server.threads,
             r -> server.file(r, r.pathInt("segment") + "/index"))
-        .get(show + "/{segment}/ranges", Access.NODE, server::ranges);
+        .get(show + "/{segment}/ranges", Access.NODE, server.threads, server::ranges);
     for (int level = 0; level < Grid.LEVELS; level++) {
       String pack = "/" + level + ".pack";
       node.routes()
           .get(
               show + "/{segment}" + pack,
               Access.NODE,
+              server.threads,
               r -> server.file(r, r.pathInt("segment") + pack));
     }
     node.describeWith(
@@ -82,52 +90,42 @@ public final class OriginServer {
     return id;
   }
 
-  private Response ranges(Request request) throws IOException {
+  private Response ranges(Request request) {
     String show = show(request);
     List<Span> spans =
         new PackRanges(request.query("of").orElse("")).in(show + "/" + request.pathInt("segment"));
-    return counted(
-        Response.ranged(request, ByteBuffer.wrap(read(show, () -> storage.read(spans)))));
+    ByteBuffer bytes = ByteBuffer.allocate(spans.stream().mapToInt(Span::length).sum());
+    return counted(Response.ranged(request, read(show, () -> fill(spans, bytes)).flip()));
   }
 
-  private Response file(Request request, String name) throws IOException {
+  private Response file(Request request, String name) {
     String show = show(request);
     String path = show + "/" + name;
-    Start start =
-        read(
-            show,
-            () -> {
-              ByteRange range = ByteRange.of(request, storage.size(path));
-              return new Start(range, piece(path, range, 0));
-            });
-    ByteRange range = start.range;
-    return counted(
-        Response.ranged(
-            range,
-            out -> {
-              out.send(ByteBuffer.wrap(start.firstPiece));
-              for (long at = start.firstPiece.length;
-                  at < range.length();
-                  at += storage.pieceBytes()) {
-                long from = at;
-                try {
-                  out.send(ByteBuffer.wrap(threads.call(show, () -> piece(path, range, from))));
-                } catch (HttpError slow) {
-                  throw new IOException(slow);
-                }
-              }
-            }));
+    ByteRange range = ByteRange.of(request, read(show, () -> storage.size(path)));
+    return counted(Response.ranged(range, out -> send(show, path, range, out)));
   }
 
-  private byte[] piece(String path, ByteRange range, long from) throws IOException {
-    int length = (int) Math.min(storage.pieceBytes(), range.length() - from);
-    return storage.read(List.of(new Span(path, range.start() + from, length)));
+  private void send(String show, String path, ByteRange range, BodyStream out) throws IOException {
+    for (long at = 0; at < range.length(); at += storage.pieceBytes()) {
+      int length = (int) Math.min(storage.pieceBytes(), range.length() - at);
+      List<Span> piece = List.of(new Span(path, range.start() + at, length));
+      try {
+        out.send(length, buffer -> threads.callHere(show, () -> fill(piece, buffer)));
+      } catch (HttpError afterTheStatusWent) {
+        throw new IOException(afterTheStatusWent);
+      }
+    }
+  }
+
+  private ByteBuffer fill(List<Span> spans, ByteBuffer buffer) throws IOException {
+    storage.read(spans, buffer);
+    return buffer;
   }
 
   /** Status 404 ends viewings, so it is only for what is surely gone. */
-  private <T> T read(String show, Callable<T> work) {
+  private <T> T read(String show, StorageThreads.Work<T> work) {
     try {
-      return threads.call(show, work);
+      return threads.callHere(show, work);
     } catch (NoSuchFileException e) {
       missing.increment();
       throw new HttpError(404, "this origin has no such show or segment");

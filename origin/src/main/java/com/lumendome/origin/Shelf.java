@@ -95,12 +95,13 @@ public record Shelf(Path path) implements ShowStorage {
 
   @Override
   public byte[] read(String file) throws IOException {
-    return read(List.of(new Span(file, 0, Math.toIntExact(size(file)))));
+    byte[] bytes = new byte[Math.toIntExact(size(file))];
+    read(List.of(new Span(file, 0, bytes.length)), ByteBuffer.wrap(bytes));
+    return bytes;
   }
 
   @Override
-  public byte[] read(List<Span> spans) throws IOException {
-    ByteBuffer out = ByteBuffer.allocate(spans.stream().mapToInt(Span::length).sum()).limit(0);
+  public void read(List<Span> spans, ByteBuffer out) throws IOException {
     for (int i = 0; i < spans.size(); ) {
       String name = spans.get(i).path();
       try (FileChannel file = FileChannel.open(path.resolve(name))) {
@@ -112,7 +113,6 @@ public record Shelf(Path path) implements ShowStorage {
         throw e;
       }
     }
-    return out.array();
   }
 
   @Override
@@ -157,7 +157,7 @@ public record Shelf(Path path) implements ShowStorage {
   }
 
   private static void read(FileChannel file, Span span, ByteBuffer out) throws IOException {
-    out.limit(out.limit() + span.length());
+    out.limit(out.position() + span.length());
     while (out.hasRemaining()) {
       if (file.read(out, span.offset() + span.length() - out.remaining()) < 0) {
         throw new EOFException(span.path() + " is too short");

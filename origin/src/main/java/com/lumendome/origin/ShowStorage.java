@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import com.lumendome.media.Digest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -20,8 +21,11 @@ public interface ShowStorage {
   /** For small files. */
   byte[] read(String path) throws IOException;
 
-  /** The spans' bytes, end to end. Throws {@link java.io.EOFException} if a file is too short. */
-  byte[] read(List<Span> spans) throws IOException;
+  /**
+   * Puts the spans' bytes in the buffer, end to end. Throws {@link java.io.EOFException} if a file
+   * is too short.
+   */
+  void read(List<Span> spans, ByteBuffer out) throws IOException;
 
   /** How much of a file is best read at a time. */
   int pieceBytes();

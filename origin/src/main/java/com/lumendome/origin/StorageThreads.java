@@ -6,9 +6,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Runs calls to the storage on threads that may hang. A request's own virtual thread would take one
- * of the few carriers with it. Each show has a share of them, so one that hangs stops no other.
+ * Runs calls to the storage on threads that may hang. A virtual thread would take one of the few
+ * carriers with it. Each show has a share of them, so one that hangs stops no other.
  */
-final class StorageThreads implements AutoCloseable {
+final class StorageThreads implements Executor, AutoCloseable {
   /** Keeps a disk's queue, or a path to a store, full. */
   private static final int FOR_ONE_SHOW = 64;
 
@@ -30,6 +30,16 @@ final class StorageThreads implements AutoCloseable {
 
   /** A site has asked elsewhere by then. */
   private static final int WAIT_MS = 2_000;
+
+  private static final int CHANGE_WAIT_MS = 8_000;
+
+  interface Work<T> {
+    T call() throws IOException;
+  }
+
+  interface Change {
+    void run() throws IOException;
+  }
 
   private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
   private final ExecutorService pool =
@@ -46,12 +56,39 @@ final class StorageThreads implements AutoCloseable {
     refused = metrics.counter("lumen.origin.storage.slow");
   }
 
-  /** Throws status 503 if the work cannot begin, or does not end, in time. */
-  <T> T call(String show, Callable<T> work) throws IOException {
-    Semaphore turn = turns.computeIfAbsent(show, _ -> new Semaphore(FOR_ONE_SHOW));
+  /** For a whole request, which then reads with {@link #callHere} and so wakes no second thread. */
+  @Override
+  public void execute(Runnable request) {
     try {
-      if (turn.tryAcquire(WAIT_MS, TimeUnit.MILLISECONDS)) {
-        return start(turn, work).get(WAIT_MS, TimeUnit.MILLISECONDS);
+      pool.execute(request);
+    } catch (RejectedExecutionException full) {
+      Thread.startVirtualThread(request);
+    }
+  }
+
+  /** For a request that was given to {@link #execute}. Throws status 503 if it cannot begin. */
+  <T> T callHere(String show, Work<T> work) throws IOException {
+    Semaphore turn = turnsOf(show);
+    if (Thread.currentThread().isVirtual() || !take(turn)) {
+      throw refusal();
+    }
+    try {
+      return work.call();
+    } finally {
+      turn.release();
+    }
+  }
+
+  /** Throws status 503 if the work cannot begin, or does not end, in time. */
+  <T> T call(String show, Work<T> work) throws IOException {
+    return call(show, WAIT_MS, work);
+  }
+
+  private <T> T call(String show, int waitMs, Work<T> work) throws IOException {
+    Semaphore turn = turnsOf(show);
+    try {
+      if (take(turn)) {
+        return start(turn, work).get(waitMs, TimeUnit.MILLISECONDS);
       }
     } catch (TimeoutException | RejectedExecutionException e) {
       // Counted below.
@@ -65,11 +102,39 @@ final class StorageThreads implements AutoCloseable {
         case null, default -> throw new IOException(e);
       }
     }
-    refused.increment();
-    throw new HttpError(503, "this origin's storage does not answer");
+    throw refusal();
   }
 
-  private <T> Future<T> start(Semaphore turn, Callable<T> work) {
+  /** Like {@link #call}, for a write, which may have to wait for a disk's sync. */
+  void run(String show, Change change) throws IOException {
+    call(
+        show,
+        CHANGE_WAIT_MS,
+        () -> {
+          change.run();
+          return show;
+        });
+  }
+
+  private Semaphore turnsOf(String show) {
+    return turns.computeIfAbsent(show, _ -> new Semaphore(FOR_ONE_SHOW));
+  }
+
+  private static boolean take(Semaphore turn) throws InterruptedIOException {
+    try {
+      return turn.tryAcquire(WAIT_MS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private HttpError refusal() {
+    refused.increment();
+    return new HttpError(503, "this origin's storage does not answer");
+  }
+
+  private <T> Future<T> start(Semaphore turn, Work<T> work) {
     try {
       return pool.submit(
           () -> {

@@ -121,20 +121,13 @@ final class Unpublisher implements AutoCloseable {
 
   private void withdraw(Digest show, long serial, List<Digest> stored, Set<String> marked)
       throws IOException {
-    boolean isMarked = marked.contains(UnpublishMarks.name(show, serial));
-    if (stored.contains(show) || !isMarked) {
-      threads.call(
-          show.toString(),
-          () -> {
-            if (stored.contains(show) && !marks.isLaterThan(show, serial)) {
-              storage.withdraw(show);
-              erased.remove(show);
-            }
-            if (!isMarked) {
-              marks.leave(show, serial);
-            }
-            return show;
-          });
+    String id = show.toString();
+    if (stored.contains(show) && !threads.call(id, () -> marks.isLaterThan(show, serial))) {
+      threads.run(id, () -> storage.withdraw(show));
+      erased.remove(show);
+    }
+    if (!marked.contains(UnpublishMarks.name(show, serial))) {
+      threads.run(id, () -> marks.leave(show, serial));
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,7 +71,7 @@ class OddStorageTest {
     Path fifo = shows.resolve(stuck + "/manifest");
     Files.delete(fifo);
     assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
-    String path = "/v1/shows/" + stuck + "/0/1.pack";
+    String path = "/v1/shows/" + stuck + "/0/ranges?of=1:0:9";
     Files.delete(shows.resolve(stuck + "/0/1.pack"));
     Files.createLink(shows.resolve(stuck + "/0/1.pack"), fifo);
     try {
@@ -82,13 +83,10 @@ class OddStorageTest {
       assertThat(status(good)).isEqualTo(200);
       assertThat(origins.tickets("encore", List.of("ann"), null)).hasSize(1);
       assertThat(origins.shows()).hasSize(2);
-      assertThat(hung)
-          .allSatisfy(
-              answer ->
-                  assertThat(answer)
-                      .failsWithin(WAIT)
-                      .withThrowableThat()
-                      .withMessageContaining("storage does not answer"));
+      // The first 64 reads stay in the kernel, and the others are turned away.
+      await().atMost(WAIT).until(() -> hung.stream().filter(Future::isDone).count() >= 100 - 64);
+      assertThat(status(stuck)).isEqualTo(503);
+      assertThat(status(good)).isEqualTo(200);
     } finally {
       new RandomAccessFile(fifo.toFile(), "rw").close();
     }

@@ -5,11 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -20,6 +18,11 @@ import java.util.concurrent.TimeUnit;
 public final class BodyStream extends OutputStream {
   private static final int PIECE_BYTES = 256 << 10;
   private static final int STALL_TIMEOUT_S = 30;
+
+  /** Fills all of a buffer, and keeps no hold on it. */
+  public interface Filler {
+    void fill(ByteBuffer buffer) throws IOException;
+  }
 
   private final Channel channel;
   private ChannelFuture previous;
@@ -46,19 +49,14 @@ public final class BodyStream extends OutputStream {
     }
   }
 
-  public void send(FileChannel file, long start, long length) throws IOException {
-    for (long at = start; at < start + length; ) {
-      int wanted = (int) Math.min(PIECE_BYTES, start + length - at);
-      ByteBuf piece = channel.alloc().directBuffer(wanted);
-      try {
-        if (piece.writeBytes(file, at, wanted) < 0) {
-          throw new EOFException("the file became shorter");
-        }
-        at += piece.readableBytes();
-        send(piece.retain());
-      } finally {
-        piece.release();
-      }
+  /** Has the bytes put straight into the buffer that goes to the socket. */
+  public void send(int length, Filler filler) throws IOException {
+    ByteBuf piece = channel.alloc().directBuffer(length);
+    try {
+      filler.fill(piece.nioBuffer(0, length));
+      send(piece.writerIndex(length).retain());
+    } finally {
+      piece.release();
     }
   }
 

@@ -24,6 +24,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,12 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private static final int IDLE_TIMEOUT_S = 60;
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  private record Work(Callable<Response> response, Executor threads) {
+    Work(Response ready) {
+      this(() -> ready, Thread::startVirtualThread);
+    }
+  }
 
   private final Routes routes;
   private final Supplier<Membership> membership;
@@ -68,22 +75,22 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     Channel channel = context.channel();
-    Callable<Response> work = admit(channel, request);
+    Work work = admit(channel, request);
     boolean withBody = !request.method().equals(HttpMethod.HEAD);
     unanswered++;
     // A client that sends ahead of its answers waits in its own socket, not in our memory.
     channel.config().setAutoRead(unanswered < 2);
     lastAnswer =
         lastAnswer
-            .thenRunAsync(() -> answer(channel, work, withBody), Thread::startVirtualThread)
+            .thenRunAsync(() -> answer(channel, work.response, withBody), work.threads)
             .thenRunAsync(() -> channel.config().setAutoRead(--unanswered < 2), context.executor());
   }
 
-  private Callable<Response> admit(Channel channel, FullHttpRequest request) {
+  private Work admit(Channel channel, FullHttpRequest request) {
     if (request.decoderResult().isFailure()) {
-      return () ->
+      return new Work(
           Response.text(400, "the request is malformed or too long")
-              .withHeader("connection", "close");
+              .withHeader("connection", "close"));
     }
     try {
       QueryStringDecoder uri = new QueryStringDecoder(request.uri());
@@ -91,11 +98,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       Callers.authorize(route.access(), membership.get(), channel, request.headers());
       byte[] body = ByteBufUtil.getBytes(request.content());
       Request admitted = new Request(route.pathParts(), uri.parameters(), request.headers(), body);
-      return () -> route.handler().handle(admitted);
+      return new Work(() -> route.handler().handle(admitted), route.threads());
     } catch (IllegalArgumentException e) {
-      return () -> Response.text(400, "the request's path is badly encoded");
+      return new Work(Response.text(400, "the request's path is badly encoded"));
     } catch (HttpError e) {
-      return () -> refusal(e);
+      return new Work(refusal(e));
     }
   }
 

@@ -5,9 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -54,18 +51,6 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     ByteRange range = ByteRange.of(request, bytes.remaining());
     ByteBuffer part = bytes.slice(bytes.position() + (int) range.start(), (int) range.length());
     return ranged(range, out -> out.send(part));
-  }
-
-  /** A file that never changes, or the range of it that the request names. */
-  public static Response file(Request request, Path file) throws IOException {
-    ByteRange range = ByteRange.of(request, Files.size(file));
-    return ranged(
-        range,
-        out -> {
-          try (FileChannel channel = FileChannel.open(file)) {
-            out.send(channel, range.start(), range.length());
-          }
-        });
   }
 
   public Response withStatus(int other) {

@@ -7,20 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 
 /** Which handler answers which path, and for whom. In a path, {@code {name}} matches one part. */
 public final class Routes {
   /**
-   * Runs on its own virtual thread, and may block. A {@code BadInputException} becomes status 400,
-   * and an {@link HttpError} its own status.
+   * Runs on a thread of its own, as a rule a virtual one, and may block. A {@code
+   * BadInputException} becomes status 400, and an {@link HttpError} its own status.
    */
   public interface Handler {
     Response handle(Request request) throws Exception;
   }
 
-  record Match(Access access, Handler handler, Map<String, String> pathParts) {}
+  record Match(Access access, Handler handler, Executor threads, Map<String, String> pathParts) {}
 
-  private record Route(String method, List<String> parts, Access access, Handler handler) {
+  private record Route(
+      String method, List<String> parts, Access access, Handler handler, Executor threads) {
     Optional<Match> match(List<String> given) {
       if (given.size() != parts.size()) {
         return Optional.empty();
@@ -34,7 +36,7 @@ public final class Routes {
           return Optional.empty();
         }
       }
-      return Optional.of(new Match(access, handler, named));
+      return Optional.of(new Match(access, handler, threads, named));
     }
   }
 
@@ -42,6 +44,11 @@ public final class Routes {
 
   public Routes get(String path, Access access, Handler handler) {
     return add("GET", path, access, handler);
+  }
+
+  /** For a handler that may hang in the kernel, which would take a virtual thread's carrier. */
+  public Routes get(String path, Access access, Executor threads, Handler handler) {
+    return add("GET", path, access, handler, threads);
   }
 
   public Routes post(String path, Access access, Handler handler) {
@@ -73,7 +80,11 @@ public final class Routes {
   }
 
   private Routes add(String method, String path, Access access, Handler handler) {
-    routes.add(new Route(method, List.of(path.split("/", -1)), access, handler));
+    return add(method, path, access, handler, Thread::startVirtualThread);
+  }
+
+  private Routes add(String method, String path, Access access, Handler handler, Executor threads) {
+    routes.add(new Route(method, List.of(path.split("/", -1)), access, handler, threads));
     return this;
   }
 }

@@ -42,6 +42,9 @@ public final class SharedAccess implements AutoCloseable {
   private static final int STALL_MS = 1_500;
   private static final int SAVE_WAIT_S = 3;
 
+  /** A removal from a far bucket is a dozen requests in a row. */
+  private static final int REMOVAL_WAIT_S = 10;
+
   /** Long enough for the word to cross a fleet, and to span that site's restart. */
   private static final long OLD_SITE_MEMORY_MS = 300_000;
 
@@ -57,8 +60,8 @@ public final class SharedAccess implements AutoCloseable {
   /** Acts on the rules. */
   public interface Listener {
     /**
-     * Must not block, and may be called again with nothing new. The operator's command waits for
-     * the future.
+     * Must not block, and may be called again with nothing new. An unpublishing waits for the
+     * future.
      */
     CompletableFuture<?> carryOut();
   }
@@ -164,6 +167,12 @@ public final class SharedAccess implements AutoCloseable {
   @Override
   public void close() {
     asker.interrupt();
+    try {
+      // The network closes next, and would log a request that is made then.
+      asker.join(ROUND);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     caughtUp.complete(null);
     file.close();
   }
@@ -185,15 +194,19 @@ public final class SharedAccess implements AutoCloseable {
       throw new HttpError(507, "it holds at most " + AccessRules.MAX_ENTRIES + " revocations");
     }
     int ended = connections.applyAsInt(change);
-    await(merge(change), "it is in force, but not on this node's disk");
-    listeners.forEach(
-        listener -> await(listener.carryOut(), "it is in force, but not carried out"));
+    adopt(change);
+    List<? extends CompletableFuture<?>> work = listeners.stream().map(Listener::carryOut).toList();
+    await(file.save(), SAVE_WAIT_S, "it is in force, but not on this node's disk");
+    if (!change.shows().isEmpty()) {
+      work.forEach(
+          each -> await(each, REMOVAL_WAIT_S, "it is in force, but the show is still stored"));
+    }
     return Response.json(new Confirmation(rules().partOf(change), ended));
   }
 
-  private static void await(CompletableFuture<?> work, String otherwise) {
+  private static void await(CompletableFuture<?> work, int waitS, String otherwise) {
     try {
-      work.copy().orTimeout(SAVE_WAIT_S, TimeUnit.SECONDS).join();
+      work.copy().orTimeout(waitS, TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
       throw new HttpError(500, otherwise + ": " + e.getCause());
     }
@@ -224,7 +237,7 @@ public final class SharedAccess implements AutoCloseable {
         long startMs = nowMs();
         List<Thread> asks =
             AccessPartners.of(node.cluster(), node.membership().self(), round).stream()
-                .map(partner -> Thread.startVirtualThread(() -> ask(partner)))
+                .map(this::ask)
                 .toList();
         for (Thread ask : asks) {
           ask.join();
@@ -239,13 +252,17 @@ public final class SharedAccess implements AutoCloseable {
     }
   }
 
-  private void ask(String partner) {
-    String path =
-        NODE_PATH + "?have=" + current.tag + "&have=" + mergedTags.getOrDefault(partner, "");
+  /** Returns the thread that takes the answer. */
+  private Thread ask(String partner) {
+    String have = "?have=" + current.tag + "&have=" + mergedTags.getOrDefault(partner, "");
     long askedMs = nowMs();
+    CompletableFuture<byte[]> answer = node.client().get(partner, NODE_PATH + have, STALL_MS);
+    return Thread.startVirtualThread(() -> take(partner, answer, askedMs));
+  }
+
+  private void take(String partner, CompletableFuture<byte[]> answer, long askedMs) {
     try {
-      AccessState state =
-          Json.read(node.client().get(partner, path, STALL_MS).join(), AccessState.class);
+      AccessState state = Json.read(answer.join(), AccessState.class);
       state.clocks().forEach((origin, reading) -> clocks.hear(origin, reading, askedMs, nowMs()));
       clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
       if (state.oldSiteAgeMs() != null) {

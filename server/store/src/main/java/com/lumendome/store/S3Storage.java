@@ -5,10 +5,10 @@ import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.origin.ShowStorage;
 import com.lumendome.origin.UnpublishMarks;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -76,17 +76,15 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   @Override
-  public byte[] read(List<Span> spans) throws IOException {
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
+  public void read(List<Span> spans, ByteBuffer out) throws IOException {
     try {
       spans.stream()
           .filter(span -> span.length() > 0)
           .gather(Gatherers.mapConcurrent(SPANS_AT_ONCE, this::readUnchecked))
-          .forEach(all::writeBytes);
+          .forEach(out::put);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    return all.toByteArray();
   }
 
   @Override
