@@ -84,8 +84,15 @@ public final class Site implements PeerMachine {
     clearing = new Clearing(budget, ports.allocator(), cpu);
     dispatch = new Dispatch(budget, ports.log(), neighborhood, traces);
     standbys = new Standbys(config.id(), this::room);
+    long grantsFromUs = nowUs + config.seats().leaseUs();
     SteeringView view =
-        new SteeringView(roster, admission, budget, cpu, ports, () -> !draining && !cutOff);
+        new SteeringView(
+            roster,
+            admission,
+            budget,
+            cpu,
+            ports,
+            () -> !draining && !cutOff && budget.untilUs() > grantsFromUs);
     steering = new Steering(SteeringConfig.OFF, view, ports.peers(), config.incarnation());
     steering.neighbors(config.neighbors());
   }

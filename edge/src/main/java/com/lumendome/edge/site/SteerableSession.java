@@ -5,6 +5,7 @@ import com.lumendome.edge.steering.Steerable;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.MoveTo;
+import com.lumendome.protocol.SiteMessage.Standing;
 
 /** A session, as steering sees it. */
 record SteerableSession(Session session) implements Steerable {
@@ -47,8 +48,9 @@ record SteerableSession(Session session) implements Steerable {
 
   @Override
   public boolean mayMove(long nowUs) {
+    // Only a seat that is held can be handed over.
     // Until its base layer has begun, a player is still looking for a site.
-    return session.bid != null
+    return session.standing == Standing.SEATED
         && session.stream != null
         && session.stream.base.started()
         && (session.hello.can(Ability.STEER) || session.hello.can(Ability.INVITED))

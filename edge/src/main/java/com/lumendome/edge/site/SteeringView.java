@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 /**
  * A site, as steering sees it.
  *
- * @param inService false while it is draining or cut off
+ * @param inService false while it is draining or cut off, or too new to grant
  */
 record SteeringView(
     Roster roster,
