@@ -3,6 +3,7 @@ package com.lumendome.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.http.Access;
+import com.lumendome.node.http.HttpPool;
 import com.lumendome.node.http.NodeClient;
 import com.lumendome.node.http.Response;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** More requests at once than a client opens connections for. */
 class PipeliningTest {
   private static final int PATIENT_MS = 20_000;
-  private static final int MANY = 3 * NodeClient.MAX_CONNECTIONS;
+  private static final int MANY = 3 * HttpPool.USUAL_MOST;
 
   private final CompletableFuture<String> gate = new CompletableFuture<>();
   private TestCluster cluster;
@@ -56,7 +57,7 @@ class PipeliningTest {
       assertThat(answers.get(n).join()).asString().isEqualTo(n + "\n");
     }
     assertThat(server.metrics().get("lumen.cluster.connections").gauge().value())
-        .isLessThanOrEqualTo(NodeClient.MAX_CONNECTIONS);
+        .isLessThanOrEqualTo(HttpPool.USUAL_MOST);
   }
 
   @Test
@@ -68,6 +69,16 @@ class PipeliningTest {
                 .mapToObj(_ -> client.get("origin1", "/free", PATIENT_MS))
                 .toList())
         .allSatisfy(answer -> assertThat(answer.join()).asString().isEqualTo("free\n"));
+  }
+
+  @Test
+  void bulkRequestsDoNotPileUpOnOneConnectionWhileTheRestAreBusy() {
+    IntStream.range(0, MANY).forEach(n -> client.get("origin1", "/held/" + n, PATIENT_MS));
+    client.getBulk("origin1", "/held/bulk", PATIENT_MS);
+
+    assertThat(client.getBulk("origin1", "/free", PATIENT_MS).join())
+        .asString()
+        .isEqualTo("free\n");
   }
 
   @Test

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.node.http.NodeClient;
+import com.lumendome.node.http.HttpPool;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,9 +73,8 @@ final class ConnectionPool {
   Connection take(boolean bulk, long nowUs) {
     List<Connection> alike =
         rttUs == 0 ? List.of() : busy.stream().filter(other -> other.bulk == bulk).toList();
-    boolean full = idle.isEmpty() && busy.size() >= NodeClient.MAX_CONNECTIONS;
     Connection taken =
-        !alike.isEmpty() && (full || (bulk && alike.size() >= NodeClient.MAX_BULK_CONNECTIONS))
+        HttpPool.shares(bulk, alike.size(), busy.size(), idle.size())
             ? Collections.min(alike, Comparator.comparingInt(other -> other.requests))
             : Objects.requireNonNullElseGet(idle.pollFirst(), () -> new Connection(nowUs));
     taken.bulk = bulk;

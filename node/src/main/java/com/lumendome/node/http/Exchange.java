@@ -152,7 +152,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (status == 0 && !result.isDone()) {
+    if (status == 0 && !result.isDone() && !context.executor().isShuttingDown()) {
       unanswered.run();
     } else {
       hungUp();

@@ -14,7 +14,15 @@ import org.jspecify.annotations.Nullable;
  * pipelined: to a far node, hundreds of handshakes cost more than sharing does, and a connection
  * that is kept busy keeps its TCP window open.
  */
-final class HttpPool {
+public final class HttpPool {
+  /** The 120 sites of a fleet then stay within what an origin accepts. */
+  public static final int USUAL_MOST = 96;
+
+  private static final int MOST_BULK = 64;
+
+  /** Each kind of request may always have this many, or it could pile up on one. */
+  private static final int LEAST_OF_A_KIND = 32;
+
   /** One connection, from when it is dialed. */
   static final class Connection {
     final CompletableFuture<Channel> ready;
@@ -47,6 +55,12 @@ final class HttpPool {
     this.dialer = dialer;
   }
 
+  /** Whether a request joins one of the {@code alike} busy connections that carry its kind. */
+  public static boolean shares(boolean bulk, int alike, int busy, int idle) {
+    return (bulk && alike >= MOST_BULK)
+        || (idle == 0 && busy >= USUAL_MOST && alike >= LEAST_OF_A_KIND);
+  }
+
   /** Bulk requests share connections only with each other, and always leave some to the rest. */
   synchronized Lease take(boolean bulk) {
     Connection shortest = null;
@@ -58,8 +72,7 @@ final class HttpPool {
             shortest == null || connection.requests < shortest.requests ? connection : shortest;
       }
     }
-    boolean full = idle.isEmpty() && busy.size() >= NodeClient.MAX_CONNECTIONS;
-    if (shortest != null && (full || (bulk && alike >= NodeClient.MAX_BULK_CONNECTIONS))) {
+    if (shortest != null && shares(bulk, alike, busy.size(), idle.size())) {
       shortest.requests++;
       return new Lease(shortest, Use.SHARED);
     }

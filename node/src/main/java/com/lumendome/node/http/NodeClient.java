@@ -28,11 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * connection is sent again, so it must be safe to repeat.
  */
 public final class NodeClient {
-  /** To each node. The 120 sites of a fleet then stay within what an origin accepts. */
-  public static final int MAX_CONNECTIONS = 96;
-
-  public static final int MAX_BULK_CONNECTIONS = 64;
-
   /** Below the server's, so that it does not close a connection just as we use it again. */
   private static final int IDLE_TIMEOUT_S = 45;
 

@@ -92,7 +92,7 @@ final class CachedShow implements Library.Show {
 
   @Override
   public int maxLevel(int segment, long leadUs) {
-    int limit = levelLimit.level();
+    int limit = levelLimit.level(time.tickedAtMs() + (leadUs - expectLeadUs()) / 1_000);
     boolean hurried =
         Math.max(leadUs / 1_000, LEAST_LEAD_MS) < COLD_ROUND_TRIPS * remotes.roundTripMs();
     CachedSegment cached =

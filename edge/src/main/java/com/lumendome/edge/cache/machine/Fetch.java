@@ -20,6 +20,9 @@ final class Fetch<T> {
   /** Whether it asks if a show still exists, to which no copy is an answer. */
   boolean skipsCopies;
 
+  /** Whether a lower limit on levels makes it needless, as it does not for a crowd. */
+  boolean obeysLimit;
+
   /** A check that only the machine can make. */
   Predicate<Answer> right = _ -> true;
 
@@ -30,12 +33,16 @@ final class Fetch<T> {
 
   // The fetcher's account.
   final List<Remote> asked = new ArrayList<>(2);
+
+  /** Those of them that then said nothing at all, and so may never have had the request. */
+  final List<Remote> silent = new ArrayList<>(0);
+
+  final List<Remote> deniers = new ArrayList<>(0);
   long queuedAtMs;
   boolean started;
   boolean askedDisk;
   boolean awaitsDisk;
   int unanswered;
-  int denials;
   String lastFailure = "there is no source";
 
   /** Whom it asked last, or null for the disk. */
@@ -51,6 +58,12 @@ final class Fetch<T> {
     this.bytes = bytes;
     this.need = need;
     sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
+  }
+
+  boolean exceeds(int level) {
+    return obeysLimit
+        && wanted instanceof Wanted.Tiles tiles
+        && Pieces.level(tiles.which().numbers()[0]) > level;
   }
 
   void succeed(T value) {

@@ -1,7 +1,10 @@
 package com.lumendome.edge.cache.machine;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +17,16 @@ final class FetchLane {
   /** A viewer who has just come needs about this many fetches a second, in each layer. */
   private static final int FETCHES_A_VIEWER_SECOND = 4;
 
+  private static final int ANSWERS_REMEMBERED = 5;
+  private static final double AHEAD_SHARE = 0.75;
+
   /** In slow start, which is when the window matters. */
   private static final int ROUND_TRIPS_A_FETCH = 4;
 
   private static final int MAX_FETCHES = 4_096;
 
-  /** Answers are on the heap until they are checked. */
-  private static final long MAX_BYTES = 128 << 20;
+  /** Answers are on the heap from their first byte until they are checked. */
+  private static final long MAX_BYTES = 192 << 20;
 
   /** However late the answers are, this part of the least window stays open. */
   private static final int NARROWEST = 8;
@@ -36,6 +42,7 @@ final class FetchLane {
   private double maxFetches;
   private double maxBytes;
   private double width = 1;
+  private double lateShare;
   private int fetches;
   private long bytes;
   private long queuedBytes;
@@ -56,6 +63,12 @@ final class FetchLane {
     width = Math.min(1, width * WIDENING);
   }
 
+  /** Counts an answer. One that is late by itself has only met a lost packet. */
+  boolean areMostLate(boolean late) {
+    lateShare += ((late ? 1 : 0) - lateShare) / ANSWERS_REMEMBERED;
+    return lateShare > 0.5;
+  }
+
   /** Lets half as much be in flight as is now. */
   void narrow() {
     double used = Math.max(fetches / maxFetches, bytes / maxBytes);
@@ -73,9 +86,25 @@ final class FetchLane {
     return queue.add(fetch);
   }
 
+  int inFlight() {
+    return fetches;
+  }
+
   /** Queued and in flight. */
   long backlogBytes() {
     return queuedBytes + bytes;
+  }
+
+  /** Takes fetches out of the queue, and returns them. */
+  List<Fetch<?>> withdraw(Predicate<Fetch<?>> which) {
+    List<Fetch<?>> taken = Stream.concat(now.stream(), ahead.stream()).filter(which).toList();
+    for (Fetch<?> fetch : taken) {
+      now.remove(fetch);
+      ahead.remove(fetch);
+      fetch.started = true;
+      queuedBytes -= fetch.bytes;
+    }
+    return taken;
   }
 
   boolean hasUrgent() {
@@ -84,10 +113,10 @@ final class FetchLane {
 
   /**
    * The next fetch that may start, which counts as in flight until it has {@link #ended}. Reading
-   * ahead may use half of the window, so that a miss rarely has to queue.
+   * ahead leaves a part of the window, so that a miss rarely has to queue.
    */
   @Nullable Fetch<?> take() {
-    double share = now.isEmpty() ? width / 2 : width;
+    double share = now.isEmpty() ? width * AHEAD_SHARE : width;
     SequencedSet<Fetch<?>> queue = now.isEmpty() ? ahead : now;
     if (queue.isEmpty() || fetches >= maxFetches * share || bytes >= maxBytes * share) {
       return null;

@@ -29,9 +29,10 @@ final class Fetcher {
   /** A sharp tile that has queued this long may be past its time. If not, the site asks again. */
   private static final long SHARP_STALE_MS = 500;
 
-  /** How long a slow disk is waited for when it alone is left. The others are tried meanwhile. */
+  /** How long sources are asked again, while a slow disk or a lost request may yet answer. */
   private static final long LAST_HOPE_MS = 5_000;
 
+  private static final int QUIET_FETCHES = 32;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** From every remote source. Any thread may read it. */
@@ -92,16 +93,54 @@ final class Fetcher {
   void tick() {
     baseLane.tick(remotes.roundTripMs());
     sharpLane.tick(remotes.roundTripMs());
+    int level = levelLimit.level();
     levelLimit.tick(sharpLane.backlogBytes(), remotes.roundTripMs(), time.nowMs());
+    if (levelLimit.level() < level) {
+      sharpLane
+          .withdraw(fetch -> fetch.exceeds(levelLimit.level()))
+          .forEach(fetch -> drop(fetch, "its level cannot come in time"));
+    }
     for (Fetch<?> fetch : List.copyOf(running)) {
       Remote awaited = fetch.waitingOn;
+      if (awaited != null && isUrgent(fetch)) {
+        remotes.callIfSilent(awaited);
+      }
       if (time.nowMs() >= fetch.dueAtMs) {
         overdue(fetch, awaited);
-      } else if (awaited != null && awaited.isDown() && remotes.choose(fetch, false) != null) {
+      } else if (awaited != null
+          && seemsDead(awaited, fetch)
+          && remotes.choose(fetch, false) != null) {
         askNext(fetch);
+      } else if (awaited != null && deservesCopy(fetch)) {
+        Remote second = remotes.choose(fetch, false);
+        if (second != null && !second.neighbor) {
+          ask(fetch, second);
+        }
       }
     }
     startQueued();
+  }
+
+  private boolean seemsDead(Remote source, Fetch<?> fetch) {
+    long sinceMs = time.nowMs() - PATIENCE_MS - remotes.roundTripMs();
+    return source.isDown()
+        || (isUrgent(fetch)
+            && !source.neighbor
+            && fetch.askedAtMs < sinceMs
+            && source.isSilentSince(sinceMs));
+  }
+
+  /** From afar a viewer has no time for a second try, and a quiet site can afford two at once. */
+  private boolean deservesCopy(Fetch<?> fetch) {
+    return isUrgent(fetch)
+        && fetch.asked.size() == 1
+        && remotes.roundTripMs() > Remotes.NEAR_MS
+        && baseLane.inFlight() <= QUIET_FETCHES;
+  }
+
+  /** A viewer waits for its base layer. */
+  private static boolean isUrgent(Fetch<?> fetch) {
+    return fetch.need.now() && !fetch.sharp;
   }
 
   private void overdue(Fetch<?> fetch, @Nullable Remote late) {
@@ -147,6 +186,10 @@ final class Fetcher {
 
   /** Sources that are down come last. Until then they get a probe now and then. */
   private void askNext(Fetch<?> fetch) {
+    Remote awaited = fetch.waitingOn;
+    if (awaited != null && fetch.unanswered > 0 && awaited.isSilentSince(fetch.askedAtMs)) {
+      fetch.silent.add(awaited);
+    }
     Remote next = remotes.choose(fetch, false);
     if (suitsDisk(fetch, next)) {
       askDisk(fetch);
@@ -181,12 +224,15 @@ final class Fetcher {
   private void runOut(Fetch<?> fetch) {
     fetch.waitingOn = null;
     fetch.dueAtMs = NEVER;
+    boolean hopes = time.nowMs() - fetch.queuedAtMs < LAST_HOPE_MS;
     if (fetch.unanswered > 0) {
-      return;
-    }
-    if (fetch.awaitsDisk && time.nowMs() - fetch.queuedAtMs < LAST_HOPE_MS) {
+      // A cut that has healed must not cost a viewer the timeouts of all that it swallowed.
+      if (hopes && isUrgent(fetch) && fetch.need.ours() && fetch.asked.removeAll(fetch.silent)) {
+        fetch.silent.clear();
+        fetch.dueAtMs = time.nowMs() + 1;
+      }
+    } else if (hopes && fetch.awaitsDisk) {
       fetch.asked.clear();
-      fetch.denials = 0;
       fetch.dueAtMs = time.nowMs() + PATIENCE_MS;
     } else {
       time.after(0, () -> end(fetch, verdict(fetch)));
@@ -201,7 +247,7 @@ final class Fetcher {
 
   private long patienceMs(Fetch<?> fetch) {
     if (fetch.waitingOn == null) {
-      return fetch.need.now() && !fetch.sharp ? BASE_DISK_PATIENCE_MS : disk.patienceMs();
+      return isUrgent(fetch) ? BASE_DISK_PATIENCE_MS : disk.patienceMs();
     }
     return sourcePatienceMs() * (fetch.need.now() ? 1 : AHEAD_PATIENCE);
   }
@@ -256,7 +302,9 @@ final class Fetcher {
       return;
     }
     fetch.lastFailure = remote.name + ": " + failed.cause();
-    fetch.denials += failed.reason() == Reason.MISSING && !remote.neighbor ? 1 : 0;
+    if (failed.reason() == Reason.MISSING && !remote.neighbor && !fetch.deniers.contains(remote)) {
+      fetch.deniers.add(remote);
+    }
     if (failed.reason() == Reason.MISSING || failed.reason() == Reason.REFUSED) {
       remote.answered(0, askedAtMs, nowMs);
     } else {
@@ -265,12 +313,13 @@ final class Fetcher {
   }
 
   /**
-   * A late answer means a queue, on the path or at the source, and sharp tiles are what fills it.
+   * Late answers mean a queue, on the path or at the source, and sharp tiles are what fills it.
    * Only what was asked for since the lane last narrowed can show that it is still too wide.
    */
   private void makeWayIfLate(Fetch<?> fetch, long askedAtMs) {
     long allowedMs = (sourcePatienceMs() - PATIENCE_MS / 2) * (fetch.sharp ? 2 : 1);
-    if (time.nowMs() - askedAtMs > allowedMs && askedAtMs >= narrowedAtMs) {
+    boolean late = time.nowMs() - askedAtMs > allowedMs;
+    if (laneOf(fetch).areMostLate(late) && late && askedAtMs >= narrowedAtMs) {
       narrowedAtMs = time.nowMs();
       sharpLane.narrow();
     }
@@ -292,7 +341,7 @@ final class Fetcher {
   }
 
   private boolean isDenied(Fetch<?> fetch) {
-    return fetch.denials > 0 && fetch.denials >= remotes.holders();
+    return !fetch.deniers.isEmpty() && fetch.deniers.size() >= remotes.holders();
   }
 
   private Failed verdict(Fetch<?> fetch) {

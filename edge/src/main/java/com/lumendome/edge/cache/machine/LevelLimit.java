@@ -20,13 +20,13 @@ final class LevelLimit {
   /** About how long a lower limit takes to show in the backlog. */
   private static final long FALL_EVERY_MS = 500;
 
-  private static final long RISE_EVERY_MS = 1_000;
+  private static final long RISE_EVERY_MS = 2_000;
 
   /** A level more would double the backlog. */
   private static final double RISE_BELOW = 0.5;
 
   /** A sudden backlog, as at a cold start, takes it no lower. Only one that lasts does. */
-  private static final int LOWEST_AT_ONCE = 2;
+  private static final int LOWEST_AT_ONCE = 3;
 
   private static final long LASTING_MS = 4_000;
 
@@ -34,12 +34,21 @@ final class LevelLimit {
   private double bytesPerSecond;
   private long arrivedBytes;
   private long tickedAtMs;
+  private volatile long roseAtMs;
   private long changedAtMs;
   private long keptUpAtMs;
 
   /** Any thread may ask. */
   int level() {
     return level;
+  }
+
+  /**
+   * For a segment whose tiles are first asked for at this time. A rise is only for those that come
+   * after it, or every viewer would want all that it has fetched again, at once.
+   */
+  int level(long askedAtMs) {
+    return askedAtMs < roseAtMs ? level - 1 : level;
   }
 
   void arrived(long bytes) {
@@ -64,6 +73,7 @@ final class LevelLimit {
       next = Math.max(lowest, Math.min(next, Grid.TOP_LEVEL - 1 - Math.getExponent(load)));
     }
     if (next != level && next <= Grid.TOP_LEVEL) {
+      roseAtMs = next > level ? nowMs : 0;
       level = next;
       changedAtMs = nowMs;
     }

@@ -17,8 +17,6 @@ final class PieceLoader {
   /** From afar, each doubling costs a round trip of slow start, and fetches go side by side. */
   private static final int FAR_BATCH_BYTES = 128 * 1024;
 
-  private static final long FAR_MS = 30;
-
   /** Their ranges must fit in a URL. */
   private static final int MAX_BATCH_PIECES = 128;
 
@@ -62,6 +60,7 @@ final class PieceLoader {
       if (fetch == null) {
         gathering.take(new Pieces(piece), List.of(tools.memory().copy(segment, piece)));
       } else if (awaited.add(fetch) && fetch.wanted instanceof Wanted.Tiles batch) {
+        fetch.obeysLimit = false;
         fetch.waiters.add(
             new Waiter<>(pieces -> gathering.take(batch.which(), pieces), gathering::fail));
       }
@@ -115,7 +114,8 @@ final class PieceLoader {
   }
 
   private void fetchInBatches(CachedSegment segment, List<Integer> pieces, Need need) {
-    int batchBytes = tools.remotes().roundTripMs() > FAR_MS ? FAR_BATCH_BYTES : BATCH_BYTES;
+    int batchBytes =
+        tools.remotes().roundTripMs() > Remotes.NEAR_MS ? FAR_BATCH_BYTES : BATCH_BYTES;
     for (int from = 0, until = 0; from < pieces.size(); from = until) {
       int bytes = 0;
       while (until < pieces.size() && until - from < MAX_BATCH_PIECES && bytes < batchBytes) {
@@ -132,6 +132,7 @@ final class PieceLoader {
     for (int piece : which.numbers()) {
       segment.running.put(piece, fetch);
     }
+    fetch.obeysLimit = !segment.whole;
     fetch.ended = answer -> ended(segment, which, fetch, answer);
     tools.fetcher().submit(fetch);
   }

@@ -29,7 +29,11 @@ final class ReadAhead {
   /** A crowd's first viewer is a segment ahead of its last, and bids for two more. */
   private static final int CROWD_SEGMENTS = 4;
 
-  private static final long CROWD_WINDOW_MS = 4_000;
+  /** A showing's viewers pass a segment together. On demand, as many take several seconds. */
+  private static final long CROWD_WINDOW_MS = 2_000;
+
+  /** A few viewers with large shares are a crowd even on demand. */
+  private static final long SMALL_CROWD_WINDOW_MS = 4_000;
 
   /** A base layer that was read ahead and then evicted is not read ahead again within this time. */
   private static final long REREAD_MS = 2_000L * BASE_SEGMENTS;
@@ -104,10 +108,14 @@ final class ReadAhead {
 
   private void readForCrowd(int from) {
     int count = arrivals.merge(from, 1, Integer::sum);
+    int crowd = crowd(show.catalog().manifest().byteScale());
     if (count == 1) {
-      tools.time().after(CROWD_WINDOW_MS, () -> arrivals.remove(from));
+      tools
+          .time()
+          .after(
+              crowd < CROWD ? SMALL_CROWD_WINDOW_MS : CROWD_WINDOW_MS, () -> arrivals.remove(from));
     }
-    if (count < crowd(show.catalog().manifest().byteScale())) {
+    if (count < crowd) {
       return;
     }
     arrivals.put(from, Integer.MIN_VALUE);

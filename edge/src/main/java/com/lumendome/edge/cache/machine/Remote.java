@@ -28,6 +28,7 @@ final class Remote {
   private volatile boolean unreachable;
 
   private long heardAtMs;
+  private long pongAtMs;
   private long probedAtMs;
   private long periodEndsAtMs;
   private long leastMs = UNKNOWN;
@@ -76,7 +77,13 @@ final class Remote {
     if (unreachable) {
       recover();
     }
+    pongAtMs = nowMs;
     measure(askedAtMs, nowMs);
+  }
+
+  /** Whether it has answered neither a fetch nor a ping. */
+  boolean isSilentSince(long atMs) {
+    return Math.max(heardAtMs, pongAtMs) < atMs;
   }
 
   boolean heardSince(long atMs) {

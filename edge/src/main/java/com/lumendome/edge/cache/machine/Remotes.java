@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The sources in their order, and the pings that measure them and keep connections to them open.
  */
 final class Remotes {
+  /** A source that is no farther needs none of what is done against distance. */
+  static final long NEAR_MS = 30;
+
   private static final long PING_EVERY_MS = 1_000;
 
   /** Well within the time after which either end closes an idle connection. */
@@ -19,7 +22,7 @@ final class Remotes {
   /** A new connection costs two round trips, so a far source gets more that are kept open. */
   private static final double CONNECTIONS_A_VIEWER_SECOND = 2;
 
-  private static final int LEAST_CONNECTIONS = 2;
+  private static final int LEAST_CONNECTIONS = 4;
 
   /** A node's client opens no more. */
   private static final int MOST_CONNECTIONS = 96;
@@ -89,6 +92,13 @@ final class Remotes {
       // The first ping pays for a handshake, and the second shows the round trip.
       boolean warm = pings++ % WARM_EVERY_PINGS == 2;
       holders.forEach(remote -> ping(remote, warm && !remote.isDown() ? connections() : 1));
+    }
+  }
+
+  /** A far source that is alive then shows it in one round trip, where a fetch may take six. */
+  void callIfSilent(Remote remote) {
+    if (roundTripMs > NEAR_MS && !remote.neighbor && remote.isSilentSince(time.nowMs() - NEAR_MS)) {
+      ping(remote, 1);
     }
   }
 

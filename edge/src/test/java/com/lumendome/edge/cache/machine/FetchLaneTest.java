@@ -23,13 +23,13 @@ class FetchLaneTest {
   }
 
   @Test
-  void readingAheadLeavesHalfOfTheWindow() {
+  void readingAheadLeavesAQuarterOfTheWindow() {
     IntStream.range(0, 20).forEach(_ -> add(Need.AHEAD, 1));
-    assertThat(takeAll()).hasSize(8);
+    assertThat(takeAll()).hasSize(12);
 
     IntStream.range(0, 20).forEach(_ -> add(Need.NOW, 1));
 
-    assertThat(takeAll()).hasSize(8);
+    assertThat(takeAll()).hasSize(4);
   }
 
   @Test

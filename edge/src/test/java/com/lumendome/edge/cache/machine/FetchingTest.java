@@ -9,6 +9,7 @@ import com.lumendome.media.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,19 @@ class FetchingTest {
     rig.origin1.asked.clear();
     rig.soon(() -> show.base(60));
     assertThat(rig.origin1.asked).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aShortCutCostsNoTimeout() {
+    Show show = rig.open();
+    List<CacheRig.Far> all = List.of(rig.origin1, rig.origin2, rig.neighbor);
+    all.forEach(source -> source.dead = true);
+    show.base(10);
+    rig.pass(600);
+
+    all.forEach(source -> source.dead = false);
+
+    assertThat(rig.waitMs(() -> show.base(10))).isLessThan(2 * Fetcher.PATIENCE_MS);
   }
 
   @Test
@@ -176,6 +190,35 @@ class FetchingTest {
   }
 
   @Test
+  void aFarOriginThatFallsSilentIsNotGivenAllTheRoundTripsOfAFetch() {
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.pass(3_200);
+    Show show = rig.open();
+
+    rig.origin1.dead = true;
+    IntStream.range(0, 100).forEach(show::base);
+
+    assertThat(
+            rig.waitMs(
+                () ->
+                    Stream.of(show.base(10), show.base(51)).allMatch(Objects::nonNull)
+                        ? show
+                        : null))
+        .isBetween(Fetcher.PATIENCE_MS + 2 * 150, Fetcher.PATIENCE_MS + 3 * 150);
+  }
+
+  @Test
+  void aQuietSiteAsksTwoFarOriginsAtOnceForAViewerWhoWaits() {
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.pass(3_200);
+    Show show = rig.open();
+
+    rig.origin1.dead = true;
+
+    assertThat(List.of(10, 51)).allMatch(segment -> rig.waitMs(() -> show.base(segment)) < 180);
+  }
+
+  @Test
   void anIndexThatCameBeforeItsCatalogIsStillHeldAgainstIt() {
     rig.origin1.answers = FetchingTest::nextSegmentInstead;
     rig.origin2.answers = rig.origin1.answers;
@@ -202,7 +245,7 @@ class FetchingTest {
   }
 
   @Test
-  void aLateAnswerNarrowsTheSharpLane() {
+  void lateAnswersNarrowTheSharpLane() {
     Show show = rig.open();
     IntStream.range(0, 50).forEach(segment -> rig.soon(() -> show.index(segment)));
     rig.bothOrigins(origin -> origin.delayMs = 150);
