@@ -13,6 +13,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The port that viewers connect to, and its threads. */
 final class ViewerPort implements AutoCloseable {
+  private static final int TCP_ESTABLISHED = 1;
+
   private final EventLoopGroup handshaking;
   private final EventLoopGroup serving;
   private final Channel listener;
@@ -75,6 +78,12 @@ final class ViewerPort implements AutoCloseable {
   }
 
   private static void greet(Channel channel, @Nullable SslContext tls, Handshake.Shared shared) {
+    // In a storm, signing for those who gave up while they queued would keep the queue long.
+    if (((EpollSocketChannel) channel).tcpInfo().state() != TCP_ESTABLISHED) {
+      shared.meters().count(ViewerMeters.Cut.GAVE_UP);
+      channel.close();
+      return;
+    }
     shared.doorway().arrive(channel);
     if (tls != null) {
       SslHandler handler = tls.newHandler(channel.alloc());

@@ -199,6 +199,16 @@ class ViewerPortTest {
   }
 
   @Test
+  void noHandshakeIsBegunForAViewerThatGaveUpWhileItQueued() throws Exception {
+    connect("slow");
+    slowCheckStarted.get(20, SECONDS);
+    socket().close();
+    slowCheckEnds.complete(null);
+
+    await().until(() -> cuts("gave_up") == 1);
+  }
+
+  @Test
   void silentConnectionsMakeWayForAViewer() throws Exception {
     try (Socket oldest = socket();
         Socket second = socket()) {
