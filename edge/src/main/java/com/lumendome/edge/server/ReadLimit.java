@@ -20,10 +20,11 @@ final class ReadLimit extends ChannelDuplexHandler {
   static final int SOCKET_BYTES = 64 * 1024;
 
   /**
-   * One TLS record a turn, so that a thread soon comes round to its other viewers and its writes.
+   * One message's worth a turn, so that a thread soon comes round to its other viewers and its
+   * writes.
    */
   static final RecvByteBufAllocator SHORT_READS =
-      new AdaptiveRecvByteBufAllocator(64, 2_048, 16 * 1024).maxMessagesPerRead(1);
+      new AdaptiveRecvByteBufAllocator(64, 2_048, 4_096).maxMessagesPerRead(1);
 
   /** A system call, and perhaps a pong, cost about as much as this many bytes do. */
   private static final int BYTES_A_READ = 512;

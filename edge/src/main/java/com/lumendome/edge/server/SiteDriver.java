@@ -43,6 +43,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
   private final Timings tickGaps = new Timings();
   private final Timer clearingTimer;
   private final Counter droppedMessages;
+  private final UploadTurns uploads;
   private final SiteLog record;
   private final Site site;
   private int visitors;
@@ -56,6 +57,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     this.record = record;
     clearingTimer = meters.timer("lumen.site.clearing");
     droppedMessages = meters.counter("lumen.edge.dropped.messages");
+    uploads = new UploadTurns(droppedMessages::increment);
     site = sites.apply(this);
   }
 
@@ -107,6 +109,7 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     polled.clear();
     // Only now, so that nothing is handed a time from before it arrived.
     long nowUs = nowUs();
+    uploads.tick(nowUs);
     for (LongConsumer event : taken) {
       event.accept(nowUs);
     }
@@ -176,13 +179,22 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
       post(
           _ -> {
             visitors--;
+            uploads.forget(this);
             site.closed(session());
           });
     }
 
     private LongConsumer collect() {
       List<ViewerMessage> messages = mailbox.take();
-      return nowUs -> messages.forEach(message -> site.receive(session(), message, nowUs));
+      return nowUs -> messages.forEach(message -> hand(message, nowUs));
+    }
+
+    private void hand(ViewerMessage message, long nowUs) {
+      if (message instanceof ViewerMessage.Upload) {
+        uploads.add(this, turnUs -> site.receive(session(), message, turnUs), nowUs);
+      } else {
+        site.receive(session(), message, nowUs);
+      }
     }
 
     private Session session() {
