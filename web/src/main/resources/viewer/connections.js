@@ -45,6 +45,11 @@ export class Connections {
     return this.standby?.state === 'standby' ? this.standby : undefined;
   }
 
+  /** Whether the site will end the playing connection for this attempt's sake, or has done so. @param {Connection} attempt */
+  displaces({ address, hello }) {
+    return this.playing?.address === address && this.playing.hello.counter < hello.counter;
+  }
+
   /** A site too old to stand by takes any dial for a plain one. @param {string} address @param {number} need @param {boolean} asStandby */
   dial(address, need, asStandby) {
     this.attempts.push(this.#opener.dial(address, this.#hello(address, need, asStandby ? ['standby'] : [])));

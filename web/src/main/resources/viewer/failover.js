@@ -91,7 +91,7 @@ export class Failover {
     }
     connection.state = 'authenticated';
     this.#search.welcomed(nowMs);
-    if (!playing && attempts[0] === connection) this.#play(connection, nowMs);
+    if (this.#connections.displaces(connection) || (!playing && attempts[0] === connection)) this.#play(connection, nowMs);
   }
 
   /** The connection has brought base layer, or the player can use none. @param {Connection} connection @param {number} nowMs */

@@ -8,7 +8,7 @@ import { RetryTimer } from './sites.js';
 // All from "Failing over" in docs/protocol.md.
 export const LOW_BUFFER_MS = 2000;
 export const STALL_NEAR_MS = 1300;
-export const SILENCE_MS = 350;
+const SILENCE_MS = 350;
 const STARVED_MS = 700;
 const CUT_OFF_MS = 800;
 const MOST_BLAME_MS = 1500;

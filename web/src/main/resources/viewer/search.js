@@ -1,5 +1,5 @@
 import { Need } from './encode.js';
-import { LOW_BUFFER_MS, SILENCE_MS, STALL_NEAR_MS } from './policy.js';
+import { LOW_BUFFER_MS, STALL_NEAR_MS } from './policy.js';
 import { between } from './sites.js';
 
 /** @import { Connection } from './connection.js' */
@@ -13,7 +13,7 @@ const DELIVERY_MS = 400;
 const CHOOSY_MS = 900;
 const [ATTEMPT_MS, OLDEST_ATTEMPT_MS] = [2500, 10_000];
 const [LEAST_WAIT_MS, MOST_WAIT_MS] = [100, 800];
-const STUCK_MS = 10_000;
+const [BROKEN_MS, STUCK_MS] = [2500, 10_000];
 const FAST_LINK = 6;
 const DIAL_BUDGET = 3;
 const DIAL_REGAINED_MS = 3000;
@@ -67,7 +67,7 @@ export class SiteSearch {
     const slowLink = playing?.meter.rate && playing.meter.rate < FAST_LINK * playing.segmentBytes;
     if (this.#leftOver && (safe || slowLink || this.#connections.attempts.length === 0)) {
       // One that only asks for news goes on, or a site that flaps would never be found out.
-      this.#callOff(attempt => !attempt.asStandby, nowMs);
+      this.#callOff(attempt => !attempt.asStandby && !this.#connections.displaces(attempt), nowMs);
       this.#leftOver = false;
     }
     if (motive !== 'none') {
@@ -184,7 +184,7 @@ export class SiteSearch {
     if (this.#motive === 'no-sharp-tiles') return book.withRoom(elsewhere, nowMs);
     if (this.#motive === 'drained') return book.best(elsewhere.filter(address => !book.isSuspect(address, nowMs)), nowMs);
     // A site that speaks is merely slow, as a rule, and a handshake would only slow it further.
-    const broken = !playing || nowMs - playing.heardAtMs >= SILENCE_MS || nowMs - playing.fedAtMs >= STUCK_MS;
+    const broken = !playing || nowMs - playing.heardAtMs >= BROKEN_MS || nowMs - playing.fedAtMs >= STUCK_MS;
     return book.best(elsewhere.length === 0 && this.rounds > 0 && broken ? untried : elsewhere, nowMs);
   }
 

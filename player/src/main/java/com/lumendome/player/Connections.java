@@ -62,6 +62,13 @@ final class Connections {
     return attempts;
   }
 
+  /** Whether the site will end the playing connection for this attempt's sake, or has done so. */
+  boolean displaces(SiteConnection attempt) {
+    return playing != null
+        && playing.address.equals(attempt.address)
+        && playing.hello.counter() < attempt.hello.counter();
+  }
+
   Counters counters() {
     return counters;
   }

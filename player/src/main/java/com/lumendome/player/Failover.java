@@ -136,7 +136,8 @@ final class Failover {
     }
     connections.welcomed(connection);
     search.welcomed(nowUs);
-    return connections.playing() == null && connections.attempts().getFirst().equals(connection);
+    return connections.displaces(connection)
+        || (connections.playing() == null && connections.attempts().getFirst().equals(connection));
   }
 
   /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MovePolicy {
   /** Nearly two of a site's beats, and as long as its neighbors take to miss it. */
-  static final long SILENCE_US = 350_000;
+  private static final long SILENCE_US = 350_000;
 
   static final long STARVED_US = 700_000;
 

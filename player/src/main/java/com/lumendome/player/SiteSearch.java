@@ -49,6 +49,9 @@ final class SiteSearch {
   /** The oldest attempt is kept for this long, so that even a very slow handshake can finish. */
   private static final long OLDEST_ATTEMPT_US = 10_000_000;
 
+  /** Sooner, TCP recovers faster than a new connection to the same site would get going. */
+  private static final long BROKEN_US = 2_500_000;
+
   /** A site that speaks is merely slow until then, and a handshake would only slow it further. */
   private static final long STUCK_US = 10_000_000;
 
@@ -111,7 +114,7 @@ final class SiteSearch {
     }
     if (leftOver && (safe || connections.attempts().isEmpty() || isLinkSlow())) {
       // One that only asks for news goes on, or a site that flaps would never be found out.
-      callOff(attempt -> !attempt.asksToStandBy(), nowUs);
+      callOff(attempt -> !attempt.asksToStandBy() && !connections.displaces(attempt), nowUs);
       leftOver = false;
     }
     if (motive == Motive.NONE || (motive == Motive.IN_DOUBT && policy.linkWorks())) {
@@ -310,7 +313,7 @@ final class SiteSearch {
     // That site always admits it, so the others are first asked as a last resort.
     boolean broken =
         playing == null
-            || nowUs - playing.heardAtUs >= MovePolicy.SILENCE_US
+            || nowUs - playing.heardAtUs >= BROKEN_US
             || nowUs - playing.fedAtUs >= STUCK_US;
     return choice == null && passes > 0 && broken ? book.any(untried, random, nowUs) : choice;
   }

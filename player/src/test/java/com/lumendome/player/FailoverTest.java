@@ -229,6 +229,22 @@ class FailoverTest {
   }
 
   @Test
+  void theOnlySiteIsDialedAnewAfterALongSilenceAndThatDialIsNeverCalledOff() {
+    PlayerRig alone = playing(1);
+    Socket old = alone.last();
+    alone.runTo(10_000);
+    old.beating = false;
+    alone.runTo(12_490);
+    assertThat(alone.sockets).hasSize(1);
+    alone.runTo(13_300);
+    old.base(10, 20).beating = true;
+    alone.runTo(13_400);
+    alone.last().welcome();
+
+    assertThat(alone.sockets).extracting(it -> it.open).containsExactly(false, true);
+  }
+
+  @Test
   void aSlowSiteIsNotBurdenedWithHandshakes() {
     PlayerRig alone = playing(1);
     alone.runTo(19_900);
@@ -290,7 +306,7 @@ class FailoverTest {
         new SiteMessage.Neighbors(
             Stream.of("a", "b", "c", "d").map(site -> new Neighbor(site, 9)).toList()));
     home.beating = false;
-    rig.runTo(6_000);
+    rig.runTo(6_400);
     assertThat(rig.sockets)
         .extracting(it -> it.address)
         .hasSize(1 + 6)
