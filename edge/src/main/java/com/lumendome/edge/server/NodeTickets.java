@@ -3,6 +3,7 @@ package com.lumendome.edge.server;
 import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
@@ -39,7 +40,13 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
 
   @Override
   public Holder check(String text) {
+    access.caughtUpRules();
+    // Before the judge takes its copy of the rules, which is then at least as new.
+    boolean informed = access.isInformed();
     Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
+    if (!informed) {
+      throw new Denial(Denial.Kind.SITE, "this site has heard no other node since it started");
+    }
     access.learnFrom(admitted.ticket());
     return new Holder(
         admitted.ticket().viewer(),

@@ -96,7 +96,7 @@ class AccessTest {
     assertRefused("s2", ticket, Reason.BAD_TICKET, "expired");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
     stop("s1", "s2");
-    start("s2");
+    start("registrar1", "s2");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
   }
 
@@ -114,8 +114,11 @@ class AccessTest {
     assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
     revoke("ann", 5); // from a machine whose clock is behind
 
-    stop("origin1", "s1");
+    stop("origin1", "s1", "registrar1");
     start("s2");
+    assertThat(next(Goodbye.class, connect("s2", between)).cause()).contains("heard no other node");
+    start("registrar1");
+    await().atMost(WAIT).until(() -> answer("s2", between) instanceof Goodbye);
     assertRefused("s2", between, Reason.BAD_TICKET, "revoked");
     stop("registrar1");
     Folders.delete(folder.resolve("data/origin1"));

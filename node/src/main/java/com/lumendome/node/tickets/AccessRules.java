@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import java.text.Normalizer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -68,9 +69,12 @@ public record AccessRules(
     shows.keySet().forEach(Digest::parse);
   }
 
-  /** The rules are kept for good, on many disks, so they hold no viewer's name. */
+  /**
+   * The rules are kept for good, on many disks, so they hold no viewer's name. Names that differ
+   * only in how Unicode composes them look the same to the operator, and so share a key.
+   */
   public static String viewerKey(String viewer) {
-    return Digest.of(viewer.getBytes(UTF_8)).toString();
+    return Digest.of(Normalizer.normalize(viewer, Normalizer.Form.NFC).getBytes(UTF_8)).toString();
   }
 
   public static AccessRules ofViewer(String viewer, long serial) {

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rules absent if the asker has those of this tag
  * @param oldSiteAgeMs how long ago anybody met a site that takes no passes, if anybody has
+ * @param informed false for a site that has only its own disk to go by
  */
 public record AccessState(
     String tag,
     @Nullable AccessRules rules,
     Map<String, Reading> clocks,
-    @Nullable Long oldSiteAgeMs) {
+    @Nullable Long oldSiteAgeMs,
+    boolean informed) {
   /** The earliest of the origins' times. */
   public Optional<Instant> slowestClock() {
     return clocks.values().stream()

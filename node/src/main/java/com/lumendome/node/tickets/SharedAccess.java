@@ -39,6 +39,7 @@ public final class SharedAccess implements AutoCloseable {
   /** Four hops fit in the 10 s that a revocation may take. */
   private static final Duration ROUND = Duration.ofSeconds(2);
 
+  private static final Duration ROUND_UNTIL_INFORMED = Duration.ofMillis(200);
   private static final int STALL_MS = 1_500;
   private static final int SAVE_WAIT_S = 3;
 
@@ -78,6 +79,7 @@ public final class SharedAccess implements AutoCloseable {
   private final Counter unanswered;
   private final Thread asker = Thread.ofVirtual().name("access").unstarted(this::keepAsking);
   private volatile ToIntFunction<AccessRules> connections = _ -> 0;
+  private volatile boolean heard;
   private volatile Tagged current = new Tagged(AccessRules.NONE, AccessRules.NONE.tag());
 
   private SharedAccess(Node node) {
@@ -119,6 +121,14 @@ public final class SharedAccess implements AutoCloseable {
   public AccessRules caughtUpRules() {
     caughtUp.join();
     return rules();
+  }
+
+  /**
+   * False for a site that, since it started, has heard no origin, no registrar, and no site that
+   * has. Its disk may be old.
+   */
+  public boolean isInformed() {
+    return heard || !hasRole(node.id(), Role.EDGE);
   }
 
   /** Takes effect at once. The future tells whether it is on this node's disk. */
@@ -221,7 +231,8 @@ public final class SharedAccess implements AutoCloseable {
   private Response state(String tag, @Nullable AccessRules rules) {
     hearOwnClock();
     Long oldSiteAgeMs = hasOldSite() ? nowMs() - oldSiteAtMs.get() : null;
-    return Response.json(new AccessState(tag, rules, clocks.readings(nowMs()), oldSiteAgeMs));
+    return Response.json(
+        new AccessState(tag, rules, clocks.readings(nowMs()), oldSiteAgeMs, isInformed()));
   }
 
   private void hearOwnClock() {
@@ -236,7 +247,8 @@ public final class SharedAccess implements AutoCloseable {
       for (long round = 0; ; round++) {
         long startMs = nowMs();
         List<Thread> asks =
-            AccessPartners.of(node.cluster(), node.membership().self(), round).stream()
+            AccessPartners.of(node.cluster(), node.membership().self(), isInformed() ? round : 0)
+                .stream()
                 .map(this::ask)
                 .toList();
         for (Thread ask : asks) {
@@ -245,7 +257,8 @@ public final class SharedAccess implements AutoCloseable {
         caughtUp.complete(null);
         // Puts the file back if its folder has been emptied, or could not be written before.
         file.save();
-        Thread.sleep(Math.max(0, ROUND.toMillis() - (nowMs() - startMs)));
+        Duration period = isInformed() ? ROUND : ROUND_UNTIL_INFORMED;
+        Thread.sleep(Math.max(0, period.toMillis() - (nowMs() - startMs)));
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
@@ -272,12 +285,17 @@ public final class SharedAccess implements AutoCloseable {
         merge(state.rules());
       }
       mergedTags.put(partner, state.tag());
+      if (state.informed()) {
+        heard = true;
+      }
     } catch (RuntimeException e) {
       unanswered.increment();
-      if (hasRole(partner, Role.EDGE)
-          && e.getCause() instanceof HttpError error
-          && error.status() == 404) {
-        oldSiteAtMs.accumulateAndGet(askedMs, Math::max);
+      if (e.getCause() instanceof HttpError error && error.status() == 404) {
+        // A node of version 0.2 has no rules to tell.
+        heard = true;
+        if (hasRole(partner, Role.EDGE)) {
+          oldSiteAtMs.accumulateAndGet(askedMs, Math::max);
+        }
       }
     }
   }

@@ -116,6 +116,13 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aRevocationCoversANameHoweverItsAccentsAreComposed() {
+    String ticket = issue("Zoe\u0308", Ticket.OPEN);
+    rules = rules.merge(AccessRules.ofViewer("Zo\u00eb", 1));
+    assertDenied(ticket, Kind.TICKET, "revoked");
+  }
+
+  @Test
   void aTicketSoldAfterAShowsReturnWorksAtASiteThatHasNotHeardOfIt() {
     String before = issue("ann", Ticket.OPEN);
     AccessRules down = rules.merge(listing(7, true));
