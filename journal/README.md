@@ -13,6 +13,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Rivals](rivals.md) | Each rival is tuned for the headline measure, with every variant listed |
 | [Transport](transport.md) | One WebSocket, not an HTTP request for each tile |
 | [Tickets](tickets.md) | Passes in place of renewal, the selling origin's clock, and serials for revocations |
+| [Object storage](object-store.md) | Origins serve from a bucket, and an ordinary cache fans a showing out |
 | [Tile proofs](tile-proofs.md) | A hash-tree proof with each tile, not whole indexes |
 | [Failover](failover.md) | Leave a site after 430 ms of silence; only a bid claims the seat |
 | [Fault runs](fault-runs.md) | A budget of dials, after a reconnect storm on real processes |

@@ -37,7 +37,9 @@ revocation. The command proposes its wall clock as the serial, and goes higher i
 
 The rules merge by taking the larger of each entry, so they need no leader or quorum, and a revocation works with all origins down.
 Origins and sites alone were not enough holders: a lone site that was down during a revocation and starts while the origins are down
-would serve from its cache. The first registrars, which a site needs anyway, keep a copy for that.
+would serve from its cache. The first registrars, which a site needs anyway, keep a copy for that. At first a starting site gave up on the
+others after 1.5 s and went by its disk. After a power failure it then served a viewer who had been revoked while it was down. It now sends
+viewers on until it has heard somebody, which costs only the base layer of a site that could grant nothing.
 
 An unpublished show must stay down at an origin that was away or is restored from a backup, and yet `publish` works on a folder, with no
 cluster and no credential. Comparing `published` with the time of the command would trust two clocks. Origins leave a mark with the
