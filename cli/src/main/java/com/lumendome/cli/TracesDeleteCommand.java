@@ -57,14 +57,24 @@ final class TracesDeleteCommand implements Callable<Integer> {
         for (String id : ids(cluster, show)) {
           report(client.delete(new DeleteRequest(viewer, id)), "show " + id);
         }
+        if (!isId(show)) {
+          spec.commandLine()
+              .getOut()
+              .println(
+                  "A version that no origin holds now was not covered: give its id, or leave --show out.");
+        }
       }
     }
     return Lumen.OK;
   }
 
+  private static boolean isId(String idOrTitle) {
+    return idOrTitle.matches("\\p{XDigit}{64}");
+  }
+
   /** An id needs no origin, since traces outlast their show. */
   private static List<String> ids(ClusterFile cluster, String idOrTitle) throws IOException {
-    if (idOrTitle.matches("\\p{XDigit}{64}")) {
+    if (isId(idOrTitle)) {
       return List.of(idOrTitle);
     }
     try (OperatorClient client = new OperatorClient(cluster, ORIGIN_TIMEOUT)) {

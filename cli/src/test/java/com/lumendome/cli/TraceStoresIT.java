@@ -141,7 +141,10 @@ class TraceStoresIT {
           .isEqualTo(Lumen.BAD_INPUT);
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zo\uFFFD"))
           .isEqualTo(Lumen.BAD_INPUT);
-      assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8");
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë", "--show", "0".repeat(64)))
+          .as("the id that stands for every show")
+          .isEqualTo(Lumen.BAD_INPUT);
+      assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8", "no show has");
       assertThat(said("traces", "delete", cluster, "--viewer", "zoë")).contains("Found 0 chunks");
       assertThat(said("traces", "delete", cluster, "--viewer", "Zoë", "--show", "encore").lines())
           .filteredOn(line -> line.startsWith("Deleted 1 chunks"))

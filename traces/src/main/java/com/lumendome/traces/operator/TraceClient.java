@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -74,9 +75,11 @@ public final class TraceClient implements Pages, AutoCloseable {
     Set<String> known = new TreeSet<>();
     long chunks = 0;
     boolean counted = true;
+    // Groups copy each other's deletes, so a later one may have nothing left by its turn.
+    Iterator<Long> before = groups.stream().map(group -> count(group, request)).toList().iterator();
     for (List<String> group : groups) {
       // A group that is joining has been noted by two stores, so by one of any two.
-      long most = 0;
+      long most = before.next();
       for (byte[] body : postToTwo(group, TraceServer.DELETE_PATH, request, gaps)) {
         if (new String(body, UTF_8).startsWith(ANSWER_WITHOUT_COUNT)) {
           counted = false;
@@ -94,6 +97,14 @@ public final class TraceClient implements Pages, AutoCloseable {
           "the delete may be only partly done; run it again (" + String.join("; ", gaps) + ")");
     }
     return counted ? OptionalLong.of(chunks) : OptionalLong.empty();
+  }
+
+  /** A store that does not answer is for the delete itself to report. */
+  private long count(List<String> group, DeleteRequest request) {
+    return postToTwo(group, TraceServer.COUNT_PATH, request, new ArrayList<>()).stream()
+        .mapToLong(body -> Json.read(body, Long.class))
+        .max()
+        .orElse(0);
   }
 
   /** Makes the stores stop counting on a group that the cluster file no longer lists. */

@@ -21,7 +21,9 @@ public record DeleteRequest(String viewer, @Nullable String show) {
   /** Refuses what no ticket could name. */
   public DeleteRequest {
     Ticket.checkViewer(viewer);
-    if (KnownGroups.isNote(new Tombstone(id(show), viewer))) {
+    // Two ids have a meaning of their own in the stores.
+    if ((show != null && id(show).equals(Tombstone.EVERY_SHOW))
+        || KnownGroups.isNote(new Tombstone(id(show), viewer))) {
       throw new BadInputException("no show has the id " + show);
     }
   }

@@ -38,6 +38,7 @@ import java.util.function.ToDoubleFunction;
 public final class TraceServer implements PeerMachine {
   public static final String READ_PATH = "/v1/traces";
   public static final String DELETE_PATH = "/v1/traces/delete";
+  public static final String COUNT_PATH = "/v1/traces/count";
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   private static final long TICK_US = 25_000;
@@ -78,6 +79,7 @@ public final class TraceServer implements PeerMachine {
     node.routes()
         .get(READ_PATH, Access.OPERATOR, server::read)
         .post(DELETE_PATH, Access.OPERATOR, server::delete)
+        .post(COUNT_PATH, Access.OPERATOR, server::count)
         .post(FORGET_PATH, Access.OPERATOR, server::forget);
     node.readyUnless(server::problem);
     node.describeWith(() -> server.health);
@@ -138,13 +140,22 @@ public final class TraceServer implements PeerMachine {
 
   private Response delete(Request request) throws InterruptedException, ExecutionException {
     List<Tombstone> tombstones = request.json(DeleteRequest.class).tombstones();
-    long chunks =
-        node.loop().call(_ -> tombstones.stream().mapToLong(store::chunksUnder).sum()).get();
+    long chunks = chunksUnder(tombstones);
     for (Tombstone tombstone : tombstones) {
       save(tombstone);
     }
     return Response.json(
         new DeleteAnswer(chunks, node.loop().call(_ -> store.knownGroups().names()).get()));
+  }
+
+  /** How many chunks a delete with this body would take from this store. */
+  private Response count(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(chunksUnder(request.json(DeleteRequest.class).tombstones()));
+  }
+
+  private long chunksUnder(List<Tombstone> tombstones)
+      throws InterruptedException, ExecutionException {
+    return node.loop().call(_ -> tombstones.stream().mapToLong(store::chunksUnder).sum()).get();
   }
 
   private Response forget(Request request) throws InterruptedException, ExecutionException {
