@@ -20,12 +20,15 @@ public record TcpState(
 
   private static final long NEAR_US = 5_000;
 
+  /** Here TCP resends for any hiccup of the receiver, and repairs a real loss at once. */
+  private static final long SAME_ROOM_US = 1_000;
+
   /**
    * Whether the other end is so close, and the way so clean, that TCP is no limit. It is then often
    * a proxy, and says nothing of the viewer.
    */
   public boolean near() {
-    return leastRoundTripUs < NEAR_US && resentBytes == 0;
+    return leastRoundTripUs < (resentBytes == 0 ? NEAR_US : SAME_ROOM_US);
   }
 
   /** With bytes that the site has sent, but that TCP had not been given when it was asked. */

@@ -58,6 +58,7 @@ final class ViewerPath {
   private double bytesPerSecond;
   private double queuedBytes;
   private long sentBytes;
+  private long resentBytes;
   private long atUs;
 
   // From TCP, unless it is near.
@@ -97,16 +98,16 @@ final class ViewerPath {
   /** Call it at the start of each tick. Returns the bytes that TCP has resent since the last. */
   long tick(@Nullable TcpState latest, long nowUs) {
     drain(nowUs);
-    long resentBytes = 0;
+    long before = resentBytes;
+    resentBytes = latest == null ? before : latest.resentBytes();
     if (latest != null && !latest.near()) {
-      resentBytes = latest.resentBytes() - (tcp == null ? 0 : tcp.resentBytes());
       observe(latest, nowUs);
       tcp = latest;
     } else if (tcp != null) {
       forgetTcp();
     }
     tickedUs = nowUs;
-    return resentBytes;
+    return resentBytes - before;
   }
 
   /**

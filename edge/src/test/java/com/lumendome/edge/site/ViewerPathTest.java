@@ -84,6 +84,14 @@ class ViewerPathTest {
   }
 
   @Test
+  void aPeerInTheSameRoomSetsNoLimitThoughWhatIsResentToItIsBooked() {
+    TcpState proxy = new TcpState(0, 0, 3_000, 3_000, 999, false, 1e5, 8_000);
+
+    assertThat(path.tick(proxy, nowUs + Site.TICK_US)).isEqualTo(3_000);
+    assertThat(path.windowRoomBytes()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void aPaceThatFallsIsProbedAgainUnlessAQueueExplainsIt() {
     assertThat(path.takeProbe(nowUs)).isFalse();
     pace /= 2;
