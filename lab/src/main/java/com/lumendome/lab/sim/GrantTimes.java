@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * only to within a round trip, and only if a viewer received it; a simulator knows exactly.
  */
 final class GrantTimes {
-  /** Far less than a seat, so no other site may grant in such a gap either. */
-  private static final long MAX_GAP_US = 500_000;
+  /** Less than two handovers and a tick, so no other site may grant in such a gap either. */
+  private static final long MAX_GAP_US = 60_000;
 
   private final String site;
   private final Map<String, List<Span>> byViewer = new HashMap<>();

@@ -34,4 +34,17 @@ class GrantTimesTest {
         .asString()
         .startsWith("short ");
   }
+
+  @Test
+  void aSeatThatIsHandedOverAndBackIsNoOverlap() {
+    GrantTimes home = new GrantTimes("A");
+    GrantTimes host = new GrantTimes("B");
+    home.add("ann", 0, 25_000);
+    host.add("ann", 50_000, 75_000);
+    home.add("ann", 100_000, 125_000);
+    assertThat(GrantTimes.overlaps(List.of(home, host))).isEmpty();
+
+    host.add("ann", 124_999, 150_000);
+    assertThat(GrantTimes.overlaps(List.of(home, host))).hasSize(1);
+  }
 }
