@@ -16,6 +16,7 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.Publisher;
 import com.lumendome.protocol.Hello;
@@ -27,10 +28,6 @@ import com.lumendome.protocol.ViewerCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +37,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -98,7 +94,7 @@ public final class Joins implements Callable<Integer> {
       Target full =
           new Target(
               nginx.address(true),
-              client(keys, false),
+              Tls.viewerClient(keys),
               () -> "GET /welcome HTTP/1.1\r\nhost: site\r\n\r\n",
               answer -> answer.toString(US_ASCII).endsWith("\r\n\r\nwelcome"));
       load.join(full, joins);
@@ -127,13 +123,10 @@ public final class Joins implements Callable<Integer> {
       Supplier<Duration> cpu = () -> edge.info().totalCpuDuration().orElseThrow();
       Address address = cluster.site(SITE).viewerAddress();
       Target full =
-          new Target(address, client(keys, false), () -> upgrade(tickets), Joins::welcomed);
+          new Target(address, Tls.viewerClient(keys), () -> upgrade(tickets), Joins::welcomed);
       row("edge", "the first " + FULL_SITE + " welcomes", load, full, FULL_SITE, cpu, nginx);
       load.join(full, joins);
       row("edge", "welcomes", load, full, joins, cpu, nginx);
-      Target resumed = new Target(address, client(keys, true), full.request(), Joins::welcomed);
-      load.join(resumed, joins);
-      row("edge", "welcomes, offering to resume", load, resumed, joins, cpu, nginx);
     }
   }
 
@@ -209,16 +202,5 @@ public final class Joins implements Callable<Integer> {
     int length = extended ? answer.getUnsignedShort(frame + 2) : answer.getByte(frame + 1);
     return answer.writerIndex() >= start + length
         && SiteCodec.decode(answer.nioBuffer(start, length)) instanceof SiteMessage.Welcome;
-  }
-
-  private static SslContext client(Keys keys, boolean resumes) throws SSLException {
-    SslContext context =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.OPENSSL)
-            .protocols("TLSv1.3")
-            .trustManager(keys.authorities())
-            .build();
-    ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(resumes);
-    return context;
   }
 }
