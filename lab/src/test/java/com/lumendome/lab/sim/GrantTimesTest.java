@@ -21,13 +21,13 @@ class GrantTimesTest {
   }
 
   @Test
-  void anotherSiteMayGrantOnlyInAGapThatCouldHoldASeat() {
+  void anotherSiteMayGrantOnlyInAGapThatCouldHoldTwoHandovers() {
     for (String viewer : List.of("short", "long")) {
       first.add(viewer, 0, 25_000);
-      second.add(viewer, 100_000, 125_000);
+      second.add(viewer, 40_000, 65_000);
     }
-    first.add("short", 400_000, 425_000);
-    first.add("long", 1_400_000, 1_425_000);
+    first.add("short", 85_000, 110_000);
+    first.add("long", 85_001, 110_001);
 
     assertThat(GrantTimes.overlaps(List.of(first, second)))
         .singleElement()
