@@ -9,11 +9,11 @@ import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.origin.OriginClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +25,9 @@ import picocli.CommandLine.Spec;
     name = "unpublish",
     description = "Takes a show down everywhere: ends its viewings, and deletes its files.")
 final class UnpublishCommand implements Callable<Integer> {
+  /** Viewers watch on while a silent origin is waited for, so both lookups share this time. */
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(4);
+
   /** An origin takes up to 13 s for its disk and its storage. The show is down at once. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(15);
 
@@ -41,13 +44,19 @@ final class UnpublishCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
+    try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT)) {
-      AccessClient access = new AccessClient(cluster, patient);
-      Map<String, String> titles =
-          versions(new OriginClient(cluster, client), new AccessClient(cluster, client));
+      CompletableFuture<AccessRules> earlier =
+          CompletableFuture.supplyAsync(
+              () -> new AccessClient(cluster, quick).survey().rules(), Thread::startVirtualThread);
+      Map<String, String> titles = versions(new OriginClient(cluster, quick), earlier);
+      long highest =
+          earlier.join().shows().values().stream().mapToLong(Listing::serial).max().orElse(0);
       AccessClient.Delivery delivery =
-          access.send(serial -> unpublishing(titles, serial), System.currentTimeMillis());
+          new AccessClient(cluster, patient)
+              .send(
+                  serial -> unpublishing(titles, serial),
+                  Math.max(highest + 1, System.currentTimeMillis()));
       String done =
           titles.entrySet().stream()
               .map(version -> "Unpublished " + version.getKey() + named(version.getValue()) + "\n")
@@ -64,15 +73,22 @@ final class UnpublishCommand implements Callable<Integer> {
   }
 
   /** Titles by id. An id needs no origin, since sites may hold a show that origins have lost. */
-  private Map<String, String> versions(OriginClient origins, AccessClient access)
+  private Map<String, String> versions(OriginClient origins, CompletableFuture<AccessRules> earlier)
       throws IOException {
     String id = show.toLowerCase(Locale.ROOT);
     boolean isId = id.matches("[0-9a-f]{64}");
     Map<String, String> known = new TreeMap<>();
+    IOException noOrigin = null;
+    try {
+      origins.shows().forEach(holding -> known.put(holding.show().id(), holding.show().title()));
+    } catch (IOException e) {
+      noOrigin = e;
+    }
     // So that the command can be repeated until every node has confirmed it.
-    access.survey().rules().shows().forEach((each, listing) -> known.put(each, listing.title()));
-    for (OriginClient.Holding holding : listed(origins, isId || known.containsValue(show))) {
-      known.put(holding.show().id(), holding.show().title());
+    earlier.join().shows().forEach((each, listing) -> known.putIfAbsent(each, listing.title()));
+    if (noOrigin != null && !isId) {
+      throw new IOException(
+          noOrigin.getMessage() + "; give the show's id, which needs no origin", noOrigin);
     }
     if (known.containsKey(id) || (isId && !known.containsValue(show))) {
       return Map.of(id, known.getOrDefault(id, ""));
@@ -83,18 +99,6 @@ final class UnpublishCommand implements Callable<Integer> {
           "no origin that answers has the show '" + show + "'; see 'lumen shows'");
     }
     return known;
-  }
-
-  private static List<OriginClient.Holding> listed(OriginClient origins, boolean canDoWithout)
-      throws IOException {
-    try {
-      return origins.shows();
-    } catch (IOException e) {
-      if (canDoWithout) {
-        return List.of();
-      }
-      throw new IOException(e.getMessage() + "; give the show's id, which needs no origin", e);
-    }
   }
 
   private static AccessRules unpublishing(Map<String, String> titles, long serial) {
