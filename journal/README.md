@@ -28,6 +28,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Final delete](final-delete.md) | A store votes only when caught up or proved intact; groups are noted in the stores; a purge rewrites the files |
 | [Edge cache](edge-cache.md) | Cache single tiles, off the heap, and fetch whole packs only for a crowd |
 | [Edge JVM](edge-jvm.md) | The edge's threads, collector and warm-up |
+| [Cheap joins](cheap-joins.md) | Rehearse joins and inline less; no native ticket check, and no ahead-of-time cache |
 | [Node start-up](node-start-up.md) | The quick compiler alone for a small edge, and no AOT cache |
 | [Hosts](hosts.md) | Follow each file by itself, fit the cache to the memory, and wait for the clock |
 | [Waits](waits.md) | Time every command at two sizes; the default collector, and `compare` fitted to the heap |

@@ -63,6 +63,8 @@ real sockets and TLS, since the handshake and the write path were as cold as the
 clearing fell to 44-71 ms in the rows above, though touching the heap first went in at the same time.
 Training the JVM ahead of time was not tried: it would need a training run in every build.
 
+Later changes to the rehearsal, and the ahead-of-time cache, are in [cheap joins](cheap-joins.md).
+
 ## Pacing a tick's bursts: no gain
 
 A tick's 29 MB is handed to the network threads at once. The guess was that letting it out at 1.1 to 1.3
