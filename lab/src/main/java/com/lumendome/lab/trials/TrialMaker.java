@@ -4,6 +4,8 @@ import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.SyntheticHead;
 import com.lumendome.lab.heads.Temperament;
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.link.WifiModel;
+import com.lumendome.lab.scenario.LinkConditions;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Antic;
 import com.lumendome.lab.sim.Weather;
@@ -36,12 +38,14 @@ final class TrialMaker {
   private final boolean wild;
   private final boolean stormy;
   private final SplittableRandom random;
+  private final SplittableRandom links;
 
   TrialMaker(long seed) {
     this.seed = seed;
     wild = (seed & 1) == 1;
     stormy = (seed & 3) == 2;
     random = new SplittableRandom(seed).split();
+    links = new SplittableRandom(~seed).split();
   }
 
   Trial make() {
@@ -142,7 +146,31 @@ final class TrialMaker {
         oneIn(5) ? random.nextLong(3_000_000, DURATION_US) : DURATION_US,
         pick(wild ? List.of(1.0, 1.6, 3.0, 25.0, 200.0, 1000.0) : List.of(10.0, 25.0, 50.0, 200.0)),
         random.nextLong(10, wild ? 301 : 81) * 1_000,
-        head(random.nextInt(HEADS)));
+        head(random.nextInt(HEADS)),
+        conditions());
+  }
+
+  /**
+   * A tame link loses up to 1% of packets, or drops out for up to 300 ms. A viewer that joins in a
+   * storm has no time left for slow start, so those links stay clean; see journal/real-paths.md.
+   */
+  private LinkConditions conditions() {
+    if (stormy) {
+      return LinkConditions.CLEAN;
+    }
+    return switch (links.nextInt(8)) {
+      case 0 -> new LinkConditions(links.nextDouble(wild ? 10 : 1), null);
+      case 1 ->
+          new LinkConditions(
+              wild ? links.nextDouble(2) : 0,
+              WifiModel.trace(
+                  DURATION_US,
+                  () -> links.nextDouble(wild ? 1 : 10, 100),
+                  wild ? 4 : 10,
+                  () -> links.nextDouble(100, wild ? 3_000 : 300),
+                  links));
+      default -> LinkConditions.CLEAN;
+    };
   }
 
   /** Each is done by a different viewer, and only by one with a single player that stays. */
