@@ -44,7 +44,9 @@ public final class NodeLauncher {
           "-XX:ShenandoahGCMode=generational",
           // Two of its threads would otherwise wake every millisecond.
           "-XX:+UnlockExperimentalVMOptions",
-          "-XX:ShenandoahControlIntervalMin=5");
+          "-XX:ShenandoahControlIntervalMin=5",
+          // A cold site goes from idle to 500 MB/s at once, and would run dry in a late cycle.
+          "-XX:ShenandoahMinFreeThreshold=35");
 
   /** For a JDK that was built without Shenandoah, as Oracle's is. */
   private static final List<String> G1 = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");

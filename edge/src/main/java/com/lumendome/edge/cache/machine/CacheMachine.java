@@ -195,6 +195,8 @@ public final class CacheMachine implements Library {
     loader.open(Need.NOW, Waiter.nobody());
     if (wish.segment() != NO_SEGMENT) {
       loader.segment(wish.segment(), Need.NOW, Waiter.nobody());
+      // A viewer may start at the very end of a segment.
+      loader.segment(wish.segment() + 1, Need.AHEAD, Waiter.nobody());
     }
   }
 }

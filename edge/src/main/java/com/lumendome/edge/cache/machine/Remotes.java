@@ -24,6 +24,9 @@ final class Remotes {
 
   private static final int LEAST_CONNECTIONS = 4;
 
+  /** What the first two viewers of a show ask for at once. */
+  private static final int LEAST_FAR_CONNECTIONS = 16;
+
   /** A node's client opens no more. */
   private static final int MOST_CONNECTIONS = 96;
 
@@ -104,7 +107,7 @@ final class Remotes {
 
   private int connections() {
     double wanted = CONNECTIONS_A_VIEWER_SECOND * limits.viewers() * roundTripMs / 1e3;
-    return Math.clamp(Math.round(wanted), LEAST_CONNECTIONS, MOST_CONNECTIONS);
+    return Math.clamp(Math.round(wanted), roundTripMs > NEAR_MS ? LEAST_FAR_CONNECTIONS : LEAST_CONNECTIONS, MOST_CONNECTIONS);
   }
 
   /** Requests that are under way together each have a connection. */

@@ -1,0 +1,87 @@
+# The cache as a state machine, for far origins and slow disks
+
+## The problem
+
+The cache kept its promises only with origins next door and a fast disk, and no scenario could show otherwise. Its logic was
+spread over futures and clock readings, so the simulator ran a second copy, which never evicted.
+
+The lab came first. These are single runs of the old cache at real tile sizes, on 4 cores (the last on shared ones), which were short for the crowd too.
+
+| Condition | Deadlines missed | `worst5_db` | Ready, p99 |
+|---|---|---|---|
+| Origins 80 ms away; 400 viewers on demand; cold | 403 of 6,349 | 22.4 | 3.9 s |
+| Origins 150 ms away; 400 viewers in a showing; cold | 131 of 5,112 | 27.6 | 2.7 s |
+| A warmed disk at 100 IOPS; 240 viewers on four shows | 423 of 718; 32 viewers never began | 20.0 | 17.2 s |
+| A failover onto such a disk | 130 of 247 resumed after 3 s | 24.6 | 2.1 s |
+
+With one show in place of four the slow disk cost nothing, since warming had left the whole show in memory. The scenarios have four.
+
+## The lab
+
+| Need | Chosen | Not chosen |
+|---|---|---|
+| A far origin | Its packets pass through the runner, in TCP's batches of 64 KiB, with CUBIC and slow start after idle | A relay that delays bytes. It hides slow start, which costs a base layer four round trips, and was most of the problem |
+| A slow disk | A FUSE mount in a mount namespace of the node's own | A loop device with a control group's limit: the page cache hides it, and it needs root |
+
+At first the runner's own requests were delayed too, and a crowd took over a minute to read its indexes one by one.
+
+## The design
+
+The machine keeps its own thread, and lookups still take no lock. Running it on the site's thread would have removed the flags between
+them, but that thread already misses its 10 ms on demand; it was not built. Bytes stay behind ports, so the simulator has none. It took 52 s of
+CPU for a showing of 2,000 viewers against 49 s with the model, and 57 against 51 on demand, with `worst5_db` within 0.02 dB.
+
+- **One round trip at a cold start.** Manifest, catalog, index and base layer were fetched in a row. Now they are asked for at once, and the
+  index is held against the catalog afterwards.
+- **Windows follow the round trip**, which pings measure.
+- **The disk has a window too**, halved by each late read. While it is slow it gets only copies of fetches. Two states, good and slow, were rejected on
+  paper: a disk at 100 IOPS passes one probe in time, and would be flooded again.
+
+That removed the stalls, but not the loss of quality.
+
+## Quality from afar
+
+Simulated `worst5_db` of `ordinary/far-origin-on-demand.yaml`. Runs of 10 to 18 s weigh the start heavily. A near origin gives 36.3 to 36.4 in all of them.
+
+| Step | Length | dB |
+|---|---|---|
+| Windows by the round trip | 30 s | 34.1 |
+| The same | 18 s | 31.9 |
+| A limit on levels, falling to 2 | 10 s | 35.3 |
+| The same, falling to 3 | 10 s | 33.9 |
+| Falling to 2, tiles expected 1.5 s ahead, requests of 100 KiB | 10 s | 35.5 |
+| Pipelining, windows of four round trips, a hurried segment at level 2, falling to 3, and a rise only for later segments | 12 s | 36.4 |
+
+The whole loss was in the first five seconds. The first viewers have the link to themselves, so they buy the top level of everything, and that
+filled connections which were still in slow start. Hence the limit on levels: the auction takes a low level of every tile instead.
+
+Real processes then showed what the simulator had not. These are single runs on 16 cores of a busy machine, where a near origin gave 36.05.
+
+| Seen | Cause | Change | dB after |
+|---|---|---|---|
+| 33.1, and fetches of over 2 s | 1,500 connections were opened at once | At most 96 to a node, and pipelining beyond | 34.2 |
+| A few fetches took 3 s, and the limit swung from 2 to 5 | With 95 connections busy with base layers, every sharp tile joined the last one. A rise made every viewer want its tiles again | Each kind may have 32. A rise is for later segments | 35.1 |
+| Waves of 700 MB in the queue | 32 viewers passed a popular segment in 4 s, and counted as a crowd | A crowd comes within 2 s. The run fetched 1.5 GB in place of 7.2 | 32.5, 29.8 |
+| No sharp tiles for 2 s, and a slow return | The collector began with 86 MB free, at 500 MB/s, and the cache's thread lost over 100 ms. The likely sequel is that the [CPU limit](short-of-cpu.md) took the little that was being sent for all that the CPU could write | The collector begins with 35% free | see [performance](../docs/performance.md#far-origins-and-slow-disks) |
+
+A site of 100 viewers, none of whom shares a segment, stays 1.0 dB below a near origin in simulation. Each turn of a head that was not foreseen waits a round trip there.
+
+## What random schedules found
+
+- A cut of a second cost a fetch 2.5 s, because it waited out the timeout of every request that the cut had swallowed. It now asks the silent sources again.
+- A far origin that froze was given six round trips. It now has one, and 200 ms, to answer a ping, and a quiet site asks both origins at once.
+- A viewer who starts at the end of a segment needs the next one at once, so that is fetched with the catalog too.
+
+## Fetching less
+
+Simulated `catalogue-tenfold.yaml` for 25 s. The least that any cache could fetch was worked out from the tiles that were sent, by Belady's rule, with a
+throw-away probe. It equalled the distinct bytes sent, 4.0 to 4.6 GB, even for the memory alone.
+
+| Tiles are expected | Fetched, GB | `worst5_db` |
+|---|---|---|
+| as soon as they are bid for | 16.2 | 36.51 |
+| 1.5 s before their segment | 14.3 | 36.51 |
+| 0.8 s before | 11.5 | 36.52 |
+| and a crowd is 32 within 2 s | 8.0 | 36.70, after other changes too |
+
+That is 74% above the least, against a goal of 20%. What is left is eviction by age, which knows nothing of who is coming. It was not changed.
