@@ -9,12 +9,11 @@ final class Throttle {
   private long freeAtNs;
   private int releases;
 
-  /** With 0 nothing passes until the time is up. */
+  /** With 0 nothing passes until the time is up. It ends any earlier limit. */
   synchronized void limit(int newIops, long forUs) {
     iops = newIops;
-    freeAtNs = System.nanoTime();
+    release();
     untilNs = freeAtNs + forUs * 1_000;
-    notifyAll();
   }
 
   /** Lets go those that wait now: a killed process cannot end while it is one of them. */
