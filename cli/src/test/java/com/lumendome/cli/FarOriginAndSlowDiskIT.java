@@ -44,7 +44,9 @@ class FarOriginAndSlowDiskIT {
     assertThat(lumen(folder, "run", "scenario.yaml", "--out=out").exitsWith(0))
         .contains("Every promise held.");
 
-    assertThat(json("report.json").at("/quality/mean_db").asDouble()).as("the base layer alone gives 30").isGreaterThan(31);
+    assertThat(json("report.json").at("/quality/mean_db").asDouble())
+        .as("the base layer alone gives 30")
+        .isGreaterThan(31);
     assertThat(json("report.json").at("/ready_ms/max").asDouble())
         .as("the distance is felt")
         .isGreaterThan(2 * 60);

@@ -61,6 +61,7 @@ final class TrialMaker {
       viewers.add(twin);
       faults.contest(first.site(), twin.joinUs());
     }
+    MachineMaker machines = new MachineMaker(seed, wild);
     Scenario scenario =
         new Scenario(
             "trial-" + seed,
@@ -70,8 +71,9 @@ final class TrialMaker {
             SHOWS,
             sites,
             viewers,
-            wild ? faults.wild() : stormy ? faults.stormy() : faults.tame(),
-            backend);
+            machines.addSlowDisks(
+                wild ? faults.wild() : stormy ? faults.stormy() : faults.tame(), sites, backend),
+            machines.equip(backend));
     Weather weather =
         wild
             ? new Weather(

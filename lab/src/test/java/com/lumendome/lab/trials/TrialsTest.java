@@ -33,7 +33,7 @@ class TrialsTest {
             .map(fault -> fault.verb() + " " + fault.target().replaceAll("\\d", ""))
             .distinct();
 
-    assertThat(kinds).hasSize(6 * 4);
+    assertThat(kinds).hasSize(6 * 4 + 2).contains("slow_disk s", "slow_disk origin");
   }
 
   @Test

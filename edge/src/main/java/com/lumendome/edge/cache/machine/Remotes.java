@@ -107,7 +107,10 @@ final class Remotes {
 
   private int connections() {
     double wanted = CONNECTIONS_A_VIEWER_SECOND * limits.viewers() * roundTripMs / 1e3;
-    return Math.clamp(Math.round(wanted), roundTripMs > NEAR_MS ? LEAST_FAR_CONNECTIONS : LEAST_CONNECTIONS, MOST_CONNECTIONS);
+    return Math.clamp(
+        Math.round(wanted),
+        roundTripMs > NEAR_MS ? LEAST_FAR_CONNECTIONS : LEAST_CONNECTIONS,
+        MOST_CONNECTIONS);
   }
 
   /** Requests that are under way together each have a connection. */
