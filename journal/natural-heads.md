@@ -1,0 +1,97 @@
+# Heads that were not tuned on
+
+**Problem.** Every synthetic firework was the same level turn of 120 degrees at a steady 300 degrees a second, and the predictor had
+learned it: it followed a fast turn at full speed to the viewer's habitual size. With fireworks that go to a place with a bell-shaped speed,
+the lead over `dragonfly` with aligned playheads fell from 1.8 to 1.5 dB, and to 1.2 on the other kinds.
+
+Figures are simulated `worst5_db`. Tuning used 50 to 150 viewers, seeds under 20 and the fitting half of the recorded traces. *Unfamiliar*
+is a first showing with every other kind of firework; those kinds were among the tuning heads, on other seeds. *Own link* is 10 to 25 Mbps
+on a site with room. Differences under 0.03 mean nothing. [docs/quality.md](../docs/quality.md) has the figures on seeds that nothing was tuned on.
+
+## What the worst seconds have in common
+
+We printed every frame of 100 viewers at 12.5 Mbps each. The guess was frames at the base layer, and it was wrong again: the worst 5% had 0.5%
+of their view there. Two thirds of them held a turn faster than 180 degrees a second (a sixth of all seconds do), and they were simply a third of
+a level lower. A turn buys its view twice, and a tile bought as a passing one stays at its low level when the head stops on it.
+
+To see how much prediction could give, we told the predictor the rest of each turn once the head had reached a speed.
+
+| Knows | 5 Mbps, aligned | unfamiliar | 12.5 Mbps, aligned | unfamiliar | Own link |
+|---|---|---|---|---|---|
+| Nothing | 36.28 | 35.93 | 39.95 | 39.45 | 38.78 |
+| The turn, from 160 degrees a second | 36.44 | 36.22 | 40.17 | 39.88 | 38.95 |
+| From 80 | 36.53 | 36.37 | 40.27 | 40.03 | 38.99 |
+| From 25 | 36.64 | 36.50 | 40.40 | 40.19 | 39.13 |
+| Everything (`oracle`) | 37.16 | 37.08 | 41.18 | 41.16 | 39.92 |
+
+So over half of the gap is not knowing *when* a turn starts. With aligned playheads a site sends a segment during the whole second before it, and
+a firework wastes what has left. In one such second the price rose by three octaves. No model of a turn recovers that.
+
+## A bell in place of damped velocity
+
+The speed is extrapolated as a normal curve that has the head's present speed and rate of growth. Each row adds to the one before.
+
+| | 5 Mbps, aligned | unfamiliar | 12.5 Mbps, aligned | unfamiliar | recorded, spread | Own link |
+|---|---|---|---|---|---|---|
+| Damped velocity, and learned sizes | 36.28 | 35.93 | 39.95 | 39.45 | 39.94 | 38.78 |
+| The bell, and a surge's pitch, untuned | 36.41 | 36.18 | 40.17 | 39.75 | 39.86 | 39.04 |
+| Tuned | 36.48 | 36.24 | 40.26 | 39.87 | 40.08 | 39.13 |
+| Still heads first, and all of a viewer's own link | 36.51 | | | 39.84 | | 39.29 |
+
+- The growth is the whole gain: a bell without it scored as damped velocity did. Pitch gave 0.07 to 0.13 where there is history.
+- Thirty constants were moved together, by random steps in opposite pairs. They went towards stopping short, a narrower blur, and deferring more.
+- **It loses 0.3 dB on the old fireworks**, whose heads stop dead from full speed: 36.07 to 35.79, and 39.54 to 39.19. No real head does that, so we accepted it.
+- Selling to still heads first gains 0.05 in the mean with aligned playheads, and about 0.03 in the worst 5%.
+- The own-link gain is nearly all from filling the link instead of 90% of it.
+
+| Bid again | Bids a second | Mean of six settings |
+|---|---|---|
+| On a surprise of 6 degrees, after 90 ms | 3.7 | 38.77 |
+| 4 degrees, after 60 ms (5 was **kept**, at 4.3 bids) | 4.7 | 38.82 |
+| 2 degrees, at once | 8.1 | 38.84 |
+
+## A mistake: one deferral for every path
+
+Tuning at a round trip of 20 ms cut the deferral from 300 to 175 ms. At 200 ms that cost 0.5 dB against 350, which we saw only because we looked.
+The deferral and the blur now grow with the round trip. Mean of eight settings, seed 1, for all changes together:
+
+| Round trip, ms | Before | After |
+|---|---|---|
+| 20 | 39.26 | 39.64 |
+| 100 | 38.65 | 39.36 |
+| 200 | 37.49 | 38.76 |
+
+## Credit punished lively heads
+
+On recorded heads, turning credit off gained 0.5 dB, more than any predictor. Some people turn all the time, run into debt, and have the worst seconds.
+
+| | Recorded, 12.5 Mbps | 5 Mbps | A faker's bytes, in fair shares |
+|---|---|---|---|
+| As it was | 40.06 | 35.89 | under 1.15 |
+| Hardship's steps are not charged for | 40.43 | 36.09 | 1.25 |
+| The same, for a lot's first purchase only | 40.18 | 35.88 | 1.67 |
+| 10 s of free debt, not 3 | 40.41 | 36.15 | not measured |
+| **A tenth over a fair share is free** | 40.36 | 36.10 | under 1.15 |
+
+A lively head and a faked one look alike, so any such help is open to both. The allowance has a plain bound. More free debt would help only a show's first minutes.
+
+## Tried, and left out
+
+| Idea | Result |
+|---|---|
+| Pulling a turn's end towards where the head last came from, or the front | 0.01 worse |
+| Pulling it towards the crowd's place | 0.01 better; the surge has already bought that place |
+| Hedging more where the link is cheap: 3 and 10 times the weight for anywhere else | 0.00 and -0.07 over 12.5 Mbps, 30 Mbps and own links; the mean lost 0.05 and 0.23. An upgrade costs the whole tile at any price |
+| A blur that follows the doubt about a turn's end | 0.16 worse |
+| Hedging for the turn back, from the map | +0.05 at 12.5 Mbps, -0.03 at 5 |
+| Hardship at powers 4 to 8, with up to 20 steps | within 0.02, and the mean falls |
+| Hardship weighted by the time left, or carried to the next segment | 0.00 to -0.03 |
+| Raising the price when many heads move, or when repurchases rise | 0.00 to -0.03. Smaller lots only leave sooner, and are wasted all the same |
+| A store of lead time: sell 100 ms early while the price is usual, and use that up in a spike | +0.06 with fireworks at 12.5 Mbps, -0.06 on recorded heads, -0.04 in the mean |
+| A new map format with place and pitch | Not needed. The pitch can be read from the next segment's shares, so old stores and players work unchanged. A turn straight up still makes no surge |
+
+## Field of view and roll
+
+The share tables were worked out for one view, with mirror symmetry. A rolled view keeps only the symmetry of a half turn, which serves as well.
+The predictor keeps tables for each 6 degrees of roll. Tying the error in pitch to that in yaw cut them from 84 to 11 for each, and cost nothing.
+The browser already bid for its own window, which cannot roll.
