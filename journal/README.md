@@ -9,6 +9,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Auction](auction.md) | One price for the link, with credit in place of money |
 | [Grant length](grant-length.md) | A grant lasts a tick, not a round |
 | [Prediction](prediction.md) | Bid for the likeliest view and again when surprised, not the true odds |
+| [Natural heads](natural-heads.md) | Follow a turn along a bell, defer by the round trip, and let lively heads spend a tenth more |
 | [Crowd maps](crowd-maps.md) | Describe the crowd's turns, not only where it looked |
 | [Rivals](rivals.md) | Each rival is tuned for the headline measure, with every variant listed |
 | [Transport](transport.md) | One WebSocket, not an HTTP request for each tile |

@@ -50,6 +50,8 @@ The speed is extrapolated as a normal curve that has the head's present speed an
 | 4 degrees, after 60 ms (5 was **kept**, at 4.3 bids) | 4.7 | 38.82 |
 | 2 degrees, at once | 8.1 | 38.84 |
 
+On real processes, 600 viewers took 0.91 of an edge's cores with the old predictor and 0.93 with the new, and the median clearing took 1.87 and 1.96 ms (one run each).
+
 ## A mistake: one deferral for every path
 
 Tuning at a round trip of 20 ms cut the deferral from 300 to 175 ms. At 200 ms that cost 0.5 dB against 350, which we saw only because we looked.
@@ -74,6 +76,20 @@ On recorded heads, turning credit off gained 0.5 dB, more than any predictor. So
 | **A tenth over a fair share is free** | 40.36 | 36.10 | under 1.15 |
 
 A lively head and a faked one look alike, so any such help is open to both. The allowance has a plain bound. More free debt would help only a show's first minutes.
+
+## Result
+
+Seeds 1001 and 1002, 200 viewers, and the measuring half of the recorded traces. Nothing was tuned on them. Other changes to the site fell between the two commits.
+
+| `worst5_db` before | Aligned | Gain | Spread | Gain |
+|---|---|---|---|---|
+| 5 Mbps, reference | 36.20 | 0.20 | 36.46 | 0.22 |
+| unfamiliar | 35.69 | 0.23 | 36.22 | 0.30 |
+| recorded | 36.08 | 0.16 | 36.37 | 0.12 |
+| 12.5 Mbps, reference | 39.95 | 0.29 | 40.24 | 0.36 |
+| unfamiliar | 39.21 | 0.34 | 39.83 | 0.45 |
+| recorded | 39.97 | 0.27 | 40.27 | 0.28 |
+| Own link | 38.92 | 0.51 | 38.91 | 0.51 |
 
 ## Tried, and left out
 
