@@ -15,7 +15,7 @@ import { checkedManifest } from './proofs.js';
 /**
  * @typedef {object} Listener
  * @property {(from: Connection, manifest: Manifest) => void} welcomed once the manifest is checked
- * @property {(from: Connection) => void} delivered it has brought base layer, or is owed none
+ * @property {(from: Connection, ahead: boolean) => void} delivered it has brought base layer, or is owed none
  * @property {(from: Connection, message: SiteMessage) => void} heard any message but media
  * @property {(from: Connection, error?: ViewerError) => void} broke it has ended, or has sent something false
  */
@@ -148,7 +148,7 @@ export class Connection {
     // A site sends a segment even to a full buffer, if it fits in the spare ones.
     const { positionMs, baseFrom } = this.hello.playhead;
     const fits = Math.floor(positionMs / SEGMENT_MS) + BUFFER_SEGMENTS + SPARE_SEGMENTS;
-    if (baseFrom >= Math.min(fits, checked.segments)) this.#listener.delivered(this);
+    if (baseFrom >= Math.min(fits, checked.segments)) this.#listener.delivered(this, true);
   }
 
   /** @param {Message<'beat'>} beat @param {number} nowMs */
@@ -169,7 +169,7 @@ export class Connection {
     this.meter.piece(nowMs);
     const whole = this.#base.add(piece);
     const manifest = await this.#manifest;
-    this.#listener.delivered(this);
+    this.#listener.delivered(this, whole !== undefined && piece.segment === this.#buffer.baseFrom);
     if (whole) await this.#buffer.addBase(manifest, whole.first, whole.bytes);
   }
 

@@ -94,6 +94,11 @@ export class Failover {
     if (this.#connections.displaces(connection) || (!playing && attempts[0] === connection)) this.#play(connection, nowMs);
   }
 
+  /** Whether an attempt is left over from a search that another site has ended. @param {Connection} connection */
+  isSpare(connection) {
+    return connection !== this.current && this.#policy.motive === 'none' && !connection.invited;
+  }
+
   /** The connection has brought base layer, or the player can use none. @param {Connection} connection @param {number} nowMs */
   delivered(connection, nowMs) {
     if (connection.delivered || connection.closed) return;

@@ -98,9 +98,9 @@ export class Player {
     this.failover.welcomed(connection, performance.now());
   }
 
-  /** @param {Connection} connection */
-  delivered(connection) {
-    this.failover.delivered(connection, performance.now());
+  /** A change of site drops the segment under way, so a spare must first get ahead. @param {Connection} connection @param {boolean} ahead */
+  delivered(connection, ahead) {
+    if (ahead || !this.failover.isSpare(connection)) this.failover.delivered(connection, performance.now());
   }
 
   /** @param {Connection} connection @param {SiteMessage} message */

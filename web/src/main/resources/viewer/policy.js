@@ -9,7 +9,8 @@ import { RetryTimer } from './sites.js';
 export const LOW_BUFFER_MS = 2000;
 export const STALL_NEAR_MS = 1300;
 const SILENCE_MS = 350;
-const STARVED_MS = 700;
+const [STARVED_MS, HURRIED_MS] = [700, 500];
+const CUT_OFF_LOW_BUFFER_MS = 3000;
 const CUT_OFF_MS = 800;
 const MOST_BLAME_MS = 1500;
 const CONFIRMED_BLAME_MS = 1000;
@@ -66,8 +67,8 @@ export class MovePolicy {
   #judge(playing, nowMs) {
     const silent = nowMs - playing.heardAtMs >= SILENCE_MS;
     this.#weighSilence(playing, silent, nowMs);
-    if (this.inHandMs >= LOW_BUFFER_MS) playing.fedAtMs = nowMs;
-    const starved = !playing.delivered || nowMs - playing.fedAtMs >= STARVED_MS;
+    if (this.inHandMs >= (playing.cutOffSinceMs <= nowMs ? CUT_OFF_LOW_BUFFER_MS : LOW_BUFFER_MS)) playing.fedAtMs = nowMs;
+    const starved = !playing.delivered || nowMs - playing.fedAtMs >= (this.inHandMs < STALL_NEAR_MS ? HURRIED_MS : STARVED_MS);
     if (starved || this.#blamed || this.#confirmedAtMs > playing.heardAtMs) return 'lost';
     if (silent) return playing.leaving || this.inHandMs < STALL_NEAR_MS ? 'lost' : 'in-doubt';
     if (playing.leaving) return 'drained';

@@ -196,9 +196,10 @@ class BrowserViewerIT {
 
   @Test
   void aViewerIsSteeredFromASmallSiteToALargeOne() throws Exception {
-    // A site keeps its last viewer, and sends the newest away first.
-    String small = cluster.address("s3").replace("wss:", "ws:");
-    try (HeadsetPlayer resident = new Viewing(cluster.ticket("ida"), small).open()) {
+    // A site keeps its last viewer. This one cannot be sent away, since TLS fails at its home.
+    String home = cluster.address("s3");
+    String small = home.replace("wss:", "ws:");
+    try (HeadsetPlayer resident = new Viewing(cluster.ticket("ida"), home, small).open()) {
       await().atMost(Duration.ofSeconds(20)).until(() -> resident.frame().isPresent());
       browser.open(link("hal", "--site", "s3"));
       browser.awaitText("#site", "^s[12] \\(away\\)$");

@@ -157,6 +157,11 @@ final class Failover {
     return true;
   }
 
+  /** Whether an attempt is left over from a search that another site has ended. */
+  boolean isSpare(SiteConnection connection) {
+    return connection.state != State.PLAYING && policy.motive() == Motive.NONE && !connection.isInvited();
+  }
+
   /** Plays on an authenticated connection from now on. */
   void play(SiteConnection connection, long nowUs) {
     SiteConnection old = connections.playing();

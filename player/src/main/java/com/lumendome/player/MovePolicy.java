@@ -23,6 +23,12 @@ final class MovePolicy {
   /** With less, there is time to reach another site, but not to ask first whose fault it is. */
   static final long STALL_NEAR_US = 1_300_000;
 
+  /** What is left of {@link #STARVED_US} when a stall is that near. */
+  private static final long HURRIED_US = 500_000;
+
+  /** A site that cannot reach its registrars has probably lost its origins too. */
+  private static final long CUT_OFF_LOW_BUFFER_US = 3_000_000;
+
   /** More than TCP's backoff adds to a dropout of 600 ms, or to three losses in a row. */
   private static final long MAX_BLAME_US = 1_500_000;
 
@@ -124,13 +130,13 @@ final class MovePolicy {
     long readUntilUs = nowUs - lag.us(nowUs);
     boolean silent = readUntilUs - playing.heardAtUs >= SILENCE_US;
     weighSilence(playing, silent, nowUs);
-    if (inHandUs >= LOW_BUFFER_US) {
+    if (inHandUs >= (playing.cutOffForUs(nowUs) > 0 ? CUT_OFF_LOW_BUFFER_US : LOW_BUFFER_US)) {
       playing.fedAtUs = nowUs;
     }
     if (!playing.delivered
         || blamed
         || confirmedAtUs > playing.heardAtUs
-        || readUntilUs - playing.fedAtUs >= STARVED_US) {
+        || readUntilUs - playing.fedAtUs >= (inHandUs < STALL_NEAR_US ? HURRIED_US : STARVED_US)) {
       return Motive.LOST;
     }
     if (silent) {

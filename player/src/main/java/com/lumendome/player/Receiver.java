@@ -108,8 +108,12 @@ final class Receiver {
       if (piece.segment() <= buffer.firstMissingBase()) {
         connection.fedAtUs = nowUs;
       }
+      int missing = buffer.firstMissingBase();
       media.base(piece, nowUs);
-      delivered(connection, nowUs);
+      // A change of site drops the segment under way, so a spare must first get ahead.
+      if (buffer.firstMissingBase() > missing || !failover.isSpare(connection)) {
+        delivered(connection, nowUs);
+      }
     }
     boolean playing = connection.state == State.PLAYING;
     if (playing) {
