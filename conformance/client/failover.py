@@ -164,7 +164,7 @@ class Failover:
         return self._player.random.choices(list(rooms), weights)[0]
 
     def _dial(self, url: str, need: int, invited: bool = False) -> None:
-        round_trip_ms = self._player.round_trip_ms
+        round_trip_ms = min(200, self._player.round_trip_ms)
         patience = (450 + 3 * round_trip_ms if round_trip_ms else 700) * 1000
         patience = patience >> len(self._attempts) if self._rounds or self._room(url) else 0
         self._dial_at = now() + max(LEAST_PATIENCE, patience)

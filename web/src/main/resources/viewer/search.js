@@ -14,6 +14,7 @@ const CHOOSY_MS = 900;
 const [ATTEMPT_MS, OLDEST_ATTEMPT_MS] = [2500, 10_000];
 const [LEAST_WAIT_MS, MOST_WAIT_MS] = [100, 800];
 const [BROKEN_MS, STUCK_MS] = [2500, 10_000];
+const MOST_ROUND_TRIP_MS = 200;
 const FAST_LINK = 6;
 const DIAL_BUDGET = 3;
 const DIAL_REGAINED_MS = 3000;
@@ -58,7 +59,7 @@ export class SiteSearch {
   /** @param {number} nowMs */
   tick(nowMs) {
     const { motive, linkWorks, inHandMs } = this.#policy;
-    this.#roundTripMs = this.#connections.playing?.meter.roundTripMs || this.#roundTripMs;
+    this.#roundTripMs = Math.min(MOST_ROUND_TRIP_MS, this.#connections.playing?.meter.roundTripMs || this.#roundTripMs);
     if (motive !== this.#motive) this.#change(motive, nowMs);
     // Until the buffer is safe, the site that has ended a search may fail again.
     const safe = inHandMs >= LOW_BUFFER_MS;

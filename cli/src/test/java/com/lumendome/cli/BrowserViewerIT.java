@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,13 +199,18 @@ class BrowserViewerIT {
 
   @Test
   void aViewerIsSteeredFromASmallSiteToALargeOne() throws Exception {
-    // A site keeps its last viewer. This one cannot be sent away, since TLS fails at its home.
-    String home = cluster.address("s3");
-    String small = home.replace("wss:", "ws:");
+    // A site keeps its last viewer. This one cannot be sent away, since its home is no site.
+    HttpServer noSite =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    noSite.start();
+    String home = "ws://localhost:" + noSite.getAddress().getPort();
+    String small = cluster.address("s3").replace("wss:", "ws:");
     try (HeadsetPlayer resident = new Viewing(cluster.ticket("ida"), home, small).open()) {
       await().atMost(Duration.ofSeconds(20)).until(() -> resident.frame().isPresent());
       browser.open(link("hal", "--site", "s3"));
       browser.awaitText("#site", "^s[12] \\(away\\)$");
+    } finally {
+      noSite.stop(0);
     }
     browser.awaitText(tile(STAGE_TILE), "5");
     assertThat(browser.texts("#stalls")).containsExactly("0");

@@ -159,7 +159,9 @@ final class Failover {
 
   /** Whether an attempt is left over from a search that another site has ended. */
   boolean isSpare(SiteConnection connection) {
-    return connection.state != State.PLAYING && policy.motive() == Motive.NONE && !connection.isInvited();
+    return connection.state != State.PLAYING
+        && policy.motive() == Motive.NONE
+        && !connection.isInvited();
   }
 
   /** Plays on an authenticated connection from now on. */

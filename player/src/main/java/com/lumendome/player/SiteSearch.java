@@ -41,6 +41,9 @@ final class SiteSearch {
   /** In segments of base layer a second. */
   private static final int FAST_LINK = 6;
 
+  /** A longer one tells of the failing site, which held the bids up, and not of the others. */
+  private static final long MAX_ROUND_TRIP_US = 200_000;
+
   private static final int HANDSHAKE_ROUND_TRIPS = 3;
 
   /** After this a site may be dialed again, which is sooner than TCP would try once more. */
@@ -217,7 +220,7 @@ final class SiteSearch {
     tried.clear();
     passes = 0;
     boolean asksStandby = motive == Motive.IN_DOUBT && connections.readyStandby() != null;
-    nextDialUs = asksStandby ? nowUs + STANDBY_PATIENCE_US + meter.roundTripUs() : Long.MIN_VALUE;
+    nextDialUs = asksStandby ? nowUs + STANDBY_PATIENCE_US + roundTripUs() : Long.MIN_VALUE;
   }
 
   /**
@@ -257,7 +260,7 @@ final class SiteSearch {
     displaced |= open > 0; // A site has not answered.
     if (standby != null && address.equals(ready)) {
       connections.start(standby, need(), nowUs);
-      nextDialUs = nowUs + STANDBY_PATIENCE_US + meter.roundTripUs();
+      nextDialUs = nowUs + STANDBY_PATIENCE_US + roundTripUs();
     } else {
       if (motive == Motive.IN_DOUBT) {
         connections.dialForNews(address, need(), nowUs);
@@ -272,8 +275,12 @@ final class SiteSearch {
     policy.dialed(nowUs);
   }
 
+  private long roundTripUs() {
+    return Math.min(meter.roundTripUs(), MAX_ROUND_TRIP_US);
+  }
+
   private long patienceUs() {
-    long handshakeUs = HANDSHAKE_ROUND_TRIPS * meter.roundTripUs();
+    long handshakeUs = HANDSHAKE_ROUND_TRIPS * roundTripUs();
     return handshakeUs == 0 ? FIRST_PATIENCE_US : PATIENCE_US + handshakeUs;
   }
 
