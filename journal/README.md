@@ -16,7 +16,8 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Tickets](tickets.md) | Passes in place of renewal, the selling origin's clock, and serials for revocations |
 | [Object storage](object-store.md) | Origins serve from a bucket, and an ordinary cache fans a showing out |
 | [Tile proofs](tile-proofs.md) | A hash-tree proof with each tile, not whole indexes |
-| [Failover](failover.md) | Leave a site after 430 ms of silence; only a bid claims the seat |
+| [Failover](failover.md) | Keep the old connection while dialing; only a bid claims the seat |
+| [Standby connection](standby-connection.md) | Ask a neighbor whether a silent site is dead, and move only to one that delivers |
 | [Fault runs](fault-runs.md) | A budget of dials, after a reconnect storm on real processes |
 | [Short of CPU](short-of-cpu.md) | Sharp tiles give way to joins, and a late player does not blame its site |
 | [Viewers' claims](viewers-claims.md) | Check a stated need against the neighbors' reports, and make an unconfirmed one cheap |

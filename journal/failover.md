@@ -4,6 +4,8 @@
 second, at round trips up to 80 ms, without moving for every hiccup: a move costs 1.2 s without sharp
 tiles, while the old seat lapses.
 
+[The standby connection](standby-connection.md) has since changed when the player leaves, and what ends a search.
+
 | Decision | Other option | Why |
 |---|---|---|
 | The hello travels in the WebSocket's URL | A first message | Three round trips instead of four: 80 ms of the budget, and 200 ms for the slowest viewers at a scheduled start |
