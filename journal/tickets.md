@@ -55,3 +55,25 @@ advance the only safe bound without a record is a year.
 
 Handlers run on virtual threads, and a blocked `open` holds its carrier. Four such requests silenced a 4-core origin. Reads now run on
 platform threads, at most 64 for a show.
+
+My first version handed each read from the request's virtual thread to such a thread, and copied through the heap. I guessed that it would
+cost a tenth. It cost a third. Now the whole request runs on a platform thread, which reads into the socket's buffer. From `./lumen bench origin`,
+three alternating runs of each:
+
+| Version | Cores | Tile requests a second | Gbps of packs a core, median |
+|---|---|---|---|
+| 0.2.0 | 32, idle | 35,193, 32,651, 32,026 | 3.6 |
+| Two threads a request | 32, idle | 21,508, 21,969, 18,857 | 2.6 |
+| 0.2.0 | 8, beside other work | 19,285, 19,766, 11,620 | 7.5 |
+| One platform thread | 8, beside other work | 15,140, 19,112, 15,816 | 7.1 |
+
+The last pair is noisy: the new median is 18% lower for tiles, and inside the old range.
+
+## Checked on real processes
+
+| Trial | Result |
+|---|---|
+| Every origin and site replaced under two players of 0.2.0 with 8 s tickets, origins first and sites first; then both origins and a site killed | no viewing ended |
+| An origin 5 hours ahead and a site 100 hours ahead, with 10 s tickets | a fresh ticket played, and an expired one was refused |
+| From the start of `revoke` to the player's error, with both origins down | 2.1 s and 5.5 s, in two runs on a busy machine |
+| From the start of `unpublish`, with one origin paused | 11.8 s with two lookups in a row, and 5.8 s with both at once |
