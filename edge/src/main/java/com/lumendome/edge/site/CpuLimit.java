@@ -25,11 +25,20 @@ final class CpuLimit {
   /** What it gains in a tick at first, and again for each half second without a backlog. */
   private static final double RISE = 0.001;
 
+  /**
+   * A site that sends less than this part of its share, as while its cache is cold, learns nothing
+   * of its CPU from a short backlog. Only one that lasts {@link #LASTING_TICKS} counts then.
+   */
+  private static final double WELL_USED = 0.75;
+
+  private static final int LASTING_TICKS = 40;
+
   private static final double HALF_SECOND_TICKS = 20;
   private static final int SMOOTHING_TICKS = 16;
 
   private double sent = 1;
   private long calmTicks;
+  private int behindTicks;
   private double lasting = 1;
   private double share = 1;
   private long shortTicks;
@@ -43,8 +52,12 @@ final class CpuLimit {
     double backlog = Math.clamp((behindUs - BEHIND_US) / CATCH_UP_US, 0, 1);
     if (backlog > 0) {
       calmTicks = 0;
-      lasting -= Math.max(0, lasting - TARGET * sent) * FALL * backlog;
+      behindTicks = Math.min(behindTicks + 1, 2 * LASTING_TICKS);
+      if (sent > WELL_USED * lasting || behindTicks > LASTING_TICKS) {
+        lasting -= Math.max(0, lasting - TARGET * sent) * FALL * backlog;
+      }
     } else {
+      behindTicks = Math.max(0, behindTicks - 1);
       lasting = Math.min(1, lasting + RISE * (1 + calmTicks++ / HALF_SECOND_TICKS));
     }
     share = lasting * (1 - backlog);
