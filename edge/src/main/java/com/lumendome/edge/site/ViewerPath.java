@@ -52,6 +52,12 @@ final class ViewerPath {
   private static final double RESERVE_FACTOR = 4;
   static final long MAX_RESERVE_US = 5_000_000;
 
+  /** A link that has queued at under this many times the slowest may next fade below it. */
+  private static final double SLOW_FACTOR = 5;
+
+  /** Its reserve grows slowly from then on, so as not to take the place of all sharp tiles. */
+  private static final double SLOW_GROWTH = 0.5;
+
   private final double slowestBytesPerSecond;
   private final SendTimes sendTimes = new SendTimes();
   private double reportedBytesPerSecond;
@@ -70,6 +76,7 @@ final class ViewerPath {
   private long progressUs;
   private boolean backlogged;
   private boolean stalled;
+  private long slowForUs;
   private double worstDelayUs;
   private double bestPace;
   private long probeFromUs = Long.MIN_VALUE;
@@ -163,8 +170,8 @@ final class ViewerPath {
 
   /** How much more base layer the viewer should hold, for the same reason. */
   long reserveUs() {
-    return Math.clamp(
-        (long) (RESERVE_FACTOR * (worstDelayUs - HARMLESS_DELAY_US / 2.0)), 0, MAX_RESERVE_US);
+    double forDropoutsUs = RESERVE_FACTOR * (worstDelayUs - HARMLESS_DELAY_US / 2.0);
+    return Math.clamp((long) Math.max(forDropoutsUs, slowForUs * SLOW_GROWTH), 0, MAX_RESERVE_US);
   }
 
   private void observe(TcpState latest, long nowUs) {
@@ -190,6 +197,9 @@ final class ViewerPath {
           follow(allowedBytesPerSecond, latest.allowedBytesPerSecond(), sinceUs / ALLOWED_US);
       settleRate();
     }
+    if (slowForUs > 0 || carriedBytesPerSecond < SLOW_FACTOR * slowestBytesPerSecond) {
+      slowForUs += sinceUs;
+    }
     queuedBytes = Math.max(queuedBytes, (double) overdueBytes);
     queueAtLeast(sentBytes - deliveredBytes, latest.leastRoundTripUs());
     worstDelayUs = follow(worstDelayUs, 0, sinceUs / DELAY_MEMORY_US);
@@ -203,6 +213,7 @@ final class ViewerPath {
   private void forgetTcp() {
     tcp = null;
     stalled = false;
+    slowForUs = 0;
     worstDelayUs = 0;
     allowedBytesPerSecond = Double.POSITIVE_INFINITY;
     carriedBytesPerSecond = Double.POSITIVE_INFINITY;

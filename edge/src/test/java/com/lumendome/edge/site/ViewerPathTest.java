@@ -59,6 +59,23 @@ class ViewerPathTest {
   }
 
   @Test
+  void aLinkThatHasOnceBeenSlowBuildsUpAFullReserve() {
+    windowBytes = 20_000;
+    roundTripUs = 100_000;
+    ticks(80);
+    send(50_000);
+    for (int i = 0; i < 10; i++) {
+      pendingBytes -= 5_000;
+      tick();
+    }
+    assertThat(path.reserveUs()).isLessThan(1_000_000);
+
+    ticks(400);
+
+    assertThat(path.reserveUs()).isEqualTo(ViewerPath.MAX_RESERVE_US);
+  }
+
+  @Test
   void aDropoutStopsMediaAtOnceAndLeavesAMarginButNoLowerRate() {
     send(10_000);
     ticks(3);
