@@ -29,6 +29,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Trace replication](trace-replication.md) | A stream for each start of a store, for forwarding and repair alike |
 | [Final delete](final-delete.md) | A store votes only when caught up or proved intact; groups are noted in the stores; a purge rewrites the files |
 | [Edge cache](edge-cache.md) | Cache single tiles, off the heap, and fetch whole packs only for a crowd |
+| [Cache machine](cache-machine.md) | Size fetches by the round trip, treat the disk as one more source, and sell no level that cannot come in time |
 | [Edge JVM](edge-jvm.md) | The edge's threads, collector and warm-up |
 | [Cheap joins](cheap-joins.md) | Rehearse joins and inline less; no native ticket check, and no ahead-of-time cache |
 | [Node start-up](node-start-up.md) | The quick compiler alone for a small edge, and no AOT cache |

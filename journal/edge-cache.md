@@ -1,5 +1,7 @@
 # What the edge caches, and how it fetches
 
+The threads, windows and timeouts here have since been [replaced](cache-machine.md).
+
 ## The problem
 
 One second of a show is 18 MB over all levels, and a viewer of a full site is sent about 0.58 MB of it.
