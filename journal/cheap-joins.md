@@ -1,6 +1,6 @@
 # Cheap joins
 
-**Problem.** In `scenarios/faults/cold-join.yaml`, 2,000 viewers join an edge with two cores within 2 s. Release 0.2.0's
+**Problem.** In `scenarios/faults/cold-join.yaml`, 2,000 viewers join an edge with two cores within 2 s. The
 edge missed 1,507 deadlines, and the last viewers waited 5 s. The records put all of the wait between the dial and the
 welcome; the first base layer followed a welcome within about 25 ms.
 
