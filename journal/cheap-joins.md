@@ -49,6 +49,7 @@ Rows with a p99 are changes to the fifth row above.
 | Compilers at nice 6 | Within the spread of later runs. At nice 10 from the start, the code stayed slow |
 | The JDK's ahead-of-time cache, trained on the rehearsals (51 MB) | The first rehearsal's handshakes took 1,458 µs instead of 1,951. But it holds classes and profiles, not code: the compiler still took 20.3 core-seconds. It cannot replace the rehearsal |
 | Native ticket checks (Amazon Corretto Crypto Provider) | 25 to 27 µs against 39 to 58 warm, and 200 against 420 to 545 for the first 2,000. It takes 0.8 s to load and is one more native library, for 5% of a rehearsed join |
+| Accept 128 connections at a time, not Netty's 16. The table above had this | In two pairs of runs on a busy machine, a warm join took 730 and 583 µs against 933 and 619, but a cold one 5,385 and 6,490 against 4,215 and 4,465. Left at 16 |
 | Native signing | BoringSSL did it already |
 | Session resumption | It already works within a site, and saved 13 to 30% of the handshake threads' time for `openssl s_time`, on a busy machine. TLS 1.3 repeats the key exchange |
 | Resumption across sites | Not built. Every site would hold one secret with which it could pass for any other, and clients offer a session only to the host that gave it |
