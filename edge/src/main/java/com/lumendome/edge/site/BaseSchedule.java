@@ -96,7 +96,8 @@ final class BaseSchedule {
     for (int i = 0; i < all.size(); i++) {
       Stream stream = all.get(i);
       long slackUs = stream.baseSlackUs();
-      bytesPerSecond += stream.needsBase() ? stream.session.place.baseBytesPerSecond : 0;
+      boolean draws = stream.needsBase() && stream.mayDrawDueBase();
+      bytesPerSecond += draws ? stream.session.place.baseBytesPerSecond : 0;
       // A buffer that may not be filled must not make the auction fill the others instead.
       if (stream.needsBase() && stream.mayFillBuffer()) {
         playing++;
