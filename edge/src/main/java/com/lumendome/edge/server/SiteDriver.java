@@ -190,8 +190,8 @@ final class SiteDriver implements PeerMachine, Lobby, SiteLog {
     }
 
     private void hand(ViewerMessage message, long nowUs) {
-      if (message instanceof ViewerMessage.Upload) {
-        uploads.add(this, turnUs -> site.receive(session(), message, turnUs), nowUs);
+      if (message instanceof ViewerMessage.Upload(byte[] chunk)) {
+        uploads.add(this, chunk.length, turnUs -> site.receive(session(), message, turnUs), nowUs);
       } else {
         site.receive(session(), message, nowUs);
       }

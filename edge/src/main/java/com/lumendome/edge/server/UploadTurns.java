@@ -12,15 +12,17 @@ import java.util.function.LongConsumer;
  * those that send many hold up only their own. The site's thread only.
  */
 final class UploadTurns {
-  /** A few times what a full site's players send, and a few milliseconds of work at most. */
+  /** In kB, with each upload rounded up. A few times what a full site's players send. */
   static final int A_TICK = 48;
 
   /** Twice what a player keeps in flight. It sends a lost one again. */
   static final int MAX_WAITING = 8;
 
-  private final SequencedMap<Object, Queue<LongConsumer>> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Object, Queue<Waiting>> waiting = new LinkedHashMap<>();
   private final Runnable dropped;
   private int left;
+
+  private record Waiting(int cost, LongConsumer upload) {}
 
   UploadTurns(Runnable dropped) {
     this.dropped = dropped;
@@ -28,24 +30,27 @@ final class UploadTurns {
 
   /** Starts a tick, with the uploads that have waited. */
   void tick(long nowUs) {
-    for (left = A_TICK; left > 0 && !waiting.isEmpty(); left--) {
-      Map.Entry<Object, Queue<LongConsumer>> next = waiting.pollFirstEntry();
-      next.getValue().remove().accept(nowUs);
+    for (left = A_TICK; left > 0 && !waiting.isEmpty(); ) {
+      Map.Entry<Object, Queue<Waiting>> next = waiting.pollFirstEntry();
+      Waiting first = next.getValue().remove();
+      left -= first.cost();
+      first.upload().accept(nowUs);
       if (!next.getValue().isEmpty()) {
         waiting.put(next.getKey(), next.getValue());
       }
     }
   }
 
-  void add(Object viewer, LongConsumer upload, long nowUs) {
+  void add(Object viewer, int bytes, LongConsumer upload, long nowUs) {
+    int cost = Math.max(1, Math.ceilDiv(bytes, 1_000));
     if (left > 0) {
-      left--;
+      left -= cost;
       upload.accept(nowUs);
       return;
     }
-    Queue<LongConsumer> own = waiting.computeIfAbsent(viewer, _ -> new ArrayDeque<>());
+    Queue<Waiting> own = waiting.computeIfAbsent(viewer, _ -> new ArrayDeque<>());
     if (own.size() < MAX_WAITING) {
-      own.add(upload);
+      own.add(new Waiting(cost, upload));
     } else {
       dropped.run();
     }

@@ -27,7 +27,16 @@ class UploadTurnsTest {
     assertThat(taken).hasSize(2 * UploadTurns.A_TICK).contains("ann");
   }
 
+  @Test
+  void largeUploadsCountForMore() {
+    turns.tick(0);
+    for (int viewer = 0; viewer < 50; viewer++) {
+      turns.add(viewer, 4_000, _ -> taken.add("large"), 0);
+    }
+    assertThat(taken).hasSize(UploadTurns.A_TICK / 4);
+  }
+
   private void upload(String viewer) {
-    turns.add(viewer, _ -> taken.add(viewer), 0);
+    turns.add(viewer, 1_000, _ -> taken.add(viewer), 0);
   }
 }
