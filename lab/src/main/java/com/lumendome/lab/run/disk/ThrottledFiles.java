@@ -75,6 +75,7 @@ final class ThrottledFiles implements FuseOperations {
         Operation.UNLINK,
         Operation.RENAME,
         Operation.CHMOD,
+        Operation.CHOWN,
         Operation.TRUNCATE,
         Operation.CREATE,
         Operation.OPEN,
@@ -147,6 +148,17 @@ final class ThrottledFiles implements FuseOperations {
   @Override
   public int chmod(String path, int mode, @Nullable FileInfo file) {
     return change(1, () -> Files.setAttribute(at(path), "unix:mode", mode));
+  }
+
+  /** An id of -1 stays as it is. */
+  @Override
+  public int chown(String path, int user, int group, @Nullable FileInfo file) {
+    return change(
+        1,
+        () -> {
+          Files.setAttribute(at(path), "unix:uid", user);
+          Files.setAttribute(at(path), "unix:gid", group);
+        });
   }
 
   @Override
