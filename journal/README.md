@@ -19,7 +19,7 @@ here are of their day; the [manual](../README.md#manual) has the current ones.
 | [Failover](failover.md) | Keep the old connection while dialing; only a bid claims the seat |
 | [Standby connection](standby-connection.md) | Ask a neighbor whether a silent site is dead, and move only to one that delivers |
 | [Fault runs](fault-runs.md) | A budget of dials, after a reconnect storm on real processes |
-| [Short of CPU](short-of-cpu.md) | Sharp tiles give way to joins, and a late player does not blame its site |
+| [Short of CPU](short-of-cpu.md) | A site sells what it can write, and a late player does not blame its site |
 | [Viewers' claims](viewers-claims.md) | Check a stated need against the neighbors' reports, and make an unconfirmed one cheap |
 | [Slow start](slow-start.md) | On the slowest link, what is left is the transport's |
 | [Seats](seats.md) | Leases from a majority of diskless registrars, with no leader |

@@ -91,3 +91,67 @@ auction, 0.06: about a fifth of a real crowd's cost, and under a tenth of a real
 fields, a table in place of a bid's logarithms, and one copy of the tiles for each frame cut the samples in `Player.pose`
 from 2,038 to 1,316, while code that was not changed moved by 3 to 30% either way. Hashing a proof without allocation
 changed nothing (698 ns against 705): the compiler had already removed it.
+
+## In proportion, by the site's own CPU
+
+The two signs above shed every sharp tile at once, and one of them was the viewers' word ([viewers' claims](viewers-claims.md)). Both are gone. A site now
+goes by how long its own bursts wait to be written, and sells that much less of its link. On the old signs, a full site on one core stalled for
+11,088 s in a run of 40, and 400 landing on 1,800 at two cores resumed in 4,121 ms (p99), with 406 violations.
+
+Simulated `worst5_db` of 100 viewers whose edge can write half of its link. A link half as wide scores 32.3.
+
+| Rule | `worst5_db` | `regrant_ms` p99 / max |
+|---|---|---|
+| Cut the share by up to 4% in each tick that is behind | 30.71 | 38 / 79 |
+| Cut it only towards 90% of what was lately sent | 32.10 | 42 / 87 |
+| Towards 97%, and rise slowly | 32.27 | 43 / 93 |
+| Towards 90%, and allow a backlog of 25 ms | 32.32 | 81 / 185 |
+| Towards 97%, and rise faster the longer it is calm | 32.17 | 52 / 152 |
+| **The same, and base layer that is due but not urgent keeps to the share too** | 32.31 | 39 / 64 |
+
+The first rule went on cutting while the backlog was worked off, and so fell below the base layer's rate. The table also shows a limit: 33.5 dB at a
+full site needs about 60% of the link, and one core writes at most half of it.
+
+### A full site on one core: not solved
+
+The guess was that the writer needed priority. The scheduler shares the core equally between it, the handshakes and the optimising compiler, which is busy for
+the whole run. Base layer for 2,000 needs about 40% of the core and gets a quarter. Starved players dial again, which keeps the handshakes' quarter in use.
+One run each, on a busy machine, over several versions; every one broke `base_deadline`.
+
+| Change | Seconds stalled | Note |
+|---|---|---|
+| The new rule alone; 40 s | 2,673; 2,000 viewers join over 8 s | |
+| Compiler at nice 10; 35 s | 15,610 | the code stays in its slow, profiling form |
+| Compiler at nice 10 and handshakes at 3; 35 s | 5,696 | |
+| With the first paced writer; 30 s | 40,414 | it counted one delay again in each tick, and sat idle |
+| That mended, and no handshake for a viewer that has given up; 30 s | 19,291 | |
+| The same with no optimising compiler | 14,358 | hashing fetched tiles then takes 13% |
+| The same with the compiler at nice 5 and handshakes at 3 | 16,921 | |
+
+Not tried: refusing newcomers while the base layer alone is behind, which would send them to a neighbor. That is the next thing to build.
+
+### Three viewers on a 10 Gbps site
+
+One run each of 40 to 60 s. After the first half minute the edge's own threads take 0.06 cores, and the rest is the compiler.
+
+| | Cores | Peak memory, MB |
+|---|---|---|
+| Before | 0.25 | 1,616, and growing |
+| **The cache fills 64 MB, and 16 more for each viewer** | 0.29 | 1,285 |
+| The same, with a heap that starts at 128 MB and is not touched first | 0.32 | 516 |
+
+The small heap was left out. Touching 900 MB took 2.5 s of CPU on that machine, and a failover onto a quiet site would pay for it at the worst moment.
+
+### What the slowest regrants wait for
+
+In a simulated firework at 2,000 aligned viewers, every wait over 52 ms was for the site's next tick and then behind one base segment on the viewer's own link.
+
+| | `regrant_ms` p99 | max |
+|---|---|---|
+| Before | 34.2 | 68 |
+| **Urgent bursts leave in the order of their bids** | 32.2 | 68 |
+| Read-ahead may queue for 25 ms, not 45 | 31.7 | 68 |
+| So may base layer that is due, while 3 s are in hand | 31 | 50 |
+
+The last row cost no quality on clean or lossy paths. It is not in the product: with it, one viewer in the story of two lost registrars had its first grant
+2.16 s after their return, against a limit of 2 s, and the cause was not found. Another viewer of that story takes 2.2 s with or without it.

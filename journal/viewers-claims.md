@@ -48,7 +48,8 @@ cost 180 honest ones half of their sharp bytes, at a byte scale of 0.01. One or 
 | With no such viewers | 96% |
 | Base layer limited to twice the playing rate, as before | 46 to 51% |
 | A restart within 5 s costs half of the allowance | 61 to 62% |
-| Buffers that may not be filled do not count as empty | 70% |
+| Buffers that may not be filled do not count as empty | 67 to 72% |
+| Viewers that may draw no base layer do not count in its rate | 78%, and 111% on a busy machine |
 
 The guess was that the restarters' own bytes were the whole cost. But their empty buffers also told the auction that the site's store of
 read-ahead was low, so it filled everybody else's. Seeks are not charged like restarts: an honest viewer that drags a seek bar would wait for
@@ -57,5 +58,8 @@ its frames.
 ## Floods
 
 A bound on the site's queue stops the crash, but the network threads would still decrypt and parse 2 GB, a megabyte a socket at a time,
-while no beat left. So a read is now one TLS record, and a flood is left in the sender's socket. A limit for each viewer alone would
+while no beat left. So a read is now 4 kB, and a flood is left in the sender's socket. A limit for each viewer alone would
 slow the upload of a long backlog, so a viewer may go past its own while its thread's shared allowance lasts.
+
+That left silences of up to 0.75 s on a busy machine, because the site's thread hashed up to 1,600 chunks in one tick. It now takes 48 kB of
+them a tick, from the viewers in turn.
