@@ -172,9 +172,36 @@ Sites, backend and the control ran in that order on one cluster, and origins on 
 | Two registrars killed for 6 s | The timeline: no grants for 8 s, the rest of which is their start. No deadline was missed |
 | An origin lost or unable to receive | The sites' logs. The timeline shows nothing, since viewers lose nothing |
 
+## Withdrawals and steering
+
+The judge of `revoke` and `unpublish` is not told of the faults, yet a site that is cut off from everybody cannot hear of one.
+
+| Option | Outcome |
+|---|---|
+| Repeat the command until it exits with 0, and count from then | Not built. Every site would be told directly, so the nodes' own catching up would go untested |
+| Run it once, and excuse only the sites that it names as unconfirmed, until the faults are over | Chosen. A site that was not running is not excused |
+
+The 10 s count from the start of the command, not from its end. That choice found the one broken promise: on separate machines at 862f453, the run
+of steering failed with 2 of its 6 shows served for 11.5 s. `unpublish` waited for a silent origin before it told any site. With one origin paused on loopback it took
+11.1 to 11.8 s, and after the fix 5.5 to 6.2 s. The same run then passed at ce2d376, with 6.0 s. The command itself still takes about 20 s while an origin is silent.
+
+Trying neighboring inputs by hand found four more faults, each fixed and tried again:
+
+| Input | What happened |
+|---|---|
+| `traces delete --show` with 64 zeros | That id stands for every show, so all of the viewer's traces went |
+| `traces delete` with two groups | It deleted three chunks, and said that it had found none |
+| `revoke` with the composed form of a name that was sold decomposed | It succeeded, and the ticket went on working |
+| A site that missed a revocation starts while every other node is down | It admitted the viewer |
+
+- The plans `withdrawals` and `steering` passed on one machine at 862f453, once each, with 170 viewers on 8 cores.
+- A site that comes back is overfilled for a few seconds. At 862f453, 240 honest viewers stood at 127, 55 and 53 about three seconds after one began to grant again, and were
+  even three seconds later. At 3310e25 it was 120, 60 and 59. No deadline was missed.
+- In the first runs a revoked viewer kept its unsaved chunks until it had a new ticket, which put the p99 of a save at over 30 s. It now drops them.
+
 ## Not done
 
-The suite's viewers among the product's own crowd, on full-size sites. Drifting clocks, and so the control for `one_site`, have run on one machine only.
+The suite's viewers among the product's own crowd, on full-size sites. The client keeps no standby, and the suite has one group of stores. Drifting clocks, and so the control for `one_site`, have run on one machine only.
 
 ## Mistakes
 
