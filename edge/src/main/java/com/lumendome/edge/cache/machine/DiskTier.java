@@ -141,12 +141,12 @@ final class DiskTier {
     }
   }
 
-  /** Stores a whole segment, and tells when it is there. */
+  /** Stores a whole segment, and tells when it is there. The caller bounds how many wait. */
   void complete(CachedSegment segment, List<Payload> pieces, Waiter<Long> waiter) {
-    if (hasRoomFor(2 * MAX_QUEUED_WRITE_BYTES)) {
+    if (used) {
       write(segment, Pieces.ALL, pieces, waiter);
     } else {
-      waiter.failed().accept(new Failed(Reason.REFUSED, "the disk cache is too far behind"));
+      waiter.failed().accept(new Failed(Reason.REFUSED, "this site has no disk cache"));
     }
   }
 

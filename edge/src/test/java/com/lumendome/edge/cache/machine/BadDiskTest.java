@@ -4,6 +4,8 @@ import static com.lumendome.edge.cache.machine.CacheRig.HUNG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.Library.Show;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,21 @@ class BadDiskTest {
     rig.origin2.answers = CacheRig::truth;
 
     assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2 * Fetcher.PATIENCE_MS);
+  }
+
+  @Test
+  void warmingWaitsForADiskThatIsFarBehind() {
+    rig.open();
+    rig.diskDelayMs = 5_000;
+    List<Long> sizes = new ArrayList<>();
+
+    // About 160 MB, as when a few shows at real size are warmed at once.
+    for (int i = 0; i < 1_000; i++) {
+      rig.cache.warm(CacheRig.ID, i % 100, Waiter.ifDone(sizes::add));
+    }
+    rig.pass(15_000);
+
+    assertThat(sizes).hasSize(1_000);
   }
 
   @Test
