@@ -33,3 +33,22 @@ viewers, and was not traced; bytes unread when viewers close, and retransmission
 
 Left for later versions: the edge's CPU, `clearing_ms` p99, `regrant_ms` and `turn_base_share` were
 all past their goals.
+
+## Commit 07b547a against the first version
+
+A full site for 30 s on an idle machine, before the edge paced its writes. These are all three runs of each version,
+taken in turn. None had a stall, a broken promise or a dropped packet.
+
+| Measure | Goal | Now | | `v0.1.0` |
+|---|---|---|---|---|
+| On the wire, Gbps | at least 9 | 9.70, 9.70, 9.69 | met | 9.71, 9.70, 9.70 |
+| `worst5_db` | | 36.57, 36.57, 36.61 | | 36.12, 36.04, 36.24 |
+| Edge CPU, cores | about 2.4 | 2.18, 2.39, 2.18 | met | 2.80, 2.58, 2.31 |
+| Peak memory, MB; the cache is not yet full | | 1,707, 1,738, 1,703 | | 2,784, 2,782, 2,722 |
+| `clearing_ms` p50 | | 3.2, 3.6, 3.2 | | 4.5, 4.5, 4.3 |
+| `clearing_ms` p99 | 10 | 8.1, 9.0, 7.7 | met | 18.2, 13.5, 10.2 |
+| `clearing_ms` max | under 50 | 13.6, 18.2, 11.8 | met | 35.8, 27.5, 23.4 |
+| `regrant_ms` p50 | | 21, 23, 21 | | 27, 25, 23 |
+| `regrant_ms` p99 | | 51, 59, 46 | | 65, 65, 50 |
+| `regrant_ms` max | | 84, 107, 87 | | 118, 122, 97 |
+| Ready to play, p99, ms | 1,000 | 218, 245, 209 | met | 300, 334, 263 |
