@@ -26,16 +26,13 @@ final class BaseAllowance {
     segments = new TokenBucket(SEGMENTS_PER_SECOND, FULL_SEGMENTS, nowUs);
   }
 
-  /** A new connection that throws away what the last one was just sent costs half the allowance. */
+  /** A new connection that throws away what the last one was just sent empties the allowance. */
   void connected(Playhead playhead, long nowUs) {
     boolean empty = playhead.baseFrom() <= playhead.positionMs() / Grid.SEGMENT_MS;
     segments.refill(nowUs);
     if (empty && nowUs - connectedAtUs < RESTART_US && segments.left() < FULL_SEGMENTS) {
       double left = segments.left();
-      spend(
-          Math.min(
-              Math.clamp(left, MAX_OVERDRAFT, FULL_SEGMENTS / 2),
-              Math.max(0, left + MAX_OVERDRAFT)));
+      spend(Math.min(Math.max(left, MAX_OVERDRAFT), Math.max(0, left + MAX_OVERDRAFT)));
     }
     connectedAtUs = nowUs;
   }
