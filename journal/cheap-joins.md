@@ -55,7 +55,23 @@ Rows with a p99 are changes to the fifth row above.
 | Resumption across sites | Not built. Every site would hold one secret with which it could pass for any other, and clients offer a session only to the host that gave it |
 | No post-quantum key exchange | Not tried. ML-KEM was about a tenth of the profile, and protects head traces |
 
+## On slower cores it is not enough
+
+A virtual machine with other work on half of its cores took about 1.1 ms for a handshake, where the idle one took 0.7.
+
+| On that machine | Ready p99, ms | Missed deadlines |
+|---|---|---|
+| The last row of the first table | 1,788; 2,293 | 3; 276 |
+| `3310e25`, which also paces its writes | 2,871; 2,429; 1,710; 2,165 | 681; 547; 0; 144 |
+| The same, giving way | 3,543; 2,777; 2,492 | 878; 635; 278 |
+| The same, compilers at nice 10 | 2,409 | 262 |
+
+Of the 5 core-seconds in the first 2.5 s, handshakes take 1.4, writes 1.5 and the compilers 1.0. Two things are left to try. A newcomer
+could get only its first segment until the rush is over. And the rehearsal could use real origins, crowd maps and tile sizes, since
+those are the paths on which compiled code is undone.
+
 ## A collapse that was not the join's
 
 The first version of paced writes counted a late thread's lag again at each write. On two cores the beats then ran seconds late, viewers dialed
 four or five times each, and 7 of 12 runs missed about 4,000 deadlines. The handshake threads were the busiest, which misled; the records showed that the writing threads slept.
+Those runs were on the idle machine, and six of them had the options that were kept. Three collapsed, and three had a p99 of 538, 669 and 919 ms and missed nothing.
