@@ -281,6 +281,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
         if (e.getStatus() == null || e.getStatus().getSubCode() != Status.SubCode.NoSpace) {
           throw e;
         }
+        if (!Files.exists(folder.resolve("CURRENT"))) {
+          // Not bad input: the node is to be started again, and will run once there is room.
+          throw new UncheckedIOException(
+              folder + ": the disk is too full to begin a trace store", new IOException(e));
+        }
         tooFewBytesToOpen = freeBytes;
       }
     }
