@@ -63,11 +63,18 @@ Real processes then showed what the simulator had not. These are single runs on 
 | A few fetches took 3 s, and the limit swung from 2 to 5 | With 95 connections busy with base layers, every sharp tile joined the last one. A rise made every viewer want its tiles again | Each kind may have 32. A rise is for later segments | 35.1 |
 | Waves of 700 MB in the queue | 32 viewers passed a popular segment in 4 s, and counted as a crowd | A crowd comes within 2 s. The run fetched 1.5 GB in place of 7.2 | 32.5, 29.8 |
 | No sharp tiles for 2 s, and a slow return | The guess was the collector, which began with 86 MB free, at 500 MB/s. It was wrong, or not the whole cause | The collector begins with 35% free. That stayed, but no gain from it was shown | 29.6 |
-| No sharp tiles for 5 s, while fetches took one round trip | By its shape, the [CPU limit](short-of-cpu.md): after a pause it took the little that a cold site was sending for all that the CPU could write | A site that uses little of its share lowers the limit only after a second of backlog | below |
+| No sharp tiles for 5 s, while fetches took one round trip | By its shape, the [CPU limit](short-of-cpu.md): after a pause it took the little that a cold site was sending for all that the CPU could write | A site that uses little of its share lowers the limit only after a second of backlog | 35.8; on an idle machine, [36.2](../docs/performance.md#far-origins-and-slow-disks) |
 
 The machine's load rose from about 30 to over 80 during these runs, and other parts of the edge changed too, so the column is no clean series.
 
 A site of 100 viewers, none of whom shares a segment, stays 1.0 dB below a near origin in simulation. Each turn of a head that was not foreseen waits a round trip there.
+
+## Slow disks at full size
+
+The first runs on an idle machine never began. Warming four shows at once filled the queue of writes, which refused the rest, and warming gave up. It now waits.
+
+The control was the same FUSE mount with no limit. On a busy machine it gave 33.75 dB, below the slow disk's 36.1, and lost most of that in the first six seconds.
+The cause was not found; the mount's own CPU is one guess. So it is no measure of a good disk.
 
 ## What random schedules found
 
@@ -88,3 +95,5 @@ throw-away probe. It equalled the distinct bytes sent, 4.0 to 4.6 GB, even for t
 | and a crowd is 32 within 2 s | 8.0 | 36.70, after other changes too |
 
 That is 74% above the least, against a goal of 20%. What is left is eviction by age, which knows nothing of who is coming. It was not changed.
+
+On real processes `catalogue-real-size.yaml` fetches 0.65 Gbps, where the old cache fetched 3.5 to 3.8. The edge takes 3.0 cores, where it took 3.4 to 3.8 on a busier machine.
