@@ -155,3 +155,16 @@ In a simulated firework at 2,000 aligned viewers, every wait over 52 ms was for 
 
 The last row cost no quality on clean or lossy paths. It is not in the product: with it, one viewer in the story of two lost registrars had its first grant
 2.16 s after their return, against a limit of 2 s, and the cause was not found. Another viewer of that story takes 2.2 s with or without it.
+
+On real processes, on an idle machine, 14 s with one firework, three runs: p99 65, 48 and 68 ms, and max 260, 110 and 107, so the goals of 50 and 100 are missed. Clearings took
+14 to 18 ms (p99) there. Six earlier runs, two at a time and with the last row's change, had p99 60 to 132 and max 107 to 213.
+
+### Real edges stop short of their CPU
+
+| Three runs each | Before local sockets were kept off BBR | After |
+|---|---|---|
+| `half-the-cpu`, `worst5_db` | 30.1, 30.9, 30.3 | 32.7, 34.5, 33.1 |
+| `site-crash-two-cores`, `resume_ms` p99 | 1,682, 1,203, 947 | 886, 648, 632 |
+
+In both the edge leaves a sixth of its cores idle. The likely cause is that a long clearing or the compiler makes one tick's writes late, which counts as a
+shortage. A threshold of 35 ms in place of 12 was tried only on a machine too busy to tell.

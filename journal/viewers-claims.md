@@ -50,7 +50,7 @@ cost 180 honest ones half of their sharp bytes, at a byte scale of 0.01. One or 
 | A restart within 5 s costs half of the allowance | 61 to 62% |
 | Buffers that may not be filled do not count as empty | 67 to 72% |
 | Viewers that may draw no base layer do not count in its rate | 70 to 78%; once 111% on a busy machine |
-| **A restart empties the allowance** | 73 to 76% |
+| **A restart empties the allowance** | 72 to 82% in twelve runs; 66 to 80% in nine without it |
 
 The guess was that the restarters' own bytes were the whole cost. But their empty buffers also told the auction that the site's store of
 read-ahead was low, so it filled everybody else's. Seeks are not charged like restarts: an honest viewer that drags a seek bar would wait for
