@@ -75,3 +75,16 @@ those are the paths on which compiled code is undone.
 The first version of paced writes counted a late thread's lag again at each write. On two cores the beats then ran seconds late, viewers dialed
 four or five times each, and 7 of 12 runs missed about 4,000 deadlines. The handshake threads were the busiest, which misled; the records showed that the writing threads slept.
 Those runs were on the idle machine, and six of them had the options that were kept. Three collapsed, and three had a p99 of 538, 669 and 919 ms and missed nothing.
+
+## The last runs on a busy machine
+
+In `cold-join`, 2,000 viewers join within 2 s, at an edge that has two cores and an empty cache, and started about 25 s before.
+It has no CPU to spare, and **breaks promise 3 if those cores are slow**. Three runs of `3310e25`, on 16 cores of a virtual
+machine whose other 16 were busy:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Ready to play, p99, ms | 2,871 | 2,429 | 1,710 |
+| Missed deadlines | 681 | 547 | 0 |
+
+The goal is a p99 under 1 s. [Earlier commits](../journal/cheap-joins.md) met it on an idle machine; this one has not run on one.

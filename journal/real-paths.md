@@ -96,3 +96,22 @@ On a full site at 10 Gbps with local peers, BBR took 0.32 cores a Gbps against R
 - On the two slower LTE traces, over 5% of seconds are at the base layer under any policy, so `worst5_db` cannot tell policies apart there.
 - With such links in stormy random schedules, 3 of 150 failed (seeds 98, 490 and 554). Each time a viewer that had just joined changed sites, and
   a base layer came 37 to 148 ms late, about what slow start adds. Stormy schedules keep clean links until the start of play has more slack.
+
+## A full site on a busy machine
+
+These runs had 16 cores of their own, while a test suite ran on the
+other 16. None had a stall or a broken promise. The middle column is the released version, with its own fireworks, run between the other two.
+
+| Measure | Goal | Run 1 | `2403b92` | Run 2 | Result |
+|---|---|---|---|---|---|
+| On the wire, Gbps | at least 9 | 9.39 | 9.65 | 9.34 | met |
+| `worst5_db` | | 36.50 | 36.53 | 36.43 | |
+| Edge CPU, cores | 2.4 | 2.90 | 2.24 | 2.86 | **missed** |
+| Peak memory, MB; the cache is not yet full | | 1,693 | 1,727 | 1,706 | |
+| `clearing_ms` p99 | 10 | 14.0 | 12.0 | 14.8 | **missed** |
+| `clearing_ms` max | under 50 | 19.5 | 44.3 | 33.0 | met |
+| `regrant_ms` p99 | 50 | 43 | 45 | 45 | met |
+| `regrant_ms` max | under 100 | 90 | 79 | 191 | met in one run |
+| Ready to play, p99, ms | 1,000 | 275 | 442 | 510 | met |
+
+On an idle machine the difference in CPU is a quarter of this; [the manual](../docs/performance.md#a-full-site) has those runs. Which change costs what was not separated.
