@@ -87,4 +87,4 @@ machine whose other 16 were busy:
 | Ready to play, p99, ms | 2,871 | 2,429 | 1,710 |
 | Missed deadlines | 681 | 547 | 0 |
 
-The goal is a p99 under 1 s. [Earlier commits](../journal/cheap-joins.md) met it on an idle machine; this one has not run on one.
+On an idle machine, `ca657c5` then missed no deadline in three runs, with a p99 of 1.2 to 1.6 s: slower than the three good runs above, for a reason not found.
