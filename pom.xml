@@ -13,6 +13,7 @@
     <module>core/media</module>
     <module>core/protocol</module>
     <module>core/machine</module>
+    <module>core/testing</module>
     <module>client/player</module>
     <module>client/sample</module>
     <module>client/browser</module>
