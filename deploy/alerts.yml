@@ -99,7 +99,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The trace store {{ $labels.instance }} keeps telling players to try again."}
       - alert: LumenDeleteUnfinished
-        expr: lumen_viewings_erasing == 1 or lumen_traces_purge_failure == 1
+        expr: lumen_viewings_erasing == 1 or lumen_viewings_deletes_unheard_seconds > 60 or lumen_traces_purge_failure == 1
         for: 15m
         labels: {severity: ticket}
-        annotations: {summary: "A deleted viewer's data is still on the disk of {{ $labels.instance }}."}
+        annotations: {summary: "A deleted viewer's data is still on the disk of {{ $labels.instance }}, or it cannot learn of deletes."}

@@ -3,75 +3,113 @@ package com.lumendome.edge.viewings;
 import static java.util.Comparator.comparing;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Node;
+import com.lumendome.node.Causes;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.server.DeletesFeed;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
- * Learns from the trace stores which viewers have been deleted. The stores keep a delete for ever,
- * so a site that was down misses none. Any thread may call it.
+ * Learns from the trace stores which viewers have been deleted, and what time it is. The stores
+ * keep a delete for ever, so a site that was down misses none. Any thread may call it.
  */
 final class DeleteWatch {
-  private static final int STALL_MS = 2_000;
-
   /** A delete is on two stores of three, so one of any two has it. */
   private static final int ENOUGH = 2;
 
-  private final Node node;
+  /** Makes a GET request of a store. */
+  interface Stores {
+    CompletableFuture<byte[]> get(String store, String target);
+  }
+
+  private final Supplier<List<List<String>>> groups;
+  private final Stores stores;
+  private final AgreedClock clock;
   private final Map<String, String> tagsByStore = new ConcurrentHashMap<>();
   private DeletedViewers known = DeletedViewers.NONE;
-  private volatile boolean informed;
 
-  DeleteWatch(Node node) {
-    this.node = node;
+  DeleteWatch(Supplier<List<List<String>>> groups, Stores stores, AgreedClock clock) {
+    this.groups = groups;
+    this.stores = stores;
+    this.clock = clock;
   }
 
   synchronized DeletedViewers known() {
     return known;
   }
 
-  /** Whether it has had every delete at some moment since the site started. */
-  boolean isInformed() {
-    return informed;
-  }
-
   /**
    * Asks one store after another, so that a list that has changed comes once. It takes 130 bytes
    * for each delete ever made.
+   *
+   * @return nothing if every delete that had succeeded before the call is now known, or else why
    */
-  void refresh() {
-    boolean enough = true;
-    for (List<String> group : node.cluster().traceIds()) {
+  Optional<String> refresh() {
+    List<String> failures = new ArrayList<>();
+    List<Long> offsetsMs = new ArrayList<>();
+    List<List<String>> all = groups.get();
+    for (List<String> group : all) {
       // Those that answered last time go first.
-      List<String> stores =
-          group.stream().sorted(comparing(it -> !tagsByStore.containsKey(it))).toList();
-      enough &= stores.stream().filter(this::hear).limit(ENOUGH).count() == ENOUGH;
+      Set<String> answered = Set.copyOf(tagsByStore.keySet());
+      List<String> silent = new ArrayList<>();
+      int heard = 0;
+      for (String store : group.stream().sorted(comparing(it -> !answered.contains(it))).toList()) {
+        try {
+          if (heard < ENOUGH) {
+            hear(store, offsetsMs);
+            heard++;
+          }
+        } catch (CompletionException | BadInputException e) {
+          tagsByStore.remove(store);
+          silent.add(store + ": " + Causes.describe(e));
+        }
+      }
+      if (heard < ENOUGH) {
+        failures.addAll(silent);
+      }
     }
-    if (enough) {
-      informed = true;
+    if (offsetsMs.size() >= ENOUGH || all.isEmpty()) {
+      clock.agreeWith(offsetsMs);
     }
+    return failures.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "two trace stores of each group must tell it which viewers have been deleted ("
+                + String.join("; ", failures)
+                + ")");
   }
 
-  private boolean hear(String store) {
-    String target =
-        DeletesFeed.PATH + "?unless=" + String.join(",", Set.copyOf(tagsByStore.values()));
-    try {
-      DeletesFeed.News news =
-          Json.read(node.client().get(store, target, STALL_MS).join(), DeletesFeed.News.class);
-      learn(news.viewers());
-      tagsByStore.put(store, news.tag());
-      return true;
-    } catch (CompletionException | BadInputException e) {
-      // A store of an earlier release cannot tell. Its deletes follow when it is upgraded.
-      tagsByStore.remove(store);
-      return false;
+  /** A store's list only grows, so the pages hold at least what the first one's tag stands for. */
+  private void hear(String store, List<Long> offsetsMs) {
+    DeletesFeed.News first = page(store, String.join(",", Set.copyOf(tagsByStore.values())), "");
+    Long storeMs = first.nowMs();
+    if (storeMs != null) {
+      offsetsMs.add(clock.offsetOf(storeMs));
     }
+    Set<String> keys = new HashSet<>(first.viewers().keys());
+    for (String after = first.next(); after != null; ) {
+      DeletesFeed.News more = page(store, "", after);
+      keys.addAll(more.viewers().keys());
+      after = more.next();
+    }
+    learn(new DeletedViewers(keys));
+    tagsByStore.put(store, first.tag());
+  }
+
+  private DeletesFeed.News page(String store, String unless, String after) {
+    String target =
+        DeletesFeed.PATH + "?unless=" + unless + "&after=" + OperatorClient.escape(after);
+    return Json.read(stores.get(store, target).join(), DeletesFeed.News.class);
   }
 
   private synchronized void learn(DeletedViewers more) {

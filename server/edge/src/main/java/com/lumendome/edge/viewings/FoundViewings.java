@@ -30,7 +30,9 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
   /** Each site that a viewing has been at has a line, and the last report holds all of it. */
   private static final BinaryOperator<ViewingRecord> LATER =
       BinaryOperator.maxBy(
-          Comparator.comparingInt(ViewingRecord::sn).thenComparingLong(ViewingRecord::ts));
+          Comparator.comparingInt(ViewingRecord::sn)
+              .thenComparingLong(ViewingRecord::ts)
+              .thenComparing(it -> !it.end().equals(Ending.WATCHING.word())));
 
   private record Identity(String viewer, String show, String sitting) {}
 
@@ -42,9 +44,7 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
             .map(NodePoll.Answer::failure)
             .filter(Objects::nonNull)
             .toList();
-    return new FoundViewings(
-        found.values().stream().sorted(Comparator.comparingLong(ViewingRecord::started)).toList(),
-        failures);
+    return new FoundViewings(Pieces.join(found.values()), failures);
   }
 
   public Stream<String> jsonLines() {

@@ -2,6 +2,7 @@ package com.lumendome.edge.viewings;
 
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Experience;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
 import java.util.HexFormat;
@@ -12,8 +13,6 @@ final class OpenViewing {
   /** A player that comes back within this time goes on in the same record. */
   private static final long LINGER_US = 10_000_000;
 
-  private static final Stretch NOTHING = Stretch.estimated(0, 0, 0);
-
   private final Viewings.Key key;
 
   /** The connection that spoke last. An older one's end says nothing of the viewing. */
@@ -22,6 +21,11 @@ final class OpenViewing {
   private volatile PlayheadWatch.@Nullable Anchor anchor;
   private long lastHelloUs = Long.MIN_VALUE;
   private Experience total = Experience.NONE;
+
+  /** What the bids showed between the last report and the connection's end. */
+  private Stretch unreported = Stretch.NOTHING;
+
+  private @Nullable String piece;
   private int number;
   private boolean started;
   private long startedMs;
@@ -47,7 +51,7 @@ final class OpenViewing {
 
   Stretch report(ViewingTap from, Report report, Bid bid) {
     if (report.number() <= number) {
-      return NOTHING;
+      return Stretch.NOTHING;
     }
     // The player may not know yet that this site has counted its last report, or another has since.
     Experience confirmed = report.confirmed();
@@ -57,6 +61,7 @@ final class OpenViewing {
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;
     number = report.number();
     total = report.total();
+    unreported = Stretch.NOTHING;
     return goOn(from, stretch, bid);
   }
 
@@ -82,6 +87,18 @@ final class OpenViewing {
     return goOn(from, stretch, bid);
   }
 
+  /** Comes before an estimate for a player that would have reported, had it stayed. */
+  void markAsPiece(Hello hello) {
+    if (ending == Ending.REFUSED) {
+      piece = hello.need() == Hello.Need.NEWCOMER ? ViewingRecord.FIRST : ViewingRecord.LATER;
+    }
+  }
+
+  /** Comes before an estimate for a player that does not report. */
+  void markAsWhole() {
+    piece = null;
+  }
+
   /** The one call that needs no lock. */
   PlayheadWatch.@Nullable Anchor anchor() {
     return anchor;
@@ -92,8 +109,10 @@ final class OpenViewing {
     cause = ending == Ending.REFUSED ? why : cause;
   }
 
-  void end(ViewingTap from, Ending how, @Nullable String why) {
+  void end(ViewingTap from, Ending how, @Nullable String why, Stretch sinceReport, Bid last) {
     if (from.equals(connection)) {
+      unreported = sinceReport;
+      goOn(from, sinceReport, last);
       connection = null;
       ending = how;
       cause = why;
@@ -129,9 +148,9 @@ final class OpenViewing {
         viewing == null ? null : HexFormat.of().toHexDigits(viewing),
         number,
         total.startupMs() == 0 ? null : total.startupMs(),
-        total.playedMs(),
-        total.stalls(),
-        total.stalledMs(),
+        sum(total.playedMs(), unreported.playedMs()),
+        sum(total.stalls(), unreported.stalls()),
+        sum(total.stalledMs(), unreported.stalledMs()),
         lastStallMs,
         qualityDb(),
         viewing == null ? null : total.moves(),
@@ -139,7 +158,8 @@ final class OpenViewing {
         positionMs,
         bytesPerSecond == 0 ? null : bytesPerSecond / 125,
         ending.word(),
-        cause);
+        cause,
+        piece);
   }
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {
@@ -160,8 +180,10 @@ final class OpenViewing {
       return null;
     }
     double playedDb = total.quality() / 100.0 / total.scoredMs();
-    double dbMs = playedDb * total.playedMs() + Grid.UNSHOWN_DB * total.stalledMs();
-    return Math.round(100 * dbMs / lengthMs(total)) / 100.0;
+    long playedMs = total.playedMs() + unreported.playedMs();
+    long stalledMs = total.stalledMs() + unreported.stalledMs();
+    double dbMs = playedDb * playedMs + Grid.UNSHOWN_DB * stalledMs;
+    return Math.round(100 * dbMs / (playedMs + stalledMs)) / 100.0;
   }
 
   private static long lengthMs(Experience experience) {

@@ -5,10 +5,13 @@ final class ReportAllowance {
   /** A player may bring so much unconfirmed time along, as from an outage. */
   private static final long BACKLOG_US = 300_000_000;
 
-  /** A viewer begins twenty records at once, and then one in this time. */
-  private static final long RECORD_US = 10_000_000;
+  /** Nobody opens shows so often, but a program could push the others' records out. */
+  private static final long RECORD_US = 1_000_000;
 
-  private static final long RECORDS_US = 20 * RECORD_US;
+  /** A viewer may begin so many records at once, and then one each {@link #RECORD_US}. */
+  static final int RECORDS_AT_ONCE = 300;
+
+  private static final long RECORDS_US = RECORDS_AT_ONCE * RECORD_US;
 
   // Each is the moment up to which the allowance has been used.
   private long timeUsedUs = Long.MIN_VALUE / 2;

@@ -18,6 +18,8 @@ record Stretch(
     long moves,
     long scoredMs,
     double dbMs) {
+  static final Stretch NOTHING = estimated(0, 0, 0);
+
   /** A viewer who waits longer has given up, and the histogram's sum should not follow it. */
   private static final int MAX_STARTUP_MS = 60_000;
 
@@ -49,12 +51,13 @@ record Stretch(
 
   /** How much of a viewer's time it claims. An event with no time of its own is not free. */
   long costMs() {
-    return Math.max(Math.max(playedMs + stalledMs, scoredMs), (stalls + moves) * MS_AN_EVENT);
+    long events = Integer.signum(startupMs) + stalls + moves;
+    return Math.max(Math.max(playedMs + stalledMs, scoredMs), events * MS_AN_EVENT);
   }
 
   Stretch times(double share) {
     return new Stretch(
-        startupMs,
+        share > 0 ? startupMs : 0,
         (long) (playedMs * share),
         Math.round(stalls * share),
         (long) (stalledMs * share),

@@ -12,19 +12,31 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the records of ended viewings, keeps them within their bounds, and carries out deletes.
+ * Saves the records of viewings, keeps them within their bounds, and carries out deletes. Ended
+ * viewings are added to the files. Those under way are saved apart, and the next start ends them.
  */
 final class ViewingArchive {
   /** About 600,000 records: ten days of a full site whose viewers each stay 45 minutes. */
   static final long MAX_BYTES = 256L << 20;
 
   static final Duration MAX_AGE = Duration.ofDays(30);
+
+  /** With a player's 10 s between reports, this is what a crash may take from a record. */
+  private static final int ROUNDS_A_SAVE = 5;
+
+  /** So many are written at once, which keeps files near their size after an outage. */
+  private static final int BATCH = 1_000;
+
+  /** About 60 MB, and two days of a full site. */
+  private static final int MAX_UNWRITTEN = 131_072;
 
   private final Viewings viewings;
   private final ViewingFiles files;
@@ -33,9 +45,16 @@ final class ViewingArchive {
   /** Lists the deletes that have been carried out, so that a restart need not read the records. */
   private final Path erasedFile;
 
-  private volatile DeletedViewers erased = DeletedViewers.NONE;
+  /** Ended, and not yet on the disk. Guarded by this, as are the next two. */
+  private final List<ViewingRecord> unwritten = new ArrayList<>();
 
-  /** The latest of {@link #deletes} that is among those; null until the file has been read. */
+  private boolean recovered;
+  private int roundsToSave;
+
+  private volatile DeletedViewers erased = DeletedViewers.NONE;
+  private boolean erasedIsSaved = true;
+
+  /** The latest of {@link #deletes} that is among those; null until there is one. */
   private volatile @Nullable DeletedViewers handled;
 
   ViewingArchive(Viewings viewings, Path folder, long maxBytes, Supplier<DeletedViewers> deletes) {
@@ -46,19 +65,24 @@ final class ViewingArchive {
   }
 
   /** One thread calls it, about once a second. Trimming comes first, to free a full disk. */
-  void keepUp(Instant now, Duration keep) throws IOException {
+  void keepUp(AgreedClock clock, Duration keep) throws IOException {
+    Instant now = clock.instant();
+    hold(viewings::takeEnded);
+    recover();
     try {
-      files.trim(dayOf(now.minus(keep)));
+      // What is deleted cannot come back, so one machine's clock is not enough for it.
+      files.trim(dayOf(clock.isAgreed() ? now.minus(keep) : Instant.EPOCH));
       erase(deletes.get());
     } finally {
-      synchronized (this) {
-        write(viewings.takeEnded(), now);
-      }
+      save(now);
     }
   }
 
   synchronized void finish(Instant now) throws IOException {
-    write(viewings.takeAll(), now);
+    hold(viewings::takeAll);
+    recover();
+    roundsToSave = 0;
+    save(now);
   }
 
   /** Whether a delete has yet to be carried out on the disk. */
@@ -66,37 +90,69 @@ final class ViewingArchive {
     return !deletes.get().equals(handled);
   }
 
-  /** A viewing that ends meanwhile may come twice. A deleted viewer's never come. */
+  /** A viewing may come twice, if it ends meanwhile. A deleted viewer's never come. */
   void find(ViewingQuery query, OutputStream out) throws IOException {
-    List<ViewingRecord> open;
+    List<ViewingRecord> inMemory;
     synchronized (this) {
-      open = viewings.records();
+      recover();
+      inMemory = Stream.concat(unwritten.stream(), viewings.records().stream()).toList();
     }
     for (Path file : files.list()) {
       out.write(ViewingFiles.lines(kept(ViewingFiles.read(file, query))));
     }
-    out.write(ViewingFiles.lines(kept(open.stream().filter(query::matches).toList())));
+    out.write(ViewingFiles.lines(kept(inMemory.stream().filter(query::matches).toList())));
   }
 
-  private void write(List<ViewingRecord> ended, Instant now) throws IOException {
-    List<ViewingRecord> records = kept(ended);
-    if (!records.isEmpty()) {
-      files.append(records, dayOf(now));
+  private synchronized void hold(Supplier<List<ViewingRecord>> ended) {
+    for (ViewingRecord record : ended.get()) {
+      if (unwritten.size() < MAX_UNWRITTEN) {
+        unwritten.add(record);
+      } else {
+        viewings.dropped();
+      }
+    }
+  }
+
+  /** Reads what the last process left, once. */
+  private synchronized void recover() throws IOException {
+    if (!recovered) {
+      if (Files.exists(erasedFile)) {
+        String text = new String(Files.readAllBytes(erasedFile), UTF_8);
+        erased = new DeletedViewers(text.lines().collect(Collectors.toSet()));
+      }
+      files.dropDrafts();
+      files.readOpen().forEach(record -> unwritten.add(record.cutShort()));
+      recovered = true;
+    }
+  }
+
+  /** A record leaves the file of open viewings only after it has reached another. */
+  private synchronized void save(Instant now) throws IOException {
+    while (!unwritten.isEmpty()) {
+      List<ViewingRecord> batch = unwritten.subList(0, Math.min(BATCH, unwritten.size()));
+      List<ViewingRecord> records = kept(batch);
+      if (!records.isEmpty()) {
+        files.append(records, dayOf(now));
+      }
+      batch.clear();
+    }
+    if (--roundsToSave <= 0) {
+      files.replaceOpen(kept(viewings.records()));
+      roundsToSave = ROUNDS_A_SAVE;
     }
   }
 
   private void erase(DeletedViewers latest) throws IOException {
-    if (handled == null && Files.exists(erasedFile)) {
-      String text = new String(Files.readAllBytes(erasedFile), UTF_8);
-      erased = new DeletedViewers(text.lines().collect(Collectors.toSet()));
-    }
     if (!latest.equals(handled) && !erased.keys().containsAll(latest.keys())) {
       files.erase(record -> latest.covers(record.viewer(), record.cid()));
-      DeletedViewers all = erased.and(latest);
-      AtomicFiles.writePrivate(erasedFile, String.join("\n", all.keys()).getBytes(UTF_8));
-      erased = all;
+      erased = erased.and(latest);
+      erasedIsSaved = false;
     }
     handled = latest;
+    if (!erasedIsSaved) {
+      AtomicFiles.writePrivate(erasedFile, String.join("\n", erased.keys()).getBytes(UTF_8));
+      erasedIsSaved = true;
+    }
   }
 
   private List<ViewingRecord> kept(List<ViewingRecord> records) {

@@ -12,9 +12,12 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins the {@link Viewings} and their {@link ViewingArchive} to an edge's node. */
 public final class ViewingDesk implements AutoCloseable {
@@ -26,7 +29,14 @@ public final class ViewingDesk implements AutoCloseable {
   /** How soon a delete begins to leave the disk. A query asks at once. */
   private static final long ASKING_S = 10;
 
-  private final InstantSource wall = InstantSource.system();
+  private static final int STALL_MS = 2_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ViewingDesk.class);
+
+  /** Stores that start or restart with the site are silent for less than this. */
+  private static final long QUIET_US = 60_000_000;
+
+  private final AgreedClock wall = new AgreedClock(InstantSource.system(), MachineLoop::nowUs);
   private final Node node;
   private final DeleteWatch deletes;
   private final Viewings viewings;
@@ -37,10 +47,20 @@ public final class ViewingDesk implements AutoCloseable {
   private final ScheduledExecutorService asking =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("deletes").factory());
 
+  /** When it last had every delete, or else when it started. */
+  private volatile long informedUs = MachineLoop.nowUs();
+
+  /** The asking thread's. */
+  private boolean warned;
+
   /** For a node that has not started yet. Close it after the viewer port. */
   public ViewingDesk(Node node, SharedAccess access) {
     this.node = node;
-    deletes = new DeleteWatch(node);
+    deletes =
+        new DeleteWatch(
+            () -> node.cluster().traceIds(),
+            (store, target) -> node.client().get(store, target, STALL_MS),
+            wall);
     viewings =
         new Viewings(
             node.id(),
@@ -56,10 +76,14 @@ public final class ViewingDesk implements AutoCloseable {
             deletes::known);
     Gauge.builder("lumen.viewings.erasing", () -> archive.isErasing() ? 1 : 0)
         .register(node.metrics());
+    Gauge.builder(
+            "lumen.viewings.deletes.unheard.seconds",
+            () -> (MachineLoop.nowUs() - informedUs) / 1e6)
+        .register(node.metrics());
     node.routes().get(ViewingQuery.PATH, Access.OPERATOR, this::answer);
     thread.scheduleWithFixedDelay(
-        () -> attempt(() -> archive.keepUp(wall.instant(), keep())), 0, 1, TimeUnit.SECONDS);
-    asking.scheduleWithFixedDelay(deletes::refresh, ASKING_S, ASKING_S, TimeUnit.SECONDS);
+        () -> attempt(() -> archive.keepUp(wall, keep())), 0, 1, TimeUnit.SECONDS);
+    asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
   }
 
   public Viewings viewings() {
@@ -80,13 +104,22 @@ public final class ViewingDesk implements AutoCloseable {
 
   private Response answer(Request request) {
     ViewingQuery query = ViewingQuery.of(request);
-    deletes.refresh();
-    if (!deletes.isInformed()) {
-      throw new HttpError(
-          503,
-          "two trace stores of each group, of this release, must first tell it which viewers have been deleted");
+    Optional<String> failure = deletes.refresh();
+    if (failure.isPresent()) {
+      throw new HttpError(503, failure.get());
     }
     return Response.stream("application/jsonl", out -> archive.find(query, out));
+  }
+
+  private void askStores() {
+    Optional<String> failure = deletes.refresh();
+    if (failure.isEmpty()) {
+      informedUs = MachineLoop.nowUs();
+      warned = false;
+    } else if (!warned && MachineLoop.nowUs() - informedUs > QUIET_US) {
+      LOG.warn("deletes do not reach this site's viewing records: {}", failure.get());
+      warned = true;
+    }
   }
 
   /** No longer than head traces. */

@@ -2,7 +2,7 @@ package com.lumendome.edge.viewings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
@@ -10,11 +10,13 @@ import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -32,15 +34,25 @@ final class ViewingFiles {
   private static final String NAME = "\\d{4}-\\d\\d-\\d\\d-\\d{6}\\.jsonl";
   private static final int DAY_LENGTH = "2000-01-01".length();
 
+  private static final long DAY_MS = 86_400_000;
+
+  /** The file of the viewings that are under way. */
+  private static final String OPEN = "open";
+
   private final Path folder;
+  private final Path openFile;
   private final long maxBytes;
 
-  /** Null at the start and after a failed write, so that no line follows a torn one. */
+  /**
+   * Null at the start and after a write that could not be taken back, so that no line follows a
+   * torn one.
+   */
   private @Nullable Path current;
 
   ViewingFiles(Path folder, long maxBytes) {
     this.folder = folder;
     this.maxBytes = maxBytes;
+    openFile = folder.resolve(OPEN);
   }
 
   static byte[] lines(List<ViewingRecord> records) {
@@ -52,7 +64,7 @@ final class ViewingFiles {
     return lines.toByteArray();
   }
 
-  /** Not synced: a power cut may cost the last half minute. */
+  /** Syncs them. If it fails, it takes back what it has written, so that it can be tried again. */
   void append(List<ViewingRecord> records, LocalDate today) throws IOException {
     Path file = current;
     current = null;
@@ -61,9 +73,43 @@ final class ViewingFiles {
         || !Files.exists(file)
         || Files.size(file) >= Math.min(FILE_BYTES, maxBytes / 4)) {
       Folders.makePrivate(Files.createDirectories(folder));
-      file = next(today);
+      file = Files.createFile(next(today));
+      AtomicFiles.sync(folder);
     }
-    current = Files.write(file, lines(records), CREATE, APPEND);
+    try (FileChannel channel = FileChannel.open(file, APPEND)) {
+      long wholeBytes = channel.size();
+      try {
+        Channels.newOutputStream(channel).write(lines(records));
+        channel.force(false);
+        wholeBytes = channel.size();
+      } finally {
+        channel.truncate(wholeBytes);
+        current = file;
+      }
+    }
+  }
+
+  /** Saves the viewings that are under way, in place of those that were. */
+  void replaceOpen(List<ViewingRecord> records) throws IOException {
+    if (records.isEmpty()) {
+      Files.deleteIfExists(openFile);
+    } else {
+      Folders.makePrivate(Files.createDirectories(folder));
+      AtomicFiles.writePrivate(openFile, lines(records));
+    }
+  }
+
+  List<ViewingRecord> readOpen() throws IOException {
+    return Files.exists(openFile)
+        ? linesOf(openFile).stream().flatMap(ViewingFiles::parse).toList()
+        : List.of();
+  }
+
+  /** Removes what a rewrite that was cut short has left. */
+  void dropDrafts() throws IOException {
+    for (Path draft : entries("\\..*\\.draft")) {
+      Files.delete(draft);
+    }
   }
 
   /** Deletes the days before this one, and the oldest files that do not fit. */
@@ -77,18 +123,32 @@ final class ViewingFiles {
     }
   }
 
-  /** Also removes torn lines and the drafts of a rewrite that was cut short, for their names. */
+  /** Also removes torn lines, for their names. It needs no room on the disk. */
   void erase(Predicate<ViewingRecord> unwanted) throws IOException {
-    for (Path draft : entries("\\..*\\.draft")) {
-      Files.delete(draft);
-    }
-    for (Path file : list()) {
-      List<String> lines = linesOf(file);
-      List<String> kept = new ArrayList<>(lines);
-      kept.removeIf(line -> parse(line).allMatch(unwanted));
-      if (kept.size() < lines.size()) {
-        kept.add("");
-        AtomicFiles.writePrivate(file, String.join("\n", kept).getBytes(UTF_8));
+    for (Path file : entries(NAME + "|" + OPEN)) {
+      byte[] bytes = Files.readAllBytes(file);
+      ByteArrayOutputStream kept = new ByteArrayOutputStream();
+      for (int from = 0, to = 0; from < bytes.length; from = ++to) {
+        while (to < bytes.length && bytes[to] != '\n') {
+          to++;
+        }
+        if (parse(new String(bytes, from, to - from, UTF_8)).allMatch(unwanted)) {
+          Arrays.fill(bytes, from, to, (byte) ' ');
+        } else {
+          kept.write(bytes, from, to - from);
+          kept.write('\n');
+        }
+      }
+      if (!Arrays.equals(kept.toByteArray(), bytes)) {
+        try {
+          AtomicFiles.writePrivate(file, kept.toByteArray());
+        } catch (IOException noRoom) {
+          // Blank lines take the place of the unwanted. Every other byte stays as it is.
+          if (Files.size(file) != bytes.length) {
+            throw noRoom;
+          }
+          AtomicFiles.sync(Files.write(file, bytes, WRITE));
+        }
       }
     }
   }
@@ -98,13 +158,12 @@ final class ViewingFiles {
     return entries(NAME);
   }
 
-  /**
-   * The records in a file that are of interest, unless it was last written before {@code since}.
-   */
+  /** The records in a file that are of interest, unless its day is well before {@code since}. */
   static List<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
     try {
-      // A file's time comes from a coarser clock.
-      if (Files.getLastModifiedTime(file).toMillis() + 2_000 < query.sinceMs()) {
+      // A file may take a record in the first moment of the next day.
+      LocalDate dayBefore = LocalDate.EPOCH.plusDays(query.sinceMs() / DAY_MS - 1);
+      if (dayOf(file).compareTo(dayBefore.toString()) < 0) {
         return List.of();
       }
       return linesOf(file).stream()

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param mtp the rate of the viewer's link, in kbps
  * @param end an {@link Ending}'s word
  * @param cause what the site told the player, if it ended the connection
+ * @param piece null unless a player that reports was gone before its first report here. It is then
+ *     {@link #FIRST} if the player came as a newcomer, or else {@link #LATER}
  */
 public record ViewingRecord(
     long ts,
@@ -45,9 +48,71 @@ public record ViewingRecord(
     int pt,
     @Nullable Integer mtp,
     String end,
-    @Nullable String cause) {
+    @Nullable String cause,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String piece) {
+  static final String FIRST = "first";
+  static final String LATER = "later";
+
   public ViewingRecord {
     Json.requirePresent(site, viewer, cid, title, end);
     Digest.parse(cid);
+  }
+
+  /** As it stands once the process that wrote it has gone. */
+  ViewingRecord cutShort() {
+    return end.equals(Ending.WATCHING.word())
+        ? new ViewingRecord(
+            ts,
+            started,
+            site,
+            viewer,
+            cid,
+            title,
+            sid,
+            sn,
+            msd,
+            playedMs,
+            bsa,
+            bsda,
+            lastStall,
+            qualityDb,
+            moves,
+            refusals,
+            pt,
+            mtp,
+            Ending.DISCONNECTED.word(),
+            cause,
+            piece)
+        : this;
+  }
+
+  /** With a piece of the same viewing. The reports hold all that went before the last of them. */
+  ViewingRecord with(ViewingRecord part) {
+    boolean follows = part.started >= ts;
+    ViewingRecord last = follows ? part : this;
+    int played = Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
+    int refused = part.site.equals(site) ? refusals + part.refusals : last.refusals;
+    return new ViewingRecord(
+        last.ts,
+        started,
+        last.site,
+        viewer,
+        cid,
+        title,
+        sid,
+        sn,
+        msd,
+        played,
+        bsa,
+        bsda,
+        lastStall,
+        qualityDb,
+        moves,
+        refused,
+        last.pt,
+        mtp,
+        last.end,
+        last.cause,
+        null);
   }
 }

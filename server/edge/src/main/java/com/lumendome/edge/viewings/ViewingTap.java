@@ -43,6 +43,7 @@ public final class ViewingTap {
     @Nullable PlayheadWatch watch;
     @Nullable Bid bid;
     @Nullable Report report;
+    boolean justReported;
     long estimateAtUs;
 
     Stay(Hello hello, long nowUs) {
@@ -92,16 +93,19 @@ public final class ViewingTap {
 
   private void follow(Stay now, Bid bid) {
     now.bid = bid;
-    if (now.report == null) {
-      long nowUs = clockUs.getAsLong();
-      if (now.watch == null) {
-        now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
-      }
-      now.watch.follow(bid.playhead(), nowUs);
-      if (nowUs >= now.estimateAtUs && !now.hello.can(Ability.REPORT)) {
-        now.estimateAtUs = nowUs + ESTIMATE_US;
-        estimate(now, bid);
-      }
+    long nowUs = clockUs.getAsLong();
+    if (now.watch == null) {
+      now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
+    }
+    now.watch.follow(bid.playhead(), nowUs);
+    if (now.justReported) {
+      // Part of the time since the last bid is in the report, and none may count twice.
+      now.justReported = false;
+      now.watch.take();
+    }
+    if (nowUs >= now.estimateAtUs && !now.hello.can(Ability.REPORT)) {
+      now.estimateAtUs = nowUs + ESTIMATE_US;
+      estimate(now, bid);
     }
   }
 
@@ -110,6 +114,7 @@ public final class ViewingTap {
     viewing = viewing == null ? report.viewing() : viewing;
     if (bid != null && viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
       now.report = report;
+      now.justReported = true;
       viewings.count(key(viewing), open -> open.report(this, report, bid));
       if (report.leaving()) {
         end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
@@ -121,9 +126,19 @@ public final class ViewingTap {
   private void estimate(Stay now, Bid bid) {
     PlayheadWatch watch = Objects.requireNonNull(now.watch);
     if (now.hello.can(Ability.REPORT)) {
-      viewings.change(key(null), open -> open.estimate(this, now.helloUs, watch, bid));
+      viewings.change(
+          key(null),
+          open -> {
+            open.markAsPiece(now.hello);
+            open.estimate(this, now.helloUs, watch, bid);
+          });
     } else {
-      viewings.count(key(null), open -> open.estimate(this, now.helloUs, watch, bid));
+      viewings.count(
+          key(null),
+          open -> {
+            open.markAsWhole();
+            return open.estimate(this, now.helloUs, watch, bid);
+          });
     }
   }
 
@@ -139,7 +154,10 @@ public final class ViewingTap {
       }
       estimate(ended, ended.bid);
     }
-    viewings.end(key(ended.report == null ? null : viewing), this, ending, cause);
+    Stretch unreported =
+        ended.justReported ? Stretch.NOTHING : Objects.requireNonNull(ended.watch).take();
+    viewings.end(
+        key(ended.report == null ? null : viewing), this, ending, cause, unreported, ended.bid);
   }
 
   private Viewings.Key key(@Nullable Long number) {

@@ -2,6 +2,7 @@ package com.lumendome.edge.viewings;
 
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.ViewerMessage.Bid;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -99,14 +100,25 @@ public final class Viewings {
         });
   }
 
-  void end(Key key, ViewingTap from, Ending ending, @Nullable String cause) {
+  void end(
+      Key key,
+      ViewingTap from,
+      Ending ending,
+      @Nullable String cause,
+      Stretch unreported,
+      Bid last) {
     open.computeIfPresent(
         key,
         (_, viewing) -> {
           viewing.heard(wall.millis(), clockUs.getAsLong());
-          viewing.end(from, ending, cause);
+          viewing.end(from, ending, cause, unreported, last);
           return viewing;
         });
+  }
+
+  /** Counts a record for which there was no room. */
+  void dropped() {
+    meters.doubted.increment();
   }
 
   PlayheadWatch.@Nullable Anchor anchor(Key key) {

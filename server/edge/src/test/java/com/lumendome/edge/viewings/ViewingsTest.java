@@ -1,10 +1,13 @@
 package com.lumendome.edge.viewings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.node.http.Json;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
@@ -24,9 +27,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -159,7 +165,7 @@ class ViewingsTest {
     assertThat(totals.playedSeconds() + totals.stalledSeconds()).isBetween(299.0, 300.0);
     assertThat(totals.stalls()).isBetween(0L, 3_000L);
     assertThat(totals.starts()).isBetween(0L, 20L);
-    assertThat(site.takeAll()).hasSize(20);
+    assertThat(site.takeAll()).hasSize(ReportAllowance.RECORDS_AT_ONCE);
   }
 
   @Test
@@ -186,10 +192,10 @@ class ViewingsTest {
     assertThat(Files.getPosixFilePermissions(folder.resolve("viewings")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
 
-    archive.keepUp(DAY.plus(ViewingArchive.MAX_AGE), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(DAY.plus(ViewingArchive.MAX_AGE)), ViewingArchive.MAX_AGE);
     assertThat(onDisk()).isNotEmpty();
     archive.keepUp(
-        DAY.plus(ViewingArchive.MAX_AGE).plus(Duration.ofDays(1)), ViewingArchive.MAX_AGE);
+        agreed(DAY.plus(ViewingArchive.MAX_AGE).plus(Duration.ofDays(1))), ViewingArchive.MAX_AGE);
     assertThat(onDisk()).isEmpty();
   }
 
@@ -221,13 +227,183 @@ class ViewingsTest {
     assertThat(onDisk()).hasLineCount(2).contains("\"cy\"").doesNotContain("ann", "zoë");
   }
 
+  @Test
+  void aCrashTakesNoMoreThanTheLastSecondsOfAViewingThatIsUnderWay() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    ViewingTap tap = reporter("ann");
+    for (int second = 1; second <= 60; second++) {
+      nowUs += 1_000_000;
+      tap.received(report(second, false, experience(second * 1_000, 0, 0), Experience.NONE));
+      archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    }
+
+    assertThat(recordsIn(restarted()))
+        .extracting("playedMs", "end")
+        .containsExactly(tuple(56_000, "disconnected"));
+    restarted().keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    assertThat(recordsIn(restarted())).as("after a second crash").hasSize(1);
+  }
+
+  @Test
+  void aDeleteReachesTheSavedViewingsThatAreUnderWay() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    reporter("ann").received(report(1, false, experience(1_000, 0, 0), Experience.NONE));
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    assertThat(onDisk()).contains("ann");
+
+    deleted = DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    assertThat(onDisk()).doesNotContain("ann");
+  }
+
+  @Test
+  void recordsWaitForADiskThatTakesNone() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    Path obstacle = Files.createFile(folder.resolve("viewings"));
+    assertThatIOException().isThrownBy(() -> watch(archive, "ann"));
+    assertThatIOException().isThrownBy(() -> watch(archive, "bob"));
+
+    Files.delete(obstacle);
+    assertThat(recordsIn(archive)).hasSize(2);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    assertThat(recordsIn(restarted())).extracting("viewer").containsExactly("ann", "bob");
+  }
+
+  @Test
+  void aDeleteNeedsNoRoomForANewFile() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    watch(archive, "ann");
+    watch(archive, "bob");
+    Path records = folder.resolve("viewings");
+    Files.setPosixFilePermissions(records, PosixFilePermissions.fromString("r-x------"));
+    try {
+      assumeFalse(Files.isWritable(records), "root can write to any folder");
+      deleted = DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
+      assertThatIOException()
+          .isThrownBy(() -> archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE));
+
+      assertThat(onDisk()).doesNotContain("ann");
+      assertThat(recordsIn(archive)).extracting("viewer").containsExactly("bob");
+    } finally {
+      Files.setPosixFilePermissions(records, PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  @Test
+  void aViewerWhoBrowsesPreviewsForHoursHasARecordOfEach() {
+    for (long viewing = 0; viewing < 10_000; viewing++) {
+      nowUs += viewing < 100 ? 100_000 : 1_000_000;
+      reporter("ann")
+          .received(new Report(viewing, 1, 0, true, false, experience(90, 0, 0), Experience.NONE));
+    }
+    assertThat(site.takeEnded().size()).isEqualTo(10_000);
+    assertThat(site.totals().starts()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aClockThatNobodyConfirmsExpiresNothing() throws IOException {
+    watch(archive(1 << 20), "ann");
+    InstantSource ahead = InstantSource.fixed(DAY.plus(Duration.ofDays(40)));
+    restarted().keepUp(new AgreedClock(ahead, () -> 0), ViewingArchive.MAX_AGE);
+    assertThat(onDisk()).contains("ann");
+  }
+
+  @Test
+  void aRecordIsFoundWhateverTimeTheDiskGaveItsFile() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    watch(archive, "ann");
+    Files.setLastModifiedTime(
+        folder.resolve("viewings/2020-03-01-000001.jsonl"), FileTime.from(DAY.minusSeconds(7_200)));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    archive.find(new ViewingQuery("", "", DAY.toEpochMilli(), Long.MAX_VALUE), out);
+    assertThat(out.toString(StandardCharsets.UTF_8)).contains("ann");
+  }
+
+  @Test
+  void aViewingThatTheSiteEndsHasWhatWasPlayedSinceItsLastReport() {
+    ViewingTap tap = reporter("ann");
+    tap.received(report(1, false, experience(100, 0, 0), Experience.NONE));
+    for (int ms = 250; ms <= 7_000; ms += 250) {
+      nowUs = (1_000 + ms) * 1_000L;
+      tap.received(bid(new Playhead(0, ms, 0, 12)));
+    }
+    tap.told(new Goodbye(Reason.SUPERSEDED, 2, "newer"));
+
+    assertThat(site.records())
+        .extracting("playedMs", "pt", "bsa", "end")
+        .containsExactly(tuple(6_850, 7_000, 0, "superseded"));
+  }
+
+  @Test
+  void connectionsThatEndBeforeAReportAreListedWithTheirViewing() {
+    reporter("ann").closed();
+    nowUs += 1_000_000;
+    ViewingTap second = reporter("ann");
+    second.received(report(1, false, experience(5_000, 0, 0), Experience.NONE));
+    second.closed();
+    List<ViewingRecord> lines = new ArrayList<>(site.takeAll());
+    nowUs += 1_000_000;
+    Playhead lost = new Playhead(0, 5_000, 0, 12);
+    ViewingTap third =
+        site.tap(
+            "ann",
+            SHOW,
+            new Hello(3, 1, Hello.Need.DISPLACED, 10, lost, LINK, Set.of(Ability.REPORT)));
+    third.received(bid(new Playhead(0, 5_400, 0, 12)));
+    third.closed();
+    lines.addAll(site.takeAll());
+    assertThat(Pieces.join(lines))
+        .extracting("playedMs", "pt")
+        .containsExactly(tuple(5_400, 5_400));
+
+    nowUs += 1_000_000;
+    reporter("ann").closed();
+    lines.addAll(site.takeAll());
+    assertThat(Pieces.join(lines)).as("with another player's").hasSize(2);
+  }
+
+  @Test
+  void aLineOfVersion04OpensWhole() throws IOException {
+    String line =
+        """
+        {"ts":1583064001000,"started":1583064000000,"site":"s1","viewer":"ann","cid":"%s",\
+        "title":"Encore","sid":"000000000000002a","sn":3,"msd":300,"played_ms":900,"bsa":1,\
+        "bsda":20,"last_stall":1583064000500,"quality_db":38.5,"moves":0,"refusals":2,"pt":900,\
+        "mtp":20000,"end":"idle","cause":"silent"}
+        """
+            .formatted(SHOW);
+    Files.writeString(
+        Files.createDirectory(folder.resolve("viewings")).resolve("2020-03-01-000001.jsonl"), line);
+    assertThat(find(archive(1 << 20), "ann")).isEqualTo(line);
+  }
+
+  /** That of a new process, with the same disk. */
+  private ViewingArchive restarted() {
+    Viewings none = new Viewings("s1", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    return new ViewingArchive(none, folder.resolve("viewings"), 1 << 20, () -> deleted);
+  }
+
+  private static AgreedClock agreed(Instant now) {
+    AgreedClock clock = new AgreedClock(InstantSource.fixed(now), () -> 0);
+    clock.agreeWith(List.of());
+    return clock;
+  }
+
+  private static List<ViewingRecord> recordsIn(ViewingArchive archive) throws IOException {
+    return find(archive, "")
+        .lines()
+        .map(line -> Json.read(line.getBytes(StandardCharsets.UTF_8), ViewingRecord.class))
+        .toList();
+  }
+
   private ViewingArchive archive(long maxBytes) {
     return new ViewingArchive(site, folder.resolve("viewings"), maxBytes, () -> deleted);
   }
 
   private void watch(ViewingArchive archive, String viewer) throws IOException {
     reporter(viewer).received(report(1, true, experience(1_000, 0, 0), Experience.NONE));
-    archive.keepUp(now(), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
   }
 
   private static String find(ViewingArchive archive, String viewer) throws IOException {

@@ -4,51 +4,103 @@ import com.lumendome.node.Node;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Tells sites which viewers have been deleted: {@code GET /v1/traces/deleted?unless=TAG,TAG}. */
+/**
+ * Tells sites which viewers have been deleted: {@code GET
+ * /v1/traces/deleted?unless=TAG,TAG&after=KEY}. The first page has an empty {@code after}. A site
+ * of version 0.4 sends none, and gets the whole list.
+ */
 public final class DeletesFeed {
   public static final String PATH = "/v1/traces/deleted";
+
+  /** About 2.6 MB, well within what a node takes in one answer. */
+  private static final int PAGE_KEYS = 20_000;
 
   /**
    * A store's answer.
    *
    * @param tag equal for equal deletes
    * @param viewers none if the asker has named this tag
+   * @param next the {@code after} of the next page, if there is one
+   * @param nowMs the store's clock, since 1970; null from a store of version 0.4
    */
-  public record News(String tag, DeletedViewers viewers) {
+  public record News(
+      String tag, DeletedViewers viewers, @Nullable String next, @Nullable Long nowMs) {
     public News {
       Json.requirePresent(tag, viewers);
+    }
+
+    /** The page of these keys that follows {@code after}, or all of them if that is null. */
+    public static News page(
+        String tag, NavigableSet<String> keys, @Nullable String after, long nowMs) {
+      List<String> page =
+          after == null
+              ? List.copyOf(keys)
+              : keys.tailSet(after, false).stream().limit(PAGE_KEYS).toList();
+      boolean more = !page.isEmpty() && keys.higher(page.getLast()) != null;
+      return new News(
+          tag, new DeletedViewers(Set.copyOf(page)), more ? page.getLast() : null, nowMs);
     }
   }
 
   private record Copy(String tag, List<Tombstone> tombstones) {}
 
-  private DeletesFeed() {}
+  private record Listing(String tag, NavigableSet<String> keys) {}
+
+  private final Node node;
+  private final TraceStore store;
+
+  /** Kept, so that the names are not hashed again for each page and each site. */
+  private volatile Listing latest = new Listing("", new TreeSet<>());
+
+  private DeletesFeed(Node node, TraceStore store) {
+    this.node = node;
+    this.store = store;
+  }
 
   static void install(Node node, TraceStore store) {
-    node.routes()
-        .get(
-            PATH,
-            Access.NODE,
-            request -> {
-              List<String> known = List.of(request.query("unless").orElse("").split(",", -1));
-              Optional<Copy> held =
-                  node.loop().call(_ -> store.deletes().map(all -> copy(all, known))).get();
-              Copy copy = held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
-              return Response.json(new News(copy.tag(), DeletedViewers.of(copy.tombstones())));
-            });
+    node.routes().get(PATH, Access.NODE, new DeletesFeed(node, store)::answer);
+  }
+
+  private Response answer(Request request) throws ExecutionException, InterruptedException {
+    List<String> known = List.of(request.query("unless").orElse("").split(",", -1));
+    Listing kept = latest;
+    Predicate<String> needless = tag -> known.contains(tag) || tag.equals(kept.tag());
+    Optional<Copy> held =
+        node.loop().call(_ -> store.deletes().map(all -> copy(all, needless))).get();
+    Copy copy = held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
+    NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
+    return Response.json(
+        News.page(
+            copy.tag(), keys, request.query("after").orElse(null), System.currentTimeMillis()));
+  }
+
+  private NavigableSet<String> keysOf(Copy copy, Listing kept) {
+    if (copy.tag().equals(kept.tag())) {
+      return kept.keys();
+    }
+    NavigableSet<String> keys = new TreeSet<>(DeletedViewers.of(copy.tombstones()).keys());
+    latest = new Listing(copy.tag(), keys);
+    return keys;
   }
 
   /** On the store's thread. The names are hashed on the request's. */
-  private static Copy copy(Deletes deletes, List<String> known) {
+  private static Copy copy(Deletes deletes, Predicate<String> needless) {
     String tag = Long.toHexString(deletes.fingerprint());
-    return new Copy(tag, known.contains(tag) ? List.of() : List.copyOf(deletes.all()));
+    return new Copy(tag, needless.test(tag) ? List.of() : List.copyOf(deletes.all()));
   }
 }

@@ -1,0 +1,53 @@
+package com.lumendome.edge.viewings;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time by which records are dated and expire: the median of this machine's clock and the trace
+ * stores', carried forward on the monotonic clock. No one wrong clock moves it. Any thread may call
+ * it.
+ */
+final class AgreedClock implements InstantSource {
+  /** This close, the machine's own clock is used, since it lacks the jitter of the network. */
+  private static final long CLOSE_MS = 2_000;
+
+  private final InstantSource own;
+  private final LongSupplier monotonicUs;
+
+  /** From the monotonic clock. Null until the stores have been heard. */
+  private volatile @Nullable Long offsetMs;
+
+  AgreedClock(InstantSource own, LongSupplier monotonicUs) {
+    this.own = own;
+    this.monotonicUs = monotonicUs;
+  }
+
+  /** Turns a time that has just been read into something that keeps. */
+  long offsetOf(long wallMs) {
+    return wallMs - monotonicUs.getAsLong() / 1_000;
+  }
+
+  void agreeWith(List<Long> othersMs) {
+    List<Long> all =
+        Stream.concat(othersMs.stream(), Stream.of(offsetOf(own.millis()))).sorted().toList();
+    offsetMs = all.get((all.size() - 1) / 2);
+  }
+
+  /** Until it is, the time is this machine's word alone. */
+  boolean isAgreed() {
+    return offsetMs != null;
+  }
+
+  @Override
+  public Instant instant() {
+    Long agreedMs = offsetMs;
+    long ownMs = own.millis();
+    long errorMs = agreedMs == null ? 0 : offsetOf(ownMs) - agreedMs;
+    return Instant.ofEpochMilli(Math.abs(errorMs) < CLOSE_MS ? ownMs : ownMs - errorMs);
+  }
+}
