@@ -37,6 +37,8 @@ public final class Checker {
                   Findings::new,
                   (found, players) -> PlayerJudge.judgeViewer(players, evidence, found),
                   Findings::add);
+      evidence.requireWhole();
+      evidence.originOutages().judgeStalls(findings);
       // Only now are the grants known that viewers held and a log lacks.
       findings.add(
           List.copyOf(evidence.logs()).parallelStream()

@@ -6,6 +6,9 @@ import static com.lumendome.check.Spans.FOREVER;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a player: its life, and the grants and sharp bytes that came over it. */
@@ -13,8 +16,13 @@ final class Connection {
   final Run.Site site;
   final long dialedUs;
   long welcomedUs = FOREVER;
-  long flowedUs = FOREVER;
   long closedUs = FOREVER;
+
+  /** When base-layer bytes are known to have arrived. */
+  final NavigableSet<Long> flowsUs = new TreeSet<>();
+
+  /** When each segment's base layer first came whole. */
+  final Map<Integer, Long> basesUs = new HashMap<>();
 
   private final PlayerFacts player;
   private final Holdings holdings;
@@ -53,7 +61,17 @@ final class Connection {
   }
 
   void flow(long nowUs) {
-    flowedUs = Math.min(flowedUs, nowUs);
+    flowsUs.add(nowUs);
+  }
+
+  void base(long nowUs, int segment) {
+    flow(nowUs);
+    basesUs.putIfAbsent(segment, nowUs);
+  }
+
+  /** The log of the incarnation that welcomed it, if one did. */
+  Optional<RecordedGrants> log() {
+    return Optional.ofNullable(log);
   }
 
   void close(long nowUs) {

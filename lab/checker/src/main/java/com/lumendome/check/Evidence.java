@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** What players' records are compared with: the run, the origin, the sites' logs and the stores. */
 final class Evidence {
@@ -11,10 +12,13 @@ final class Evidence {
   private final TraceCopies traces;
   private final Map<Incarnation, RecordedGrants> logs = new ConcurrentHashMap<>();
   private final Map<String, OriginShow> shows = new ConcurrentHashMap<>();
+  private final OriginOutages originOutages;
+  private final LongAccumulator endRunUs = new LongAccumulator(Math::max, -Spans.FOREVER);
 
   Evidence(Run run, List<MappedRecord> siteFiles, List<MappedRecord> storeFiles) {
     this.run = run;
     siteFiles.parallelStream().forEach(this::addLog);
+    originOutages = new OriginOutages(run);
     traces = new TraceCopies(run, storeFiles);
   }
 
@@ -36,10 +40,21 @@ final class Evidence {
 
   /** The log of the incarnation that the line at {@code in} names. */
   RecordedGrants log(Incarnation incarnation, Cursor in) {
-    if (!logs.containsKey(incarnation) && !run.faults().struck(incarnation.site().name())) {
-      throw in.error("no *.site file holds the log of " + incarnation);
-    }
-    return logs.computeIfAbsent(incarnation, RecordedGrants::lost);
+    return logs.computeIfAbsent(incarnation, _ -> RecordedGrants.lost(incarnation, in));
+  }
+
+  OriginOutages originOutages() {
+    return originOutages;
+  }
+
+  void playerLeft(long runUs) {
+    endRunUs.accumulate(runUs);
+  }
+
+  /** Refuses a record with a gap that no fault explains. Call it after the last player. */
+  void requireWhole() {
+    logs.values().forEach(log -> log.requireWhole(run.faults()));
+    traces.requireWhole(endRunUs.get());
   }
 
   private void addLog(MappedRecord file) {

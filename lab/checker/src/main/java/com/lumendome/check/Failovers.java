@@ -10,7 +10,7 @@ import java.util.Set;
 /** Times one player's recovery from each crash of a site that was serving it. */
 record Failovers(String player, Faults faults, Whereabouts whereabouts, Playback playback) {
   /** Longer than a message takes to arrive, and shorter than a site takes to start. */
-  private static final long WELCOME_DELAY_US = 250_000;
+  static final long WELCOME_DELAY_US = 250_000;
 
   private record Crash(String site, long atUs) {}
 
@@ -70,7 +70,12 @@ record Failovers(String player, Faults faults, Whereabouts whereabouts, Playback
   private long resumedRunUs(Crash crash) {
     long resumedUs = FOREVER;
     for (Connection other : whereabouts.connections.values()) {
-      long readyUs = whereabouts.runUs(other.flowedUs);
+      long readyUs =
+          other.flowsUs.stream()
+              .mapToLong(whereabouts::runUs)
+              .filter(flowUs -> flowUs >= crash.atUs)
+              .findFirst()
+              .orElse(FOREVER);
       long welcomedUs = whereabouts.runUs(other.welcomedUs);
       if (welcomedUs < readyUs) {
         long crashUs = other.welcomedUs - (welcomedUs - crash.atUs);

@@ -59,8 +59,9 @@ final class Faults {
     faults.sort(Comparator.comparingLong(Fault::atUs));
   }
 
-  boolean struck(String node) {
-    return byNode.containsKey(node);
+  /** Whether a process of the node's that ran at that time can have been killed. */
+  boolean killedSince(String node, long timeUs) {
+    return killsUs(node).stream().anyMatch(killUs -> killUs >= timeUs);
   }
 
   /** When each fault on the node began. */

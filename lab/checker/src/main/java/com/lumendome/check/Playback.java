@@ -85,6 +85,8 @@ final class Playback {
       wrongBytes("the base layer", segment);
     }
     long beganUs = nowUs - (positionUs - nextPositionUs);
+    // The slack is for one reading of the playhead, and must not add up over the segments.
+    long aheadUs = 0;
     // A late frame finds the playhead further on, but never by a whole segment.
     boolean isNext = positionUs >= nextPositionUs && positionUs < nextPositionUs + SEGMENT_US;
     if (!isNext || positionUs / SEGMENT_US != segment) {
@@ -99,6 +101,7 @@ final class Playback {
               .formatted(player, seconds(earliestUs - beganUs), segment));
     } else {
       findings.kept(ORDER);
+      aheadUs = Math.max(0, earliestUs - beganUs);
       long leadUs = Math.max(0, segment * SEGMENT_US - nextPositionUs);
       if (leadUs > 0) {
         unseen.add(new Unseen(segment - 1, beganUs));
@@ -108,7 +111,7 @@ final class Playback {
     onScreen = segment;
     nextPositionUs = (segment + 1L) * SEGMENT_US;
     dueUs = nowUs + nextPositionUs - positionUs;
-    earliestUs = dueUs;
+    earliestUs = dueUs + aheadUs;
   }
 
   void show(int segment, int tile, int level, long digest) {
@@ -152,7 +155,7 @@ final class Playback {
   }
 
   /** Call once every line has been read. */
-  void judgeDeadlines(Whereabouts whereabouts, long roundTripUs) {
+  void judgeDeadlines(Whereabouts whereabouts, OriginOutages origins, long roundTripUs) {
     for (Unseen part : unseen) {
       if (baseArrivalUs(part.segment) > part.beganUs + FRAME_SLACK_US) {
         findings.broken(
@@ -169,23 +172,32 @@ final class Playback {
       }
       long fromUs = whereabouts.runUs(deadline.dueUs);
       long untilUs = fromUs + Math.max(0, stallUs);
-      if (whereabouts.excuses().covers(fromUs, untilUs)) {
-        findings.excusedStall(whereabouts.excuseFor(fromUs, untilUs), untilUs - fromUs);
+      String stall =
+          "%s waited %s for segment %d, due at %d, whose base layer %s"
+              .formatted(
+                  player,
+                  seconds(stallUs),
+                  deadline.segment,
+                  deadline.dueUs,
+                  lateness(arrivedUs, deadline.dueUs));
+      if (whereabouts.unreachable().covers(fromUs, untilUs)) {
+        findings.excusedStall(whereabouts.whyUnreachable(fromUs, untilUs), untilUs - fromUs);
       } else if (!whereabouts.linkRates.allow(
           deadline.entry.atUs + HANDSHAKE_ROUND_TRIPS * roundTripUs,
           deadline.segment - deadline.entry.segment + 1,
           deadline.dueUs)) {
         findings.excusedStall(Excuse.SLOW_LINK, untilUs - fromUs);
+      } else if (whereabouts.excuses().covers(fromUs, untilUs)) {
+        origins.noteStall(
+            new OriginOutages.Stall(
+                stall,
+                show,
+                deadline.segment,
+                fromUs,
+                untilUs,
+                whereabouts.servedThroughout(fromUs, untilUs)));
       } else {
-        findings.broken(
-            BASE_DEADLINE,
-            "%s waited %s for segment %d, due at %d, whose base layer %s"
-                .formatted(
-                    player,
-                    seconds(stallUs),
-                    deadline.segment,
-                    deadline.dueUs,
-                    lateness(arrivedUs, deadline.dueUs)));
+        findings.broken(BASE_DEADLINE, stall);
       }
     }
   }

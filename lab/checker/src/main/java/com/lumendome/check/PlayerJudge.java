@@ -48,7 +48,13 @@ final class PlayerJudge {
           .file()
           .error(blocks.offsets().getLast(), player.name() + " has no '" + missing + "' line");
     }
-    playback.judgeDeadlines(whereabouts, player.roundTripUs());
+    evidence.playerLeft(whereabouts.runUs(leftUs));
+    for (Connection connection : whereabouts.connections.values()) {
+      long dialedRunUs = whereabouts.runUs(connection.dialedUs);
+      connection.log().ifPresent(log -> log.ranAt(dialedRunUs - Failovers.WELCOME_DELAY_US));
+    }
+    evidence.originOutages().noteBases(evidence.show(player.show()), whereabouts);
+    playback.judgeDeadlines(whereabouts, evidence.originOutages(), player.roundTripUs());
     new Failovers(player.name(), evidence.run().faults(), whereabouts, playback)
         .judge(leftUs, findings);
     for (Saved chunk : saved) {
@@ -84,8 +90,10 @@ final class PlayerJudge {
       case PIECE -> connection(in).piece(in);
       case FLOW -> connection(in).flow(nowUs);
       case BASE -> {
-        connection(in).flow(nowUs);
-        playback.base(nowUs, in.count());
+        Connection connection = connection(in);
+        int segment = in.count();
+        connection.base(nowUs, segment);
+        playback.base(nowUs, segment);
       }
       case CLOSE -> connection(in).close(nowUs);
       case SAVED -> saved.add(new Saved(nowUs, in.digest()));

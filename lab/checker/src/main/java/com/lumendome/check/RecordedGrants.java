@@ -6,6 +6,7 @@ import static com.lumendome.check.Spans.FOREVER;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,11 @@ final class RecordedGrants {
   private long[] marks = {};
 
   private long lastNumber = Long.MIN_VALUE;
-  private boolean complete;
+
+  /** What is wrong with a log that is short or missing, unless a kill explains it. */
+  private @Nullable BadRecordException gap;
+
+  private final LongAccumulator lastSeenRunUs = new LongAccumulator(Math::max, -FOREVER);
 
   /** Grants that viewers held and the log lacks. */
   private final Queue<Grant> strays = new ConcurrentLinkedQueue<>();
@@ -39,8 +44,10 @@ final class RecordedGrants {
   }
 
   /** Stands for a log of which a power cut left nothing. */
-  static RecordedGrants lost(Incarnation incarnation) {
-    return new RecordedGrants(incarnation, null, 0);
+  static RecordedGrants lost(Incarnation incarnation, Cursor namedAt) {
+    RecordedGrants log = new RecordedGrants(incarnation, null, 0);
+    log.gap = namedAt.error("no *.site file holds the log of " + incarnation);
+    return log;
   }
 
   /** Returns null for a file that ends before it names its site. */
@@ -59,11 +66,22 @@ final class RecordedGrants {
     Incarnation incarnation = new Incarnation(run.site(in), in.incarnation());
     in.endLine();
     RecordedGrants log = new RecordedGrants(incarnation, file, in.offset());
-    log.index(in);
-    if (!log.complete && !run.faults().struck(incarnation.site().name())) {
-      throw in.error("the log has no 'end', though run.txt lists no fault on its site");
+    if (!log.index(in)) {
+      log.gap = in.error("the log has no 'end', though run.txt does not list this site's kill");
     }
     return log;
+  }
+
+  /** Notes that the incarnation still ran at that time on the run clock. Any thread. */
+  void ranAt(long runUs) {
+    lastSeenRunUs.accumulate(runUs);
+  }
+
+  /** Only a kill after the incarnation was last seen explains a log that is short or missing. */
+  void requireWhole(Faults faults) {
+    if (gap != null && !faults.killedSince(incarnation.site().name(), lastSeenRunUs.get())) {
+      throw gap;
+    }
   }
 
   Incarnation incarnation() {
@@ -78,7 +96,7 @@ final class RecordedGrants {
       return;
     }
     strays.add(held);
-    if (!complete && held.number() > lastNumber) {
+    if (gap != null && held.number() > lastNumber) {
       findings.excused(LINK_CAPACITY, Excuse.LOG_CUT_SHORT);
     } else {
       findings.broken(
@@ -112,7 +130,9 @@ final class RecordedGrants {
     load.judge(incarnation, byteScale, findings);
   }
 
-  private void index(Cursor in) {
+  /** Returns whether the log has its last line. */
+  private boolean index(Cursor in) {
+    boolean complete = false;
     LongStream.Builder numbers = LongStream.builder();
     LongStream.Builder places = LongStream.builder();
     SiteLines lines = new SiteLines(in, -FOREVER, -FOREVER);
@@ -141,6 +161,7 @@ final class RecordedGrants {
     }
     markNumbers = numbers.build().toArray();
     marks = places.build().toArray();
+    return complete;
   }
 
   private @Nullable Grant find(long number) {

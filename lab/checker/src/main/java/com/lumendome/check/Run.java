@@ -71,6 +71,11 @@ record Run(
     return new Run(simulated, byteScale, shows, players, sites, origins, storeGroups, faults);
   }
 
+  /** When every origin was down, paused or cut off. */
+  Spans noOrigin() {
+    return origins.stream().map(faults::impaired).reduce(Spans::and).orElse(Spans.NEVER);
+  }
+
   /** Reads a site's name. */
   Site site(Cursor in) {
     String name = in.name();

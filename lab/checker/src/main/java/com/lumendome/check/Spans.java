@@ -54,6 +54,11 @@ final class Spans {
     return spans.stream().anyMatch(span -> span.fromUs <= fromUs && untilUs <= span.untilUs);
   }
 
+  /** How much of that time they take. */
+  long lengthWithinUs(long fromUs, long untilUs) {
+    return and(of(fromUs, untilUs)).spans.stream().mapToLong(s -> s.untilUs - s.fromUs).sum();
+  }
+
   boolean touches(long fromUs, long untilUs) {
     return spans.stream().anyMatch(span -> span.fromUs <= untilUs && fromUs <= span.untilUs);
   }

@@ -21,11 +21,16 @@ final class TraceCopies {
   TraceCopies(Run run, List<MappedRecord> files) {
     this.run = run;
     files.parallelStream().forEach(this::read);
+  }
+
+  /** Only a store that was down after the last viewer had left may lack its file. */
+  void requireWhole(long endRunUs) {
     for (List<String> group : run.storeGroups()) {
       for (String store : group) {
-        if (!sortedKeys.containsKey(store) && !run.faults().struck(store)) {
+        if (!sortedKeys.containsKey(store)
+            && !run.faults().impaired(store).touches(endRunUs, Spans.FOREVER)) {
           throw new BadRecordException(
-              "no *.store file reads " + store + " back, though run.txt lists no fault on it");
+              "no *.store file reads " + store + " back, though it was not down at the end");
         }
       }
     }

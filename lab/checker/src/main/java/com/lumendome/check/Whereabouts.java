@@ -3,6 +3,7 @@ package com.lumendome.check;
 import static com.lumendome.check.Spans.FOREVER;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -23,7 +24,7 @@ final class Whereabouts {
   private final Run run;
   private final TreeMap<Long, Long> runClockAheadUs = new TreeMap<>();
   private final TreeMap<Long, Double> linksMbps = new TreeMap<>();
-  private @Nullable Spans excuses;
+  private @Nullable Spans unreachable;
 
   Whereabouts(Run run, double linkMbps) {
     this.run = run;
@@ -54,12 +55,17 @@ final class Whereabouts {
     return playerUs + Objects.requireNonNull(useAfter ? after : before).getValue();
   }
 
-  /** When, on the run clock, nothing could have served this player, and the recovery after that. */
-  Spans excuses() {
-    if (excuses == null) {
-      excuses = slowLink().or(noSite()).or(noOrigin()).prolonged(RESUME_US);
+  /** When, on the run clock, the player could reach no site, and the recovery after that. */
+  Spans unreachable() {
+    if (unreachable == null) {
+      unreachable = slowLink().or(noSite()).prolonged(RESUME_US);
     }
-    return excuses;
+    return unreachable;
+  }
+
+  /** That, and when no site could reach an origin. */
+  Spans excuses() {
+    return unreachable().or(run.noOrigin().prolonged(RESUME_US));
   }
 
   /**
@@ -67,12 +73,28 @@ final class Whereabouts {
    * viewer.
    */
   Excuse excuseFor(long fromUs, long untilUs) {
-    if (noOrigin().prolonged(RESUME_US).touches(fromUs, untilUs)) {
-      return Excuse.NO_ORIGIN;
-    }
+    return run.noOrigin().prolonged(RESUME_US).touches(fromUs, untilUs)
+        ? Excuse.NO_ORIGIN
+        : whyUnreachable(fromUs, untilUs);
+  }
+
+  Excuse whyUnreachable(long fromUs, long untilUs) {
     return noSite().prolonged(RESUME_US).touches(fromUs, untilUs)
         ? Excuse.NO_SITE
         : Excuse.SLOW_LINK;
+  }
+
+  /** The sites that had admitted the player by then, and could reach it for all of that time. */
+  List<Incarnation> servedThroughout(long fromUs, long untilUs) {
+    if (unreachable().touches(fromUs, untilUs)) {
+      return List.of();
+    }
+    return connections.values().stream()
+        .filter(it -> runUs(it.welcomedUs) <= fromUs && runUs(it.closedUs) >= fromUs)
+        .filter(it -> !run.faults().impaired(it.site.name()).touches(fromUs, untilUs))
+        .flatMap(it -> it.log().stream())
+        .map(RecordedGrants::incarnation)
+        .toList();
   }
 
   /**
@@ -111,12 +133,5 @@ final class Whereabouts {
       none = none.and(run.faults().impaired(connection.site.name()).or(unknown));
     }
     return none;
-  }
-
-  private Spans noOrigin() {
-    return run.origins().stream()
-        .map(run.faults()::impaired)
-        .reduce(Spans::and)
-        .orElse(Spans.NEVER);
   }
 }

@@ -78,4 +78,16 @@ class OrderTest extends GoodRecord {
     viewer("play 2s 0", "pause 0.5s\nunpause 1.5s\nplay 2s 0");
     assertHeld("order", 0);
   }
+
+  @Test
+  void acceptsFramesThatAreEachALittleEarly() {
+    viewerEnds("play 5s", "play 4.96s 3 3s base(3)\nplay 5.96s 4 4s base(4)\nleave 6.9s\n");
+    assertHeld("order", 0);
+  }
+
+  @Test
+  void rejectsAPlayheadThatGainsALittleInEachSegment() {
+    viewerEnds("play 5s", "play 4.96s 3 3s base(3)\nplay 5.92s 4 4s base(4)\nleave 6.9s\n");
+    assertBroken("order", "skipped 0.080 s");
+  }
 }

@@ -97,4 +97,11 @@ class ResumeTest extends GoodRecord {
     afterTheCrash("dial 3.6s 1 s2\ndial 6s 2 s3\nwelcome 6.5s 2 s3 c3\nflow " + flowS + "s 2");
     assertThat(tally("resume").violations()).isEqualTo(violations);
   }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0", "6.001, 1"})
+  void bytesThatASecondSiteSentBeforeTheCrashAreNoResumption(String nextS, int violations) {
+    afterTheCrash("dial 1s 1 s2\nwelcome 1.1s 1 s2 b2\nbase 1.2s 1 6\nbase " + nextS + "s 1 7");
+    assertThat(tally("resume").violations()).isEqualTo(violations);
+  }
 }

@@ -41,6 +41,42 @@ class SimulateCommandTest {
     assertThat(lumen("check @out")).isZero();
   }
 
+  /** Two players of one viewer that share no clock may have held grants at once. */
+  @Test
+  void aRecordThatLeavesACaseUndecidedIsIncomplete() throws IOException {
+    assertThat(lumen("simulate @s.yaml --out @out")).isZero();
+    Path record = folder.resolve("out/record");
+    String run = Files.readString(record.resolve("run.txt"));
+    String site = run.lines().filter(it -> it.startsWith("site ")).findFirst().orElseThrow();
+    String[] player = firstPlayer(record);
+    String id = site.split(" ", -1)[1];
+    Files.writeString(record.resolve("run.txt"), run.replace("players 8", "players 9"));
+    Files.writeString(
+        record.resolve("other.site"),
+        "lumen-record 1\nsite %s a\ntick 0 25000 0\ngrant 1 %s 1\nend\n".formatted(id, player[1]));
+    Files.writeString(
+        record.resolve("other.viewers"),
+        """
+        lumen-record 1
+        @ twin
+        player %s %s 50 20 elsewhere
+        clock 0 0
+        start 0 2000000 0
+        dial 0 0 %s
+        welcome 10 0 %3$s a
+        beat 20 0 10 0 5
+        grant 20 0 1 0 25000 1
+        leave 30
+        """
+            .formatted(player[1], player[2], id));
+    assertThat(lumen("check @out")).as("%s", said).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(said.toString()).contains("No promise was broken, but some cases are undecided.");
+  }
+
+  private static String[] firstPlayer(Path record) throws IOException {
+    return Files.readAllLines(record.resolve("lane0.viewers")).get(2).split(" ", -1);
+  }
+
   @Test
   void aLinkTooSmallForTheBaseLayerBreaksAPromise() {
     assertThat(lumen("simulate @s.yaml --out @out --link-scale 0.1"))

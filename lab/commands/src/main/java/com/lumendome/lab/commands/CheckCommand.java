@@ -29,6 +29,14 @@ final class CheckCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.print(verdict.summary());
     out.flush();
-    return verdict.held() ? Lumen.OK : Lumen.PROMISE_BROKEN;
+    return status(verdict, Lumen.BAD_INPUT);
+  }
+
+  /** A record that leaves a case undecided lacks evidence, which is never a success. */
+  static int status(Verdict verdict, int undecided) {
+    if (!verdict.held()) {
+      return Lumen.PROMISE_BROKEN;
+    }
+    return verdict.proven() ? Lumen.OK : undecided;
   }
 }

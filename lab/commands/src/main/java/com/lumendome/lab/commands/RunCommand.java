@@ -82,6 +82,6 @@ final class RunCommand implements Callable<Integer> {
   static int print(Outcome outcome, CommandSpec spec) {
     spec.commandLine().getOut().println();
     spec.commandLine().getOut().println(outcome.summary().stripTrailing());
-    return outcome.verdict().held() ? Lumen.OK : Lumen.PROMISE_BROKEN;
+    return CheckCommand.status(outcome.verdict(), Lumen.FAILED);
   }
 }
