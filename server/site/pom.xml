@@ -27,5 +27,11 @@
       <artifactId>lumen-traces</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

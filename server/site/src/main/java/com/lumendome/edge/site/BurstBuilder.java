@@ -96,11 +96,9 @@ final class BurstBuilder {
     return mediaBytes;
   }
 
-  /** Goes with the next burst. */
-  void addNotice(SiteMessage message) {
-    if (notices.size() < MAX_NOTICES) {
-      notices.add(message);
-    }
+  /** Goes with the next burst. Returns false if it was dropped. */
+  boolean addNotice(SiteMessage message) {
+    return notices.size() < MAX_NOTICES && notices.add(message);
   }
 
   /** Makes the next tick send a burst even if it has no media for this viewer. */

@@ -57,6 +57,7 @@ final class Dispatch {
   private void flush(List<MediaSession> streams, long nowUs) {
     for (MediaSession stream : streams) {
       Session session = stream.session;
+      session.addOwedPass();
       session.tellOf(neighborhood);
       paces.addTo(session);
       traces.addMaps(stream, nowUs);

@@ -73,7 +73,7 @@ final class MediaSession implements Bidder {
         session.standing() == Standing.SEATED
             && !dueBaseOnly
             && !(clock.paused() && (session.bid() == null || session.bid().windows().isEmpty()))
-            && clock.silentUs(nowUs) < BID_LIFE_US;
+            && session.bidAgeUs(nowUs) < BID_LIFE_US;
     liveBid = live ? session.bid() : null;
     playing = clock.segment(nowUs);
     if (playing != announced && playing < segments && nowUs >= announceAtUs) {

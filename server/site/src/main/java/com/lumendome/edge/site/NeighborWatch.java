@@ -40,6 +40,9 @@ final class NeighborWatch {
    */
   private static final long STEADY_US = 5_000_000;
 
+  /** A site's largest audience is remembered for one to two of these. */
+  private static final long AUDIENCE_PERIOD_US = 300_000_000;
+
   private static final byte OLD_ANSWER = 'n';
   private static final int OLD_ANSWER_BYTES = 5;
 
@@ -67,6 +70,28 @@ final class NeighborWatch {
     long heardAtUs = awakeUs;
     long wellAtUs = Long.MIN_VALUE / 2;
     long roomSinceUs = Long.MIN_VALUE / 2;
+
+    /** The most viewers that it has heard, in this period and in the one before. */
+    int most;
+
+    int mostBefore;
+    long periodEndsUs = awakeUs + AUDIENCE_PERIOD_US;
+
+    void count(int heardViewers) {
+      if (awakeUs >= periodEndsUs) {
+        periodEndsUs = awakeUs + AUDIENCE_PERIOD_US;
+        mostBefore = most;
+        most = 0;
+      }
+      most = Math.max(most, heardViewers);
+    }
+
+    /** Those it has stopped hearing. If they are the majority, newcomers may fare no better. */
+    int unheard(SiteReport report) {
+      int audience = Math.max(most, mostBefore);
+      boolean lostMost = report.heardViewers < audience - report.heardViewers;
+      return Math.max(audience, lostMost ? report.offer.capacity() : 0) - report.heardViewers;
+    }
 
     boolean lost() {
       return awakeUs - heardAtUs > LOST_US;
@@ -202,16 +227,23 @@ final class NeighborWatch {
   }
 
   /**
-   * The audience of the neighbors that hear nobody. Such a site cannot tell whether viewers can
-   * reach it, so all of them may have to come here.
+   * How many viewers may be unable to reach a neighbor that seems well, and so have to come here:
+   * the whole audience of each that hears nobody, and those whom one other has stopped hearing.
+   * Viewers also just leave, so adding up every neighbor's would bear out any claim.
    */
   long unprovenCapacity() {
     long capacity = 0;
+    int unheard = 0;
     for (String id : neighbors) {
-      SiteReport report = watched(id).latest();
-      capacity += report != null && report.heardViewers == 0 ? report.offer.capacity() : 0;
+      Watched site = watched(id);
+      SiteReport report = site.latest();
+      if (report != null && report.heardViewers == 0) {
+        capacity += report.offer.capacity();
+      } else if (report != null) {
+        unheard = Math.max(unheard, site.unheard(report));
+      }
     }
-    return capacity;
+    return capacity + unheard;
   }
 
   boolean servedByDrainingSite(String viewer) {
@@ -232,6 +264,7 @@ final class NeighborWatch {
     Watched site = watched(from);
     site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
     site.last = report;
+    site.count(report.heardViewers);
     site.earlierRelease = earlierRelease;
     site.heardAtUs = awakeUs;
     site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;

@@ -8,6 +8,7 @@ import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Standing;
@@ -60,6 +61,9 @@ public final class Session {
 
   /** What has taken this one's place on its connection, at a start or a rest. */
   private @Nullable Session next;
+
+  /** The pass that the viewer has yet to be sent. It belongs to the connection too. */
+  private @Nullable SiteMessage owedPass;
 
   private @Nullable Bid bid;
   private AdmissionState place;
@@ -122,6 +126,7 @@ public final class Session {
     Session following = new Session(viewer, show, latest, link, site, path, nowUs);
     following.pace = pace;
     following.starts = starts;
+    following.owedPass = owedPass;
     following.rested = rested || stream != null;
     next = following;
     return following;
@@ -169,6 +174,17 @@ public final class Session {
     if (neighborsVersion != neighborhood.version()) {
       neighborsVersion = neighborhood.version();
       outbox.addNotice(neighborhood.message());
+    }
+  }
+
+  void owePass(SiteMessage pass) {
+    owedPass = pass;
+  }
+
+  /** Call it just before a burst leaves, since a notice that waits ends with its session. */
+  void addOwedPass() {
+    if (owedPass != null && outbox.addNotice(owedPass)) {
+      owedPass = null;
     }
   }
 
@@ -323,6 +339,10 @@ public final class Session {
   /** Whether its head has just left its bid behind. */
   boolean awaitsRegrant(long nowUs) {
     return nowUs - turnedAtUs < 2 * Site.TICK_US;
+  }
+
+  long bidAgeUs(long nowUs) {
+    return nowUs - bidAtUs;
   }
 
   int bidNumber() {

@@ -163,9 +163,9 @@ public final class Site implements PeerMachine {
     roster.release(session.inUse());
   }
 
-  /** Adds a message to the viewer's next burst. */
-  public void send(Session session, SiteMessage message) {
-    session.inUse().outbox.addNotice(message);
+  /** Sends a pass or a renewed ticket with the viewer's next burst, however long it waits. */
+  public void send(Session session, SiteMessage pass) {
+    session.inUse().owePass(pass);
   }
 
   /** From now on, turns newcomers away and asks its viewers, a few at a time, to move. */

@@ -13,6 +13,7 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
+import com.lumendome.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,36 @@ class ClaimsTest {
     run(250);
 
     assertThat(admitted("new", 50, LAST_RESORT)).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"18, 1, 19", "18, 8, 12", "30, 16, 14", "30, 29, 10"})
+  void thoseWhomANeighborHasStoppedHearingAreServed(int before, int after, int served) {
+    admitted("v", 20, NEWCOMER);
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("cut", before));
+    run(250);
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("cut", after));
+    run(20_000);
+
+    assertThat(admitted("cut", 50, LAST_RESORT)).hasSize(served);
+  }
+
+  @Test
+  void aNeighborThatLostItsViewersLongAgoBearsNoClaimOut() {
+    admitted("v", 20, NEWCOMER);
+    report("s2", Condition.WELL, Room.NEWCOMERS, List.of("eve"));
+    run(601_000);
+
+    assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(10);
+  }
+
+  /** Nothing tells these viewers from those above, whose claims are false. */
+  @Test
+  @KnownBug(journal = "cut-before-anybody-came", failsWith = "Expected size: 19 but was: 10")
+  void theAudienceOfANeighborThatOnlyOneEverReachedIsServed() {
+    admitted("v", 20, NEWCOMER);
+
+    assertThat(admitted("cut", 19, LAST_RESORT)).hasSize(19);
   }
 
   @Test

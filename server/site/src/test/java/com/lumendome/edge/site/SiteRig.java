@@ -15,6 +15,7 @@ import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.Window;
 import com.lumendome.seats.Registrar;
@@ -107,13 +108,26 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     }
 
     void bid(boolean urgent) {
+      bid(urgent, 2);
+    }
+
+    void bidFor(int seconds) {
+      bid(false, seconds);
+    }
+
+    void want() {
+      LinkReport link = new LinkReport(bytesPerSecond, 0, bytes);
+      site.receive(session, new ViewerMessage.Want(playhead(), link), nowUs);
+    }
+
+    private void bid(boolean urgent, int seconds) {
       Playhead playhead = playhead();
       float[] shares = new float[Grid.TILES];
       Arrays.fill(shares, 24, 36, 1 / 12f);
       List<Window> windows =
-          List.of(
-              Window.of(playhead.positionMs(), 1_000, shares),
-              Window.of(playhead.positionMs() + 1_000, 1_000, shares));
+          IntStream.range(0, seconds)
+              .mapToObj(second -> Window.of(playhead.positionMs() + second * 1_000, 1_000, shares))
+              .toList();
       LinkReport link = new LinkReport(bytesPerSecond, 0, bytes);
       site.receive(
           session,

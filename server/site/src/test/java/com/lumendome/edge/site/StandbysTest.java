@@ -167,6 +167,43 @@ class StandbysTest {
   }
 
   @Test
+  void aPassWaitsForItsViewerToBeServed() {
+    SiteMessage pass = new SiteMessage.Renewed("pass");
+    Client client = new Client("ann", hedging(Need.NEWCOMER, 0));
+    rig.site.send(client.session, pass);
+    client.say(new ViewerMessage.Rest());
+    rig.run(1_000);
+    assertThat(client.got).doesNotContain(pass);
+
+    client.say(new Start(hedging(Need.NEWCOMER, 0)));
+    rig.run(1_000);
+    assertThat(client.got).containsOnlyOnce(pass);
+  }
+
+  @Test
+  void wantsDoNotKeepABidAlive() {
+    SiteRig.Viewer viewer = rig.join("ann", Need.NEWCOMER);
+    rig.run(1_500);
+    viewer.bidding = false;
+    viewer.bidFor(10);
+    for (int i = 0; i < 20; i++) {
+      rig.run(250);
+      viewer.want();
+    }
+
+    long oldestUs = 0;
+    long ageUs = 0;
+    for (SiteMessage message : viewer.received) {
+      if (message instanceof SiteMessage.Beat beat) {
+        ageUs = beat.siteUs() - beat.echoAtUs();
+      } else if (message instanceof SiteMessage.Grant) {
+        oldestUs = Math.max(oldestUs, ageUs);
+      }
+    }
+    assertThat(oldestUs).isBetween(1L, 1_000_000L);
+  }
+
+  @Test
   void bytesInHandAreNotLeftOutOfAnotherSegment() {
     Client client = new Client("ann", hedging(Need.DISPLACED, 1_000));
     client.say(new ViewerMessage.Want(new Playhead(0, 0, 0, 1), LINK));
