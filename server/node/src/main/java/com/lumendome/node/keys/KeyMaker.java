@@ -46,6 +46,7 @@ public final class KeyMaker {
       maker.create();
     }
     FirstRegistrars.checkBeforeIssuing(cluster);
+    NotedTraceGroups.checkBeforeIssuing(cluster);
     for (Privilege privilege : List.of(Privilege.METRICS, Privilege.TICKETS)) {
       // Only where the authority's key is, or each machine would make credentials of its own.
       if (Files.notExists(maker.keys.digestsFile(privilege))

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * public/ca.pem, ticket-keys.json, *.sha256          every machine
  * public/first-registrars                            every site
+ * public/trace-groups                                every trace store
  * nodes/ID.pem                                       that node
  * viewers/ID.pem                                     a site, if viewers get another certificate
  * origin/ticket-signing.json                         origins
@@ -38,6 +39,7 @@ public record Keys(Path folder) {
   static final String TICKET_KEYS = "public/ticket-keys.json";
 
   static final String FIRST_REGISTRARS = "public/first-registrars";
+  static final String TRACE_GROUPS = "public/trace-groups";
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
 
   static final String AUTHORITY_KEY = "operator/ca-key.pem";
@@ -76,6 +78,9 @@ public record Keys(Path folder) {
     files.add(folder.resolve(TICKET_KEYS));
     Stream.of(Privilege.values()).forEach(privilege -> files.add(digestsFile(privilege)));
     files.add(folder.resolve(FIRST_REGISTRARS));
+    if (member.role() == Role.TRACES) {
+      files.add(folder.resolve(TRACE_GROUPS));
+    }
     files.add(identityFile(member.id()));
     files.add(viewerIdentityFile(member.id()));
     if (member.role() == Role.ORIGIN) {
