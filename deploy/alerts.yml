@@ -81,7 +81,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A source sends {{ $labels.instance }} bytes that fail their check."}
       - alert: LumenRevocationMissed
-        expr: lumen_access_entries < on (job) group_left max by (job) (lumen_access_entries)
+        expr: >-
+          count by (job, instance) (
+            lumen_access_entries < on (job) group_left max by (job) (lumen_access_entries)
+            or lumen_access_serials < on (job, of) group_left max by (job, of) (lumen_access_serials))
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks revocations or shows that other nodes know of."}

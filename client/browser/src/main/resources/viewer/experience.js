@@ -14,6 +14,9 @@ import { TILES } from './sphere.js';
 /** How often to report: news, as a rule, and to a site that is short of CPU. */
 const [NEWS_MS, PERIOD_MS, SPARING_MS] = [500, 10_000, 30_000];
 
+/** Several sites may keep a player waiting. The last report is confirmed well within this. */
+const WAITING_GAP_MS = 1500;
+
 /** The least and the most of the show that one pose stands for. */
 const [SAMPLE_MS, MOST_SAMPLE_MS] = [60, 500];
 
@@ -21,6 +24,9 @@ const [SAMPLE_MS, MOST_SAMPLE_MS] = [60, 500];
 export class Reporter {
   /** The hello of the last connection whose site has asked for reports. An older site would hang up on one. @type {object | undefined} */
   #taker;
+
+  /** A connection whose site keeps the player waiting for a welcome, and has just asked. @type {Connection | undefined} */
+  #asker;
 
   /** @type {Experience} */
   #confirmed = { startupMs: 0, playedMs: 0, stalls: 0, stalledMs: 0, moves: 0, scoredMs: 0, quality: 0 };
@@ -42,6 +48,7 @@ export class Reporter {
   /** @param {Connection} from @param {Message<'psnrs' | 'report-taken'>} message */
   take(from, message) {
     if (message.type === 'psnrs') this.#psnrs = [...this.#psnrs.slice(-1), message];
+    else if (message.number === 0 && !from.media) this.#asker = from;
     else if (message.number === 0) this.#taker = from.hello;
     else if (message.number === this.#sent.number) this.#confirmed = this.#sent.total;
   }
@@ -57,14 +64,23 @@ export class Reporter {
     const [news, sinceMs] = [this.#news !== this.#sent.news, nowMs - this.#sent.atMs];
     const sparing = failover.playing?.pace.slowness === 'SHORT_OF_CPU';
     if (sparing ? Math.min(sinceMs, nowMs - this.#openedAtMs) >= SPARING_MS : sinceMs >= (news ? NEWS_MS : PERIOD_MS)) this.report(false, nowMs);
+    const served = failover.playing && nowMs < failover.playing.silentFromMs;
+    if (this.#asker && !this.#asker.closed && !served && sinceMs >= WAITING_GAP_MS) this.#send(this.#asker, false, nowMs);
+    this.#asker = undefined;
   }
 
   /** @param {boolean} leaving @param {number} nowMs */
   report(leaving, nowMs) {
-    const { playhead, failover, trace } = this.#player;
+    const { failover } = this.#player;
     if (!failover.playing || failover.playing.hello !== this.#taker) return;
     // A frozen site would count it on waking, after the next site has.
     if (!leaving && nowMs >= failover.playing.silentFromMs) return;
+    this.#send(failover.playing, leaving, nowMs);
+  }
+
+  /** @param {Connection} to @param {boolean} leaving @param {number} nowMs */
+  #send(to, leaving, nowMs) {
+    const { playhead, failover, trace } = this.#player;
     const { scoredMs, quality } = this.#scored;
     const total = {
       startupMs: this.#startupMs,
@@ -77,7 +93,7 @@ export class Reporter {
     };
     this.#sent = { number: this.#sent.number + 1, atMs: nowMs, news: this.#news, total };
     const head = { viewing: trace.viewing, number: this.#sent.number, ageMs: nowMs - this.#openedAtMs, leaving, atEnd: playhead.state === 'ended' };
-    failover.playing.send(encodeReport(head, total, this.#confirmed));
+    to.send(encodeReport(head, total, this.#confirmed));
   }
 
   /** A change in this is told soon. */

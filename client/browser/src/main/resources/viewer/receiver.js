@@ -70,6 +70,10 @@ export class Receiver {
         if (message.reason === 'bad-ticket') this.setback = { error: refusal(message.reason, message.cause), atMs: nowMs };
         failover.goodbye(from, message, nowMs);
         return true;
+      case 'report-taken':
+        if (from.media) this.#stream(from, from.media, message, size, nowMs);
+        this.#player.reporter.take(from, message);
+        return false;
       case 'welcome':
         if (!from.media && failover.welcomed(from, nowMs)) this.#welcome(from, message);
         return true;
@@ -120,7 +124,6 @@ export class Receiver {
       case 'crowd-map':
         return this.#player.predictor.crowdMap(message.segment, message.bytes);
       case 'psnrs':
-      case 'report-taken':
         return this.#player.reporter.take(from, message);
       case 'receipt':
         return trace.settle(message, nowMs);

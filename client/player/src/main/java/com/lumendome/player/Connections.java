@@ -188,7 +188,7 @@ final class Connections {
   }
 
   private Hello hello(String address, Plea plea, boolean standby, long nowUs) {
-    Set<Ability> abilities = EnumSet.of(Ability.HEDGE, Ability.REPORT);
+    Set<Ability> abilities = EnumSet.of(Ability.HEDGE, Ability.REPORT, Ability.WAIT);
     if (address.equals(home)) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));
     }

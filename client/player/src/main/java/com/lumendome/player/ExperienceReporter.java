@@ -23,6 +23,9 @@ final class ExperienceReporter {
   /** A site that is short of CPU hears only this often, and when the viewer leaves. */
   private static final long SPARING_US = 30_000_000;
 
+  /** Several sites may keep a player waiting. The last report is confirmed well within this. */
+  private static final long WAITING_GAP_US = 1_500_000;
+
   private final long viewing;
   private final PlayClock clock;
   private final TileBuffer buffer;
@@ -30,6 +33,9 @@ final class ExperienceReporter {
 
   /** The last connection whose site has asked for reports. An older site would hang up on one. */
   private @Nullable SiteConnection taker;
+
+  /** A connection whose site keeps the player waiting for a welcome, and has just asked. */
+  private @Nullable SiteConnection asker;
 
   private @Nullable Report sent;
   private boolean sentHere;
@@ -53,7 +59,9 @@ final class ExperienceReporter {
     if (message instanceof Psnrs psnrs) {
       quality.learn(psnrs);
     } else if (message instanceof ReportTaken answer) {
-      if (answer.number() == 0) {
+      if (answer.number() == 0 && from.media == null) {
+        asker = from;
+      } else if (answer.number() == 0) {
         taker = from;
         sentHere = false;
       } else if (sent != null && answer.number() == sent.number()) {
@@ -75,16 +83,25 @@ final class ExperienceReporter {
     if (startupMs == 0 && buffer.readyAtUs() <= nowUs) {
       startupMs = Math.max(1, ms(buffer.readyAtUs() - openedAtUs));
     }
+    boolean served = playing != null && nowUs < playing.silentFromUs();
     if (playing != null && playing.equals(taker) && isDue(playing, leaving, nowUs)) {
-      int number = sent == null ? 1 : sent.number() + 1;
-      int ageMs = ms(nowUs - openedAtUs);
-      sent = new Report(viewing, number, ageMs, leaving, clock.ended(), total(moves), confirmed);
-      playing.socket.send(sent);
-      sentAtUs = nowUs;
-      toldStalling = clock.stalling();
-      taken = false;
+      send(playing, moves, leaving, nowUs);
       sentHere = true;
+    } else if (asker != null && !served && nowUs >= sentAtUs + WAITING_GAP_US) {
+      send(asker, moves, leaving, nowUs);
+      sentHere = false;
     }
+    asker = null;
+  }
+
+  private void send(SiteConnection to, int moves, boolean leaving, long nowUs) {
+    int number = sent == null ? 1 : sent.number() + 1;
+    int ageMs = ms(nowUs - openedAtUs);
+    sent = new Report(viewing, number, ageMs, leaving, clock.ended(), total(moves), confirmed);
+    to.socket.send(sent);
+    sentAtUs = nowUs;
+    toldStalling = clock.stalling();
+    taken = false;
   }
 
   /** Whether a site has taken the last report, or none wants it. */

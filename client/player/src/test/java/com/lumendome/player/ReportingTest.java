@@ -51,6 +51,22 @@ class ReportingTest {
   }
 
   @Test
+  void aSiteThatKeepsThePlayerWaitingHearsOfTheLateStartWhenItAsks() {
+    rig.runTo(3_000);
+    site.say(new ReportTaken(0));
+    rig.runTo(3_100);
+    Report first = site.sent(Report.class).getLast();
+    assertThat(first.total()).extracting("stalls", "stalledMs").containsExactly(1, 1_010);
+
+    site.say(new ReportTaken(first.number())).say(new ReportTaken(0));
+    rig.runTo(5_000);
+    assertThat(site.sent(Report.class)).as("so soon after the last").hasSize(1);
+    site.say(new ReportTaken(0));
+    rig.runTo(5_100);
+    assertThat(site.sent(Report.class).getLast().confirmed()).isEqualTo(first.total());
+  }
+
+  @Test
   void aSilentSiteGetsNoReport() {
     site.welcome().base(0, 10).say(new ReportTaken(0));
     rig.runTo(9_000);

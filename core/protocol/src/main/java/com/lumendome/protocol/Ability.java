@@ -33,6 +33,9 @@ public enum Ability {
 
   /** The client reports what its viewer gets. The site asks it to, and tells it tiles' PSNRs. */
   REPORT,
+
+  /** The client also reports while it waits for a welcome, each time that the site asks. */
+  WAIT,
   ;
 
   public String word() {

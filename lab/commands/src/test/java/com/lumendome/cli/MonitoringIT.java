@@ -79,20 +79,24 @@ class MonitoringIT {
     try (ann;
         HeadsetPlayer bob = watching("bob")) {
       List<HeadsetPlayer> both = List.of(ann, bob);
-      play(both, () -> recordedAt("s1") == 2 && ann.stats().positionUs() > 2_000_000);
+      play(
+          both,
+          () ->
+              recordedAt("s1") == 2
+                  && Math.min(ann.stats().positionUs(), bob.stats().positionUs()) > 2_000_000);
       // With no time to start in, each has had a stall.
-      long stalledUs = ann.stats().stalledUs() + bob.stats().stalledUs();
-      play(both, () -> stalledS() * 1e6 > stalledUs - 5_000);
+      play(
+          both,
+          () ->
+              Math.abs(stalledS() * 1e6 - ann.stats().stalledUs() - bob.stats().stalledUs())
+                  < 5_000);
       assertHelp(metrics("s1"));
       lumen(0, "drain", "s1");
       play(both, () -> recordedAt("s2") == 2);
     }
 
     ViewingRecord record =
-        await()
-            .until(
-                () -> viewings("--viewer", "ann").getFirst(),
-                it -> it.end().matches("left|finished"));
+        await().until(() -> viewings("--viewer", "ann").getFirst(), it -> it.end().equals("left"));
     assertThat(viewings("--show", "encore"))
         .extracting("viewer")
         .containsExactlyInAnyOrder("ann", "bob");
@@ -101,8 +105,7 @@ class MonitoringIT {
     assertThat(record.bsda()).isPositive().isEqualTo(ann.stats().stalledUs() / 1_000);
     assertThat((long) record.playedMs()).isCloseTo(ann.stats().positionUs() / 1_000, within(1L));
     assertThat(lumen(0, "viewings"))
-        .contains("encore (", "The longest stalled")
-        .containsPattern("Endings: .*[12] (left|finished)");
+        .contains("encore (", "Endings: 2 left.", "The longest stalled");
     assertThat(lumen(0, "viewings", "--since", "9d", "--until", "8d")).contains("No viewings");
     assertThat(lumen(2, "viewings", "--since", "last night")).contains("a time looks like");
 
@@ -180,7 +183,6 @@ class MonitoringIT {
     return viewings().stream().filter(record -> record.site().equals(site)).count();
   }
 
-  /** Without those of refusals, and of stays too short for a report. */
   private static List<ViewingRecord> viewings(String... options) {
     return lumen(
             0,
@@ -188,7 +190,6 @@ class MonitoringIT {
             Stream.concat(Stream.of("--json"), Stream.of(options)).toArray(String[]::new))
         .lines()
         .map(line -> Json.read(line.getBytes(UTF_8), ViewingRecord.class))
-        .filter(record -> record.sid() != null)
         .toList();
   }
 

@@ -30,8 +30,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -51,12 +49,6 @@ class OperatorIT {
 
   /** Ten JVMs start at once, perhaps on two cores, and none has much to do. */
   private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
-
-  /** On two cores, a node may rightly find another silent while they are all still starting. */
-  private static final Pattern SILENT_PEER =
-      Pattern.compile(
-          "(?m)^(\\w+) \\| \\S+ WARN FailingParts - (.*) fails: "
-              + "(this peer does not answer|\\w+ sent nothing for \\d+ ms)\n");
 
   @TempDir static Path folder;
   private static Path file;
@@ -142,15 +134,7 @@ class OperatorIT {
     Quality quality = Report.of(facts, Scores.read(folder.resolve("played")), null).quality();
     assertThat(quality.stallS()).isZero();
     assertThat(quality.viewerSeconds()).isGreaterThanOrEqualTo(VIEWERS * (PLAY_S - 3L));
-    String said = log("up");
-    int readyAt = said.indexOf("All 10");
-    Matcher silences = SILENT_PEER.matcher(said.substring(0, readyAt));
-    while (silences.find()) {
-      assertThat(said.substring(silences.end()))
-          .containsPattern(
-              "(?m)^%s \\| .* - %s works again$".formatted(silences.group(1), silences.group(2)));
-    }
-    assertThat((silences.replaceAll("") + said.substring(readyAt)).lines())
+    assertThat(log("up").lines())
         .allMatch(
             line ->
                 line.contains(" INFO ")

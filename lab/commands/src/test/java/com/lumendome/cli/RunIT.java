@@ -73,15 +73,13 @@ class RunIT {
             .map(line -> Json.MAPPER.readValue(line, ViewingRecord.class))
             .filter(record -> record.sid() != null)
             .collect(Collectors.toMap(ViewingRecord::viewer, record -> record));
-    double errorDb = 0;
     List<ViewerFigures> viewers = Scores.read(folder.resolve("out")).viewers();
     assertThat(viewers).hasSize(6).extracting(ViewerFigures::viewer).isSubsetOf(records.keySet());
     for (ViewerFigures scored : viewers) {
       ViewingRecord record = records.get(scored.viewer());
-      errorDb += (record.qualityDb() - scored.meanDb()) / viewers.size();
-      assertThat(record.bsda() / 1e3).isCloseTo(scored.stallS(), within(0.2));
+      assertThat(record.qualityDb()).as("%s", record).isCloseTo(scored.meanDb(), within(0.3));
+      assertThat(record.bsda() / 1e3).as("%s", record).isCloseTo(scored.stallS(), within(0.1));
     }
-    assertThat(errorDb).isCloseTo(0, within(0.3));
   }
 
   @ParameterizedTest

@@ -8,8 +8,6 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.NodeTls;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
@@ -66,10 +64,7 @@ final class RestartCommand implements Callable<Integer> {
             _ -> {
               // With a bad file or key it would not come back.
               ClusterFile next = ClusterFile.read(file);
-              Member self = next.member(node.id(), node.membership().self().role());
-              if (next.settings().tls()) {
-                NodeTls.read(new Keys(next.settings().keys()), self);
-              }
+              StartChecks.check(next, next.member(node.id(), node.membership().self().role()));
               LOG.info("the operator has asked for a restart");
               CompletableFuture.delayedExecutor(
                       PARTING.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)

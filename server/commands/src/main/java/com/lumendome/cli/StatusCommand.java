@@ -45,7 +45,7 @@ final class StatusCommand implements Callable<Integer> {
     ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
     String settings = cluster.settingsDigest();
     List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
-    if (!withOtherSettings(answers, settings).isEmpty()) {
+    if (!withOtherSettings(answers, settings).isEmpty() || !ignoringAnEdit(answers).isEmpty()) {
       // The file may have been saved a moment ago.
       Thread.sleep(Node.REFRESH_PERIOD.plusMillis(500));
       answers = ask(cluster);
@@ -66,10 +66,18 @@ final class StatusCommand implements Callable<Integer> {
               "lumen: this file's settings are %s, but these nodes have another cluster file: %s%n",
               settings, String.join(", ", others));
     }
+    List<String> behind = ignoringAnEdit(answers);
+    if (!behind.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println("lumen: an edit is not in force at these nodes: " + String.join(", ", behind));
+    }
     if (clusterFile.hasMistake()) {
       return Lumen.BAD_INPUT;
     }
-    return ready == answers.size() && others.isEmpty() ? Lumen.OK : Lumen.FAILED;
+    return ready == answers.size() && others.isEmpty() && behind.isEmpty()
+        ? Lumen.OK
+        : Lumen.FAILED;
   }
 
   static List<NodePoll.Answer<NodeStatus>> ask(ClusterFile cluster) {
@@ -85,6 +93,15 @@ final class StatusCommand implements Callable<Integer> {
         .map(NodePoll.Answer::value)
         .filter(Objects::nonNull)
         .filter(status -> status.settings() != null && !status.settings().equals(settings))
+        .map(NodeStatus::id)
+        .toList();
+  }
+
+  private static List<String> ignoringAnEdit(List<NodePoll.Answer<NodeStatus>> answers) {
+    return answers.stream()
+        .map(NodePoll.Answer::value)
+        .filter(Objects::nonNull)
+        .filter(status -> status.ignoredEdit() != null)
         .map(NodeStatus::id)
         .toList();
   }

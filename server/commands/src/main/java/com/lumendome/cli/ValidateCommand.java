@@ -8,7 +8,6 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.ops.Table;
-import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.InstantSource;
@@ -45,8 +44,8 @@ final class ValidateCommand implements Callable<Integer> {
     // A draft is not what the nodes run on, so it leaves no last good copy.
     ClusterFile cluster = ClusterFile.read(clusterFile.path());
     check(() -> FirstRegistrars.check(cluster));
-    for (List<Member> group : cluster.traceGroups()) {
-      check(() -> TraceServer.checkApart(group));
+    for (Member member : cluster.members()) {
+      check(() -> StartChecks.check(cluster, member));
     }
     if (cluster.settings().tls()) {
       KeyMaker keys = new KeyMaker(cluster, InstantSource.system());

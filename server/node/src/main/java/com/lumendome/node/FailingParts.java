@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,25 @@ public final class FailingParts {
   /** A part that fails now and then must not flood the log. */
   private static final long LOG_GAP_US = 10_000_000;
 
+  /** Nodes that start together all answer within this time, even ten on two cores. */
+  private static final long STARTING_US = 20_000_000;
+
   private record Failure(String text, boolean stopsNode) {}
 
   private final MeterRegistry metrics;
+  private final LongSupplier clockUs;
+  private final Consumer<String> warnings;
+  private final long openedUs;
   private final Map<String, Part> parts = new ConcurrentHashMap<>();
 
   FailingParts(MeterRegistry metrics) {
+    this(metrics, MachineLoop::nowUs, text -> LOG.warn("{}", text));
+  }
+
+  FailingParts(MeterRegistry metrics, LongSupplier clockUs, Consumer<String> warnings) {
+    this.clockUs = clockUs;
+    this.warnings = warnings;
+    openedUs = clockUs.getAsLong();
     this.metrics = metrics;
     Gauge.builder("lumen.failing.parts", () -> texts(true).count() + texts(false).count())
         .register(metrics);
@@ -40,6 +55,18 @@ public final class FailingParts {
   /** The part fails, and the node does its job without it. The status has a warning. */
   public void fails(String part, String why) {
     part(part).fail(new Failure(part + " fails: " + why, false));
+  }
+
+  /**
+   * As {@link #fails}, for another node that does not answer. While this one has just started, that
+   * one may be starting too, so only a later call is logged.
+   */
+  public void isSilent(String part, String why) {
+    if (clockUs.getAsLong() - openedUs < STARTING_US) {
+      part(part).failure = new Failure(part + " fails: " + why, false);
+    } else {
+      fails(part, why);
+    }
   }
 
   /** The part fails, and the node cannot do its job without it. The node is not ready. */
@@ -82,7 +109,7 @@ public final class FailingParts {
 
     // Guarded by this.
     private boolean logged;
-    private long loggedUs = MachineLoop.nowUs() - LOG_GAP_US;
+    private long loggedUs = clockUs.getAsLong() - LOG_GAP_US;
 
     Part(String name) {
       this.name = name;
@@ -93,10 +120,10 @@ public final class FailingParts {
 
     synchronized void fail(Failure now) {
       failure = now;
-      if (!logged && MachineLoop.nowUs() - loggedUs >= LOG_GAP_US) {
-        LOG.warn("{}", now.text());
+      if (!logged && clockUs.getAsLong() - loggedUs >= LOG_GAP_US) {
+        warnings.accept(now.text());
         logged = true;
-        loggedUs = MachineLoop.nowUs();
+        loggedUs = clockUs.getAsLong();
       }
     }
 

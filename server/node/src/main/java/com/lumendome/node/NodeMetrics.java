@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Response;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -36,7 +37,11 @@ final class NodeMetrics {
         new StatusMetrics(
             once,
             registry.getMeters().stream()
-                .map(meter -> meter.getId().getName().replace('.', '_'))
+                .map(Meter::getId)
+                .map(
+                    id ->
+                        id.getName().replace('.', '_')
+                            + (id.getType() == Meter.Type.TIMER ? "_seconds" : ""))
                 .collect(Collectors.toSet()));
     ObjectNode json = Json.MAPPER.valueToTree(status);
     fields.add("lumen_" + (role == Role.EDGE ? "site" : role.command()), json.remove("detail"));

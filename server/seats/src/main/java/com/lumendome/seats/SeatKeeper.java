@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,6 +114,14 @@ public final class SeatKeeper implements PeerMachine {
   /** Seats that are claimed, or dropped but not yet lapsed. */
   public int size() {
     return groups.stream().mapToInt(GroupClient::size).sum();
+  }
+
+  /** The members of each group of which no majority has answered for a lease. */
+  public List<List<String>> unreachableGroups(long nowUs) {
+    return IntStream.range(0, groups.size())
+        .filter(index -> groups.get(index).unreachable(nowUs))
+        .mapToObj(map.groups()::get)
+        .toList();
   }
 
   /** Answers from registrars that have another map. */

@@ -11,6 +11,11 @@ record CacheHealth(FailingParts parts) implements HealthPort {
   }
 
   @Override
+  public void isSilent(String part, String why) {
+    parts.isSilent(part, why);
+  }
+
+  @Override
   public void failsAndStopsSite(String part, String why) {
     parts.failsAndStopsNode(part, why);
   }

@@ -112,9 +112,15 @@ public final class EdgeServer {
     node.loop().start(driver, Site.TICK_US);
     node.loop().execute(_ -> TickPriority.raise());
     port.onServingThreads(TickPriority::raise);
+    node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(
             () -> node.loop().call(_ -> driver.site().steeringPartners()), node.metrics()));
+  }
+
+  /** Refuses the settings with which this site would not start. */
+  public static void check(ClusterFile cluster, String site) {
+    new SitePlan(cluster, site).config();
   }
 
   /** Blocks while it warms the JVM up, if this is a large site. It serves viewers meanwhile. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentBytes WebSocket frames to viewers, before TLS
  * @param fetchedBytes what the cache has had from origins and neighbors
  * @param clearingMs from taking in a tick's bids until its grants are ready
- * @param recentClearingMs the longest of the last 40 clearings, which is one second
+ * @param recentClearingMs the longest clearing of the last second; 0 if the site had no viewers
  * @param regrantInSiteMs from an urgent bid's arrival at the machine until its answer is written
  * @param tickGapMs from the start of one tick to that of the next, which shows any pause
  */

@@ -63,6 +63,8 @@ final class SiteFigures implements SiteLog {
       long tookUs = nowUs() - tickStartUs;
       clearings.add(tookUs);
       clearingTimer.record(tookUs, TimeUnit.MICROSECONDS);
+    } else {
+      clearings.skip();
     }
     record.tick(fromUs, untilUs, baseBytes, grantedBytes);
   }

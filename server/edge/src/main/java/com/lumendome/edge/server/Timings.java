@@ -11,12 +11,19 @@ final class Timings {
   private final Histogram micros = new Histogram(2);
   private final long[] recentUs = new long[RECENT];
 
+  private int next;
+
   /** In milliseconds. */
   record Summary(double p50, double p99, double max) {}
 
   synchronized void add(long durationUs) {
-    recentUs[(int) (micros.getTotalCount() % RECENT)] = durationUs;
+    addRecent(durationUs);
     micros.recordValue(Math.max(0, durationUs));
+  }
+
+  /** Lets an older duration pass out of the recent ones, where there was nothing to time. */
+  synchronized void skip() {
+    addRecent(0);
   }
 
   synchronized double recentMaxMs() {
@@ -26,6 +33,11 @@ final class Timings {
   /** Null if nothing has been timed. */
   synchronized @Nullable Summary summary() {
     return micros.getTotalCount() == 0 ? null : new Summary(ms(50), ms(99), ms(100));
+  }
+
+  private void addRecent(long durationUs) {
+    recentUs[next] = durationUs;
+    next = (next + 1) % RECENT;
   }
 
   private double ms(double percentile) {

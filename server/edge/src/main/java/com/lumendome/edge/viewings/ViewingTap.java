@@ -1,6 +1,7 @@
 package com.lumendome.edge.viewings;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -10,6 +11,7 @@ import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -51,6 +53,13 @@ public final class ViewingTap {
       helloUs = nowUs;
       estimateAtUs = nowUs;
     }
+
+    /** The hello stands for it until one has come. */
+    Bid lastBid() {
+      return bid == null
+          ? new Bid(1, false, hello.playhead(), hello.link(), 0, Pose.FRONT, List.of())
+          : bid;
+    }
   }
 
   ViewingTap(Viewings viewings, String viewer, Digest show, Hello hello, LongSupplier clockUs) {
@@ -68,7 +77,8 @@ public final class ViewingTap {
       }
     } else if (message instanceof Bid bid) {
       follow(stay, bid);
-    } else if (message instanceof Report report && stay.bid != null) {
+    } else if (message instanceof Report report
+        && (stay.bid != null || stay.hello.can(Ability.WAIT))) {
       take(stay, report);
     } else if (message instanceof Rest) {
       end(Ending.MOVED, null);
@@ -110,12 +120,11 @@ public final class ViewingTap {
   }
 
   private void take(Stay now, Report report) {
-    Bid bid = now.bid;
     viewing = viewing == null ? report.viewing() : viewing;
-    if (bid != null && viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
+    if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
       now.report = report;
       now.justReported = true;
-      viewings.count(key(viewing), open -> open.report(this, report, bid));
+      viewings.count(key(viewing), open -> open.report(this, report, now.lastBid()));
       if (report.leaving()) {
         end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
       }
@@ -145,19 +154,24 @@ public final class ViewingTap {
   private void end(Ending ending, @Nullable String cause) {
     Stay ended = stay;
     stay = null;
-    if (ended == null || ended.bid == null) {
+    if (ended == null || (ended.bid == null && ended.report == null)) {
       return;
     }
     if (ended.report == null) {
       if (ending == Ending.MOVED && ended.hello.can(Ability.REPORT)) {
         return; // The next site will have all of it.
       }
-      estimate(ended, ended.bid);
+      estimate(ended, ended.lastBid());
     }
     Stretch unreported =
         ended.justReported ? Stretch.NOTHING : Objects.requireNonNull(ended.watch).take();
     viewings.end(
-        key(ended.report == null ? null : viewing), this, ending, cause, unreported, ended.bid);
+        key(ended.report == null ? null : viewing),
+        this,
+        ending,
+        cause,
+        unreported,
+        ended.lastBid());
   }
 
   private Viewings.Key key(@Nullable Long number) {

@@ -18,6 +18,7 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -361,6 +362,20 @@ class ViewingsTest {
     reporter("ann").closed();
     lines.addAll(site.takeAll());
     assertThat(Pieces.join(lines)).as("with another player's").hasSize(2);
+  }
+
+  @Test
+  @KnownBug(journal = "report-counted-twice", failsWith = "seconds played")
+  void aReportWhoseConfirmationIsLostWithItsSiteCountsOnce() {
+    reporter("ann").received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
+    Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    ViewingTap tap = next.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
+    tap.received(bid(START));
+    tap.received(report(2, false, experience(11_000, 0, 0), Experience.NONE));
+
+    assertThat(site.totals().playedSeconds() + next.totals().playedSeconds())
+        .as("seconds played")
+        .isEqualTo(11);
   }
 
   @Test

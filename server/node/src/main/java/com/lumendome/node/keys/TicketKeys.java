@@ -38,7 +38,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
   public record Retirement(List<String> retired, List<String> keptForTickets) {}
 
   /** 0 for a key made by version 0.2. */
-  static int number(String keyId) {
+  public static int number(String keyId) {
     Matcher id = NUMBERED.matcher(keyId);
     return id.matches() ? Integer.parseInt(id.group(1)) : 0;
   }

@@ -77,6 +77,12 @@ public final class Tickets {
     return verifiers.containsKey(keyId);
   }
 
+  /** Whether the key was made after all that are here. */
+  public boolean isNewer(String keyId) {
+    int number = TicketKeys.number(keyId);
+    return verifiers.keySet().stream().allMatch(held -> TicketKeys.number(held) < number);
+  }
+
   /** Does the work of a check on a forged ticket, so that the JVM compiles it before a crowd. */
   public void rehearse() {
     String claims = "{\"sub\":\"v\",\"show\":\"" + Digest.ZERO + "\",\"exp\":1800000000}";
@@ -111,8 +117,7 @@ public final class Tickets {
       String keyId = Objects.requireNonNullElse(signed.getHeader().getKeyID(), "");
       JWSVerifier verifier = verifiers.get(keyId);
       if (verifier == null) {
-        int number = TicketKeys.number(keyId);
-        if (verifiers.keySet().stream().allMatch(held -> TicketKeys.number(held) < number)) {
+        if (isNewer(keyId)) {
           throw new NewerKeyException(keyId);
         }
         throw new BadInputException("the ticket's key is unknown or retired");

@@ -147,6 +147,16 @@ public record AccessRules(
     return viewers.size() + shows.size();
   }
 
+  /** Lower at a node that has missed a revocation, even a viewer's second. */
+  double viewerSerials() {
+    return viewers.values().stream().mapToDouble(Long::doubleValue).sum();
+  }
+
+  /** Lower at a node that has missed an unpublishing, or a show's return. */
+  double showSerials() {
+    return shows.values().stream().mapToDouble(Listing::serial).sum();
+  }
+
   /** Equal for equal rules. */
   String tag() {
     return Digest.of(toString().getBytes(UTF_8)).toString();

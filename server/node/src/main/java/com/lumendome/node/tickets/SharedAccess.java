@@ -7,6 +7,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.Ticket;
+import io.micrometer.core.instrument.Tags;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -68,6 +69,18 @@ public final class SharedAccess implements AutoCloseable {
     AccessRules saved = file.read();
     current = new Tagged(saved, saved.tag());
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
+    node.metrics()
+        .gauge(
+            "lumen.access.serials",
+            Tags.of("of", "viewers"),
+            this,
+            access -> access.rules().viewerSerials());
+    node.metrics()
+        .gauge(
+            "lumen.access.serials",
+            Tags.of("of", "shows"),
+            this,
+            access -> access.rules().showSerials());
   }
 
   /** For a node that has not started yet. */

@@ -79,6 +79,7 @@ final class Arrivals {
     } else {
       ports.library().prepare(session.show, session.playhead().baseFrom());
       paces.tellNow(session);
+      ReportNotices.askWhileWaiting(session, nowUs);
     }
   }
 

@@ -221,6 +221,11 @@ final class NeighborWatch {
     return anyNeighbor(site -> site.takesNewcomers() && awakeUs - site.roomSinceUs > STEADY_US);
   }
 
+  boolean neighborIsCutOff() {
+    return anyNeighbor(
+        site -> site.last != null && !site.lost() && site.last.condition == Condition.CUT_OFF);
+  }
+
   /** Whether this site's own viewers have somewhere to go. */
   boolean roomForDisplaced() {
     return anyNeighbor(site -> site.offers(room -> room != Room.NOBODY));

@@ -16,6 +16,9 @@ final class ReportNotices {
    */
   private static final long MEDIA_BYTES_A_TABLE = 100L * Psnrs.ENTRIES;
 
+  /** A viewer that is kept waiting for its welcome is asked for a report this often. */
+  static final long WAITING_US = 2_000_000;
+
   private final MediaSession stream;
   private final boolean wanted;
   private boolean asked;
@@ -28,6 +31,23 @@ final class ReportNotices {
   ReportNotices(MediaSession stream) {
     this.stream = stream;
     wanted = stream.session.hello.can(Ability.REPORT);
+  }
+
+  /** Call it at each tick at which the show is not here. No site would hear of this stall else. */
+  static void askWhileWaiting(Session session, long nowUs) {
+    if (session.hello.can(Ability.WAIT) && nowUs >= session.reportWantedAtUs) {
+      session.reportWantedAtUs = nowUs + WAITING_US;
+      session.outbox.sendNow(new ReportTaken(0));
+    }
+  }
+
+  /** A viewer that has not been welcomed gets no bursts. */
+  static void confirm(Session session, int number) {
+    if (session.stream() == null && session.hello.can(Ability.WAIT)) {
+      session.outbox.sendNow(new ReportTaken(number));
+    } else {
+      session.outbox.addNotice(new ReportTaken(number));
+    }
   }
 
   /** Adds to the next burst. A connection that only fetches base layer is told nothing. */

@@ -42,6 +42,9 @@ public final class Session {
   /** It belongs to the connection, and passes on to the session that follows. */
   TokenBucket starts;
 
+  /** When to ask for a report, if it has not been welcomed by then. */
+  long reportWantedAtUs;
+
   private final MissWatch misses;
   final ViewerClock clock = new ViewerClock();
 
@@ -106,6 +109,7 @@ public final class Session {
     this.misses = new MissWatch(playhead, nowUs);
     this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
+    this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
     clock.report(playhead, hello.link(), nowUs);
     // A hello does not say what has been received, so it shows no queue.
     LinkReport report = hello.link();

@@ -145,8 +145,7 @@ public final class Site implements PeerMachine {
       case ViewerMessage.Rest _ -> arrivals.rest(session, nowUs);
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
-      case ViewerMessage.Report report ->
-          session.outbox.addNotice(new SiteMessage.ReportTaken(report.number()));
+      case ViewerMessage.Report report -> ReportNotices.confirm(session, report.number());
       case HeldTiles held -> session.hold(held);
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
@@ -324,11 +323,22 @@ public final class Site implements PeerMachine {
         arrivals.refused(),
         clearing.droppedTiles(),
         capacity.shortTicks(),
+        (int) roster.sessions().stream().filter(session -> session.bid() == null).count(),
         standbys.size(),
         standbys.refused(),
         steering.status(),
         Heatmaps.gaze(streams),
         Heatmaps.levels(streams));
+  }
+
+  /** The groups of registrars of which no majority has answered for a lease. */
+  public List<List<String>> unreachableRegistrars(long nowUs) {
+    return seats.unreachableGroups(nowUs);
+  }
+
+  /** Whether a neighbor says that it cannot reach its registrars. */
+  public boolean neighborIsCutOff() {
+    return watch.neighborIsCutOff();
   }
 
   /** How many more displaced viewers the site offers to take. */

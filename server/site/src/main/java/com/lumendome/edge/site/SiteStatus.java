@@ -10,6 +10,7 @@ import com.lumendome.edge.steering.SteeringStatus;
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer was still unsent at its deadline, since the start
  * @param shortTicks ticks that sold less than the link, because CPU was short
+ * @param trying those of the viewers that have not bid here. Each may be at other sites too
  * @param standbys connections that viewers of other sites hold ready here
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that have bid to see it now; 0 if none has
@@ -30,6 +31,7 @@ public record SiteStatus(
     long refused,
     long droppedTiles,
     long shortTicks,
+    int trying,
     int standbys,
     long refusedStandbys,
     SteeringStatus steering,

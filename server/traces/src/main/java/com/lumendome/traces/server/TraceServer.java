@@ -160,7 +160,7 @@ public final class TraceServer implements PeerMachine {
         .filter(peer -> !now.silentPeers().contains(peer))
         .forEach(node.parts()::works);
     if (now.caughtUp()) {
-      now.silentPeers().forEach(peer -> node.parts().fails(peer, "this peer does not answer"));
+      now.silentPeers().forEach(peer -> node.parts().isSilent(peer, "this peer does not answer"));
     }
     String purge = "the purge of deleted traces";
     Optional.ofNullable(now.purgeFailure())

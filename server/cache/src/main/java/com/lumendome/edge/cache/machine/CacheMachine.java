@@ -63,7 +63,14 @@ public final class CacheMachine implements TileSource {
     memory = new Memory(limits, ports.slabs(), time, ports.meters());
     ShowLoader.Tools tools =
         new ShowLoader.Tools(
-            ports, time, remotes, fetcher, memory, disk, () -> shareBytesPerSecond.getAsDouble());
+            new Demand.Misses(ports.meters()),
+            ports,
+            time,
+            remotes,
+            fetcher,
+            memory,
+            disk,
+            () -> shareBytesPerSecond.getAsDouble());
     shows = new ShowTable(tools);
     backfill = new BaseBackfill(limits, tools, shows::loaders);
   }

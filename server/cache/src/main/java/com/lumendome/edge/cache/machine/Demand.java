@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
 
 /** Carries the site's misses of one show to the machine's thread, where they become fetches. */
@@ -17,6 +18,15 @@ final class Demand {
   private final Counter baseMisses;
   private final Counter sharpMisses;
 
+  /** Of all shows. They exist from the start, so that the first miss shows as an increase. */
+  record Misses(Counter base, Counter sharp) {
+    Misses(MeterRegistry meters) {
+      this(
+          meters.counter("lumen.cache.misses", "layer", "base"),
+          meters.counter("lumen.cache.misses", "layer", "sharp"));
+    }
+  }
+
   Demand(CachedShow show, ShowLoader loader, ShowLoader.Tools tools) {
     this.show = show;
     this.loader = loader;
@@ -24,8 +34,8 @@ final class Demand {
     readAhead = new ReadAhead(show, loader, tools);
     time = tools.time();
     inbox = tools.ports().inbox();
-    baseMisses = tools.ports().meters().counter("lumen.cache.misses", "layer", "base");
-    sharpMisses = tools.ports().meters().counter("lumen.cache.misses", "layer", "sharp");
+    baseMisses = tools.misses().base();
+    sharpMisses = tools.misses().sharp();
   }
 
   void playing(int segment) {

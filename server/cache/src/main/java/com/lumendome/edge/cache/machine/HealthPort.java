@@ -5,6 +5,11 @@ public interface HealthPort {
   /** The site plays on without the part. */
   default void fails(String part, String why) {}
 
+  /** The same, of a source that does not answer at all. */
+  default void isSilent(String part, String why) {
+    fails(part, why);
+  }
+
   /** The site cannot serve its viewers without the part. */
   default void failsAndStopsSite(String part, String why) {}
 

@@ -33,13 +33,27 @@ final class PartHealth {
   }
 
   void failed(String why) {
+    if (hasFailedLong()) {
+      port.fails(part, why);
+    }
+  }
+
+  void silent(String why) {
+    if (hasFailedLong()) {
+      port.isSilent(part, why);
+    }
+  }
+
+  /** Counts one more failure. */
+  private boolean hasFailedLong() {
     lastAtMs = time.nowMs();
     firstAtMs = failedShare < WELL_SHARE ? lastAtMs : firstAtMs;
     failedShare += WEIGHT * (1 - failedShare);
-    if (lastAtMs - firstAtMs >= LASTING_MS) {
+    boolean lasting = lastAtMs - firstAtMs >= LASTING_MS;
+    if (lasting) {
       reported = true;
-      port.fails(part, why);
     }
+    return lasting;
   }
 
   void worked() {

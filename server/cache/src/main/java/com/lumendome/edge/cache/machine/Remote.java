@@ -141,7 +141,7 @@ final class Remote {
 
   void unreachable(String cause) {
     unreachable = true;
-    health.failed(cause);
+    health.silent(cause);
   }
 
   /** Whether to send it a copy of a fetch, to learn if it is back. */

@@ -26,6 +26,7 @@ final class ShowLoader {
 
   /** What every show is loaded with. */
   record Tools(
+      Demand.Misses misses,
       CacheMachine.Ports ports,
       CacheTime time,
       Remotes remotes,

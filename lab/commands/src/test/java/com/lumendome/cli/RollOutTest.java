@@ -1,0 +1,89 @@
+package com.lumendome.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What {@code validate}, {@code restart} and {@code status} say of an edit that does not work. */
+class RollOutTest {
+  @TempDir Path folder;
+
+  private Path file;
+  private ClusterFile cluster;
+
+  @BeforeEach
+  void create() throws IOException {
+    file = folder.resolve("cluster.yaml");
+    cluster = LocalCluster.create(file, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"viewers/s1.pem", "public/ticket-keys.json", "origin/ticket-signing.json"})
+  void aKeyFileWithWhichANodeCannotStartIsNamed(String name) throws IOException {
+    InProcess.lumen(file, 0, "validate");
+    AtomicFiles.write(cluster.settings().keys().resolve(name), "damaged".getBytes(UTF_8));
+    assertThat(InProcess.lumen(file, 2, "validate")).contains(name);
+  }
+
+  @Test
+  void aLinkThatIsTooThinStopsTheRollOutAndTheRestart() throws IOException {
+    try (Node site = new Node(file, "s1", Role.EDGE);
+        OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(30))) {
+      RestartCommand.addRoute(site, file);
+      site.start();
+      setLink("0.1");
+
+      assertThat(InProcess.lumen(file, 2, "validate")).contains("at least 0.16");
+      assertThatThrownBy(() -> client.call("s1", "POST", "/v1/restart", new byte[0]))
+          .hasMessageContaining("at least 0.16");
+    }
+  }
+
+  @Test
+  void statusFailsWhileASettingWaitsForARestart() throws IOException {
+    List<Node> nodes = new ArrayList<>();
+    try {
+      for (Member member : cluster.members()) {
+        nodes.add(new Node(file, member.id(), member.role()));
+        nodes.getLast().start();
+      }
+      InProcess.lumen(file, 0, "status");
+      setLink("77");
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(
+              () ->
+                  assertThat(InProcess.lumen(file, 3, "status"))
+                      .contains("not in force at these nodes: s1")
+                      .doesNotContain("another cluster file"));
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  private void setLink(String mbps) throws IOException {
+    String edited = Files.readString(file).replaceFirst("link_mbps: \\S+", "link_mbps: " + mbps);
+    AtomicFiles.write(file, edited.getBytes(UTF_8));
+  }
+}
