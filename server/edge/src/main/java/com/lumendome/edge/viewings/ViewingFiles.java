@@ -41,6 +41,7 @@ final class ViewingFiles {
 
   private final Path folder;
   private final Path openFile;
+  private final Rewriter rewriter;
   private final long maxBytes;
 
   /**
@@ -49,7 +50,17 @@ final class ViewingFiles {
    */
   private @Nullable Path current;
 
+  /** Replaces a file by way of a copy, which takes room. */
+  interface Rewriter {
+    void rewrite(Path file, byte[] bytes) throws IOException;
+  }
+
   ViewingFiles(Path folder, long maxBytes) {
+    this(folder, maxBytes, AtomicFiles::writePrivate);
+  }
+
+  ViewingFiles(Path folder, long maxBytes, Rewriter rewriter) {
+    this.rewriter = rewriter;
     this.folder = folder;
     this.maxBytes = maxBytes;
     openFile = folder.resolve(OPEN);
@@ -95,7 +106,7 @@ final class ViewingFiles {
       Files.deleteIfExists(openFile);
     } else {
       Folders.makePrivate(Files.createDirectories(folder));
-      AtomicFiles.writePrivate(openFile, lines(records));
+      rewriter.rewrite(openFile, lines(records));
     }
   }
 
@@ -141,7 +152,7 @@ final class ViewingFiles {
       }
       if (!Arrays.equals(kept.toByteArray(), bytes)) {
         try {
-          AtomicFiles.writePrivate(file, kept.toByteArray());
+          rewriter.rewrite(file, kept.toByteArray());
         } catch (IOException noRoom) {
           // Blank lines take the place of the unwanted. Every other byte stays as it is.
           if (Files.size(file) != bytes.length) {

@@ -3,7 +3,6 @@ package com.lumendome.edge.viewings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -276,19 +275,15 @@ class ViewingsTest {
     ViewingArchive archive = archive(1 << 20);
     watch(archive, "ann");
     watch(archive, "bob");
-    Path records = folder.resolve("viewings");
-    Files.setPosixFilePermissions(records, PosixFilePermissions.fromString("r-x------"));
-    try {
-      assumeFalse(Files.isWritable(records), "root can write to any folder");
-      deleted = DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
-      assertThatIOException()
-          .isThrownBy(() -> archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE));
+    ViewingFiles.Rewriter full =
+        (_, _) -> {
+          throw new IOException("No space left on device");
+        };
+    new ViewingFiles(folder.resolve("viewings"), 1 << 20, full)
+        .erase(record -> record.viewer().equals("ann"));
 
-      assertThat(onDisk()).doesNotContain("ann");
-      assertThat(recordsIn(archive)).extracting("viewer").containsExactly("bob");
-    } finally {
-      Files.setPosixFilePermissions(records, PosixFilePermissions.fromString("rwx------"));
-    }
+    assertThat(onDisk()).doesNotContain("ann");
+    assertThat(recordsIn(archive)).extracting("viewer").containsExactly("bob");
   }
 
   @Test
