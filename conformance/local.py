@@ -1,12 +1,13 @@
 """A real cluster on loopback, with kills and pauses under a small audience."""
 
 import multiprocessing
+import random
 import shutil
 import signal
 import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from conformance import cluster
@@ -21,6 +22,8 @@ VIEWERS = 17
 SECONDS = 26
 LINK_MBPS = 70  # room for 14 viewers, so that one site alone is over-full
 BYTE_SCALE = 0.1
+# Below those that Linux gives to outgoing connections, which would take a stopped node's.
+PORTS = range(10_000, 20_000)
 
 
 class LocalCluster:
@@ -36,9 +39,14 @@ class LocalCluster:
         self._run("init", str(self._folder))
         with ExitStack() as reserved:
 
+            ports = iter(random.sample(PORTS, len(PORTS)))
+
             def free_address(_node: str) -> str:
-                port = reserved.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()
-                return f"127.0.0.1:{port[1]}"
+                for port in ports:
+                    with suppress(OSError):
+                        reserved.enter_context(socket.create_server(("127.0.0.1", port)))
+                        return f"127.0.0.1:{port}"
+                raise OSError(f"no port is free in {PORTS}")
 
             scale, source = (1.0, [f"--video={video}"]) if video else (BYTE_SCALE, [])
             self.file.write_text(cluster.describe(SITES, free_address, LINK_MBPS, scale))

@@ -197,7 +197,18 @@
         </configuration>
         <executions>
           <execution>
+            <id>side-by-side</id>
+            <goals><goal>integration-test</goal></goals>
+            <configuration><excludedGroups>alone</excludedGroups></configuration>
+          </execution>
+          <execution>
+            <!-- Tests that judge deadlines with no excuse for a busy machine. -->
+            <id>alone</id>
             <goals><goal>integration-test</goal><goal>verify</goal></goals>
+            <configuration>
+              <groups>alone</groups>
+              <forkCount>1</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -39,6 +39,12 @@
       <artifactId>kotlin-stdlib</artifactId>
       <version>2.1.21</version>
     </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The suite in {@code conformance/}, which knows the product only from its manual. */
+@Tag("alone")
 class ConformanceIT {
   @TempDir Path folder;
 

@@ -118,6 +118,7 @@ final class Pipe {
     private @Nullable Session session;
     private int life;
     private boolean closed;
+    private boolean repeating;
     private int unwritten;
     private long lastArrivalUs = Long.MIN_VALUE;
 
@@ -186,8 +187,22 @@ final class Pipe {
                 site.receive(session, message, host.clockUs());
               }
             });
-      } else if (host.up()) {
-        close(); // A machine that has restarted resets what it does not know.
+      } else if (!repeating) {
+        repeating = true;
+        meetLaterLife(TcpSender.LEAST_TIMEOUT_US + 2 * delayUs);
+      }
+    }
+
+    /**
+     * A machine that has restarted resets what it does not know. Until then the viewer's TCP
+     * repeats its oldest segment, with backoff, and sends nothing newer.
+     */
+    private void meetLaterLife(long timeoutUs) {
+      long nowUs = host.lane().nowUs();
+      if (host.up() && host.outages().accepts(nowUs)) {
+        close();
+      } else if (!closed) {
+        host.lane().at(nowUs + timeoutUs, () -> meetLaterLife(2 * timeoutUs));
       }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,11 +50,29 @@ class ShortOfCpuStoriesTest {
   }
 
   /** About 148 fit: offered so many, these edges miss no deadline, and offered 152 they do. */
+  @ParameterizedTest
+  @ValueSource(ints = {9107, 9108, 9109})
+  void ofTwiceTooManyViewersThoseThatFitPlayAndTheRestWait(int seed) throws IOException {
+    Admitted admitted = playTwiceTooMany(seed);
+
+    assertThat(admitted.playedOn).isGreaterThanOrEqualTo(133);
+    assertThat(admitted.stalled)
+        .as("latecomers whose second segment is late")
+        .isLessThan(admitted.playedOn / 10);
+  }
+
   @Test
-  void ofTwiceTooManyViewersThoseThatFitPlayAndTheRestWait() throws IOException {
+  @KnownBug(journal = "short-of-cpu-stalls-admitted", failsWith = "began and then stalled")
+  void ofTwiceTooManyViewersNoneThatBeginsStalls() throws IOException {
+    assertThat(playTwiceTooMany(9107).stalled).as("began and then stalled").isZero();
+  }
+
+  private record Admitted(int playedOn, int stalled) {}
+
+  private Admitted playTwiceTooMany(int seed) throws IOException {
     Simulation.Checked result =
         playATwentieth(
-            9107,
+            seed,
             """
         duration_s: 45
         generate:
@@ -81,8 +100,7 @@ class ShortOfCpuStoriesTest {
         stalled++;
       }
     }
-    assertThat(playedOn).isGreaterThanOrEqualTo(133);
-    assertThat(stalled).as("latecomers whose second segment is late").isLessThan(playedOn / 6);
+    return new Admitted(playedOn, stalled);
   }
 
   /** When the show would have begun, to be where this line has it. */

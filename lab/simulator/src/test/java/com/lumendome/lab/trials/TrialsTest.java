@@ -26,6 +26,13 @@ class TrialsTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  /** The viewer's only hope is a site that crashes just before it is asked, and then returns. */
+  @Test
+  void anAskThatMeetsACrashedSiteIsRepeatedUntilThatResetsIt() {
+    assertThat(new Trials(new LumenPolicy(), folder).run(8_005_682, 1, _ -> {}).failures())
+        .isEmpty();
+  }
+
   @Test
   void schedulesDrawEveryFaultOnEveryKindOfNode() {
     var kinds =
