@@ -95,7 +95,7 @@ function shade(plot, style, when) {
 }
 
 function paintTurns(plot) {
-  shade(plot, `${color('turning')}1c`, sample => sample.turn_deg !== 0);
+  shade(plot, `${color('turning')}1c`, sample => sample.turn_deg !== 0 || sample.rise_deg !== 0);
 }
 
 function paintSilence(plot) {
@@ -104,11 +104,11 @@ function paintSilence(plot) {
 
 function paintGaze(plot) {
   const { ctx, bbox } = plot;
-  eachStretch(plot, ({ point, turn_deg: turnDeg }, x, width) => {
+  eachStretch(plot, ({ point, turn_deg: turnDeg, rise_deg: riseDeg }, x, width) => {
     const columns = point?.gaze_by_column ?? [];
     const most = Math.max(1, ...columns);
     const y = column => Math.round(bbox.top + bbox.height * (1 - column / columns.length));
-    ctx.fillStyle = turnDeg ? color('turning') : color('text');
+    ctx.fillStyle = turnDeg || riseDeg ? color('turning') : color('text');
     columns.forEach((viewers, column) => {
       ctx.globalAlpha = viewers / most;
       ctx.fillRect(x, y(column + 1), width, y(column) - y(column + 1));

@@ -3,8 +3,8 @@
 import { byId, fill, list } from './dom.js';
 import { count } from './format.js';
 
-const CHANGES = { up: 'is up', unready: 'answers, but is not ready', draining: 'is draining', silent: 'went silent' };
-const STATES = { unready: 'not ready', draining: 'draining', silent: 'silent' };
+const CHANGES = { up: 'is up', unready: 'answers, but is not ready', draining: 'is draining', locked: 'refuses the dashboard\'s credential', silent: 'went silent' };
+const STATES = { unready: 'not ready', draining: 'draining', locked: 'refusing the dashboard\'s credential', silent: 'silent' };
 
 function describe({ kind, health, viewers }) {
   const crowd = viewers > 0 ? `, with ${count(viewers)} ${viewers === 1 ? 'viewer' : 'viewers'}` : '';

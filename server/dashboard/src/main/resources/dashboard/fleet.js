@@ -1,7 +1,7 @@
 // Every site, twice: in a mosaic where each keeps its place, and in a table that sorts.
 
 import { byId, field, fill, list } from './dom.js';
-import { experienceOf } from './experience.js';
+import { experienceOf, stallCount } from './experience.js';
 import { bookedRate, bookedShare, count, ms, percent, rateOf, state } from './format.js';
 import { showSorting, sortBy, sorted } from './sorting.js';
 
@@ -43,7 +43,7 @@ export function showSites(fleet) {
   mosaic.style.setProperty('--letters', String(Math.max(...sites.map(site => site.id.length))));
   list(mosaic, 'cell', sites, (cell, site) => {
     mark(cell, site, selected);
-    fill(cell, { id: site.id, viewers: site.now ? count(site.now.viewers) : 'silent' });
+    fill(cell, { id: site.id, viewers: site.now ? count(site.now.viewers) : site.health });
   });
   showRows(sites, selected);
   showSorting();
@@ -81,7 +81,7 @@ function showRow(row, site) {
     id,
     state: state(site).label,
     quality: qualityDb?.toFixed(1) ?? '–',
-    stalls: count(stalls),
+    stalls: stallCount(stalls, stalledS),
     viewers: count(now?.viewers),
     capacity: now ? ` / ${count(now.capacity)}` : '',
     booked: percent(bookedShare(now)),

@@ -31,14 +31,18 @@ export const bookedRate = now => now && now.base_rate + now.granted_rate;
 export const bookedShare = now => now && bookedRate(now) / now.link_rate;
 
 /** What is worth saying about a site, the gravest first: each a colour's name, a label and a sentence. */
-export function notices({ health, note, takeover, turn_deg: turnDeg }) {
-  const label = { silent: 'silent', unready: 'not ready', draining: 'draining' }[health];
+export function notices({ health, note, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+  const label = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' }[health];
+  const ways = [
+    turnDeg !== 0 && `${Math.abs(turnDeg)}° to the ${turnDeg > 0 ? 'right' : 'left'}`,
+    riseDeg !== 0 && `${Math.abs(riseDeg)}° ${riseDeg > 0 ? 'up' : 'down'}`,
+  ].filter(Boolean);
   return [
     label && { tone: health, label, sentence: `This site is ${label}${note ? `: ${note}` : ''}` },
-    turnDeg !== 0 && {
+    ways.length > 0 && {
       tone: 'turning',
       label: 'turning',
-      sentence: `The crowd turned ${Math.abs(turnDeg)}° to the ${turnDeg > 0 ? 'right' : 'left'}`,
+      sentence: `The crowd turned ${ways.join(' and ')}`,
     },
     takeover && {
       tone: 'takeover',

@@ -1,7 +1,7 @@
 // The fleet's totals, and the health of the nodes behind them.
 
 import { byId, field, fill, list } from './dom.js';
-import { experienceOf } from './experience.js';
+import { experienceOf, stallCount } from './experience.js';
 import { bookedRate, count, decibels, ms, rateOf, seconds } from './format.js';
 
 const ROLES = { origin: 'Origins', registrar: 'Registrars', traces: 'Trace stores' };
@@ -18,7 +18,7 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
   const { qualityDb, stalls, stalledS, startupS } = experienceOf(sites);
   fill(totals, {
     quality: decibels(qualityDb),
-    stalls: stalls ? `${count(stalls)}, ${seconds(stalledS)}` : count(stalls),
+    stalls: stalledS > 0 ? `${stallCount(stalls, stalledS)}, ${seconds(stalledS)}` : count(stalls),
     startup: seconds(startupS),
     viewers: count(known.length ? viewers : null),
     sites: upOf(sites),

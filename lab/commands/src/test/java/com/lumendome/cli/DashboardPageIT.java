@@ -76,6 +76,16 @@ class DashboardPageIT {
   }
 
   @Test
+  void aStallThatOutlastsTheMinuteStillShows() throws IOException {
+    start(1, "s");
+    browser.open(dashboard.link());
+    browser.awaitText("#totals [data-field=sites]", "1 / 1");
+    sites.stalledS = 240;
+    browser.awaitText("#totals [data-field=stalls]", "ongoing, 240");
+    browser.awaitText("#rows [data-field=stalls]", "ongoing");
+  }
+
+  @Test
   void saysWhoSendsHowManyToWhomAndWhyMovesFail() throws IOException {
     start(4, "s");
     sites.viewers.putAll(Map.of("s1", 32, "s2", 50, "s3", 40));

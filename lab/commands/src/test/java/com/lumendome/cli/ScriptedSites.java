@@ -45,6 +45,9 @@ final class ScriptedSites implements AutoCloseable {
   /** What a site has to do with others, by steering. */
   final Map<String, List<Dealings>> partners = new ConcurrentHashMap<>();
 
+  /** The stalled time of each site, in stalls that began before the dashboard started. */
+  volatile double stalledS;
+
   private final Map<String, HttpServer> servers = new HashMap<>();
 
   ScriptedSites(Path folder, int sites, String prefix) throws IOException {
@@ -127,6 +130,7 @@ final class ScriptedSites implements AutoCloseable {
         .putPOJO("steering", new SteeringStatus(crowd / 10_000.0, guests, 0, 0, 0, others))
         .put("recent_clearing_ms", crowd / 500.0)
         .put("base_misses", Math.max(0, crowd - 2_193))
+        .putPOJO("experience", Map.of("stalls", 24, "stalled_seconds", stalledS))
         .putPOJO("gaze", gaze)
         .putPOJO("levels", levels);
   }

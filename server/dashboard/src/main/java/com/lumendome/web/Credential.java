@@ -3,9 +3,23 @@ package com.lumendome.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Privilege;
+import java.util.stream.Stream;
 
-/** Who may read the dashboard: holders of the operator's token, or of the key made from it. */
-record Credential(String operatorToken) {
+/**
+ * Who may read the dashboard: holders of a token that it holds itself, or of its key.
+ *
+ * @param operatorToken with which it asks the nodes: the operator's if that is here, or else the
+ *     metrics token
+ * @param metricsToken the metrics token if that is here, or else the same
+ */
+record Credential(String operatorToken, String metricsToken) {
+  static Credential in(Keys keys) {
+    String asked = keys.tokenFor(Privilege.METRICS);
+    return new Credential(asked, keys.token(Privilege.METRICS).orElse(asked));
+  }
+
   /**
    * Goes in the sign-in link, and so into terminals and browser histories. No node accepts it, and
    * it ends when the token is replaced.
@@ -16,7 +30,9 @@ record Credential(String operatorToken) {
 
   /** Compares digests, so the time that it takes says nothing about the secret. */
   boolean admits(String given) {
-    return digest(given).equals(digest(linkKey())) || digest(given).equals(digest(operatorToken));
+    return Stream.of(linkKey(), operatorToken, metricsToken)
+        .map(Credential::digest)
+        .anyMatch(digest(given)::equals);
   }
 
   private static Digest digest(String text) {

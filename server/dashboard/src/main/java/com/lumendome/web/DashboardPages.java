@@ -69,7 +69,7 @@ final class DashboardPages implements HttpHandler {
     String given = exchange.getRequestHeaders().getFirst("authorization");
     if (given == null || !watcher.credential().admits(given.replaceFirst("(?i)^Bearer +", ""))) {
       exchange.getResponseHeaders().set("www-authenticate", "Bearer");
-      refuse(exchange, 401, "the operator credential is missing or wrong");
+      refuse(exchange, 401, "the credential is missing or wrong");
       return;
     }
     List<String> site =

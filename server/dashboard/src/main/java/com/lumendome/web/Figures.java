@@ -9,6 +9,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * What the dashboard takes from an edge's status. Rates are in bytes a second.
  *
+ * @param viewers those that play here. One that is still trying may be at several sites
  * @param clearingMs the longest clearing of the last second, if there was one with viewers
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that see it
@@ -35,7 +36,7 @@ record Figures(
     if (gaze.size() != Grid.TILES || levels.size() != Grid.TILES) {
       throw new BadInputException("its map does not have " + Grid.TILES + " tiles");
     }
-    int viewers = detail.required("viewers").intValue();
+    int viewers = detail.required("viewers").intValue() - detail.path("trying").asInt(0);
     return new Figures(
         viewers,
         ExperienceSums.of(detail.path("experience")),
@@ -59,5 +60,14 @@ record Figures(
       columns[tile % Grid.COLUMNS] += gaze[tile];
     }
     return columns;
+  }
+
+  /** The same for each row, from the top. */
+  int[] gazeByRow() {
+    int[] rows = new int[Grid.ROWS];
+    for (int tile = 0; tile < Grid.TILES; tile++) {
+      rows[tile / Grid.COLUMNS] += gaze[tile];
+    }
+    return rows;
   }
 }

@@ -158,7 +158,8 @@ final class FleetState {
         figures == null ? null : FleetView.Now.of(figures),
         node(id).lastMinute.total(),
         node(id).baseMisses(),
-        node(id).history.turnDeg(),
+        node(id).history.turn().rightDeg(),
+        node(id).history.turn().upDeg(),
         takeover,
         steering.away(id));
   }

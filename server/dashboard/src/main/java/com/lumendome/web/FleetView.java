@@ -23,7 +23,7 @@ record FleetView(
 
   /**
    * @param baseMisses over all of the site's restarts that the dashboard has seen
-   * @param turnDeg as in {@link Sample}
+   * @param turnDeg as in {@link Sample}, and so is {@code riseDeg}
    * @param takeover the viewers it has gained since a neighbor went silent
    * @param away its viewers that are guests at other sites
    */
@@ -35,6 +35,7 @@ record FleetView(
       ExperienceSums lastMinute,
       long baseMisses,
       int turnDeg,
+      int riseDeg,
       @Nullable Takeover takeover,
       List<SteeringFigures.Viewers> away) {}
 
@@ -76,7 +77,7 @@ record FleetView(
       FOUND,
       @JsonProperty("changed")
       CHANGED,
-      /** It went silent after a drain. */
+      /** It ended after a drain. */
       @JsonProperty("stopped")
       STOPPED,
       @JsonProperty("restarted")

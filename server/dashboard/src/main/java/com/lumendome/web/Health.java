@@ -11,6 +11,9 @@ enum Health {
   UNREADY,
   @JsonProperty("draining")
   DRAINING,
+  /** It answers, and does not accept the dashboard's credential. */
+  @JsonProperty("locked")
+  LOCKED,
   /** Crashed, paused or cut off from the dashboard: they all look alike. */
   @JsonProperty("silent")
   SILENT

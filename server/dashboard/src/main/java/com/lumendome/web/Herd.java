@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import com.lumendome.media.Grid;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Tells a crowd that turns together from heads that merely wander. */
 final class Herd {
@@ -13,18 +14,44 @@ final class Herd {
    */
   private static final double MIN_SHIFT = 0.6;
 
+  /** Over one row of tiles, as a glance is not. Most of a crowd that looks overhead rises two. */
+  private static final double MIN_RISE_DEG = 32;
+
   private Herd() {}
+
+  /** Degrees to the right and upwards. Each is 0 unless the crowd has gone that way together. */
+  record Turn(int rightDeg, int upDeg) {
+    static final Turn NONE = new Turn(0, 0);
+
+    boolean isAny() {
+      return !equals(NONE);
+    }
+  }
 
   private record Mean(double x, double y) {}
 
-  /** Takes viewers by column of tiles. Returns degrees to the right, or 0 if there is no herd. */
-  static int turnDeg(int[] before, int[] after) {
-    int were = Arrays.stream(before).sum();
-    int are = Arrays.stream(after).sum();
+  static Turn between(Sample.Point before, Sample.Point after) {
+    int were = Arrays.stream(before.gazeByRow()).sum();
+    int are = Arrays.stream(after.gazeByRow()).sum();
     // Viewers who come or go move the mean too, with no head turning.
     if (Math.min(were, are) < Math.max(MIN_VIEWERS, 0.8 * Math.max(were, are))) {
-      return 0;
+      return Turn.NONE;
     }
+    double riseDeg = depthDeg(before.gazeByRow(), were) - depthDeg(after.gazeByRow(), are);
+    return new Turn(
+        rightDeg(before.gazeByColumn(), were, after.gazeByColumn(), are),
+        Math.abs(riseDeg) < MIN_RISE_DEG ? 0 : (int) Math.round(riseDeg));
+  }
+
+  /** How far below the top row the viewers look, on average. */
+  private static double depthDeg(int[] rows, int viewers) {
+    return IntStream.range(0, Grid.ROWS).map(row -> row * rows[row]).sum()
+        * 180.0
+        / Grid.ROWS
+        / viewers;
+  }
+
+  private static int rightDeg(int[] before, int were, int[] after, int are) {
     Mean from = mean(before, were);
     Mean to = mean(after, are);
     if (Math.hypot(to.x - from.x, to.y - from.y) < MIN_SHIFT) {

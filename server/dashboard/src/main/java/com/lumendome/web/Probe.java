@@ -24,12 +24,17 @@ final class Probe {
   /** Two polls may be lost or late before a node counts as silent. */
   private static final int MOST_MISSED = 2;
 
+  /** A node and the dashboard each take up a new credential within a few seconds. */
+  private static final int MOST_REFUSED = 10;
+
   private static final int MAX_STATUS_BYTES = 1 << 16;
 
   private final AtomicBoolean asking = new AtomicBoolean();
   private @Nullable Reading last;
   private @Nullable String failure;
   private int missed;
+  private int refusals;
+  private boolean gone;
 
   void ask(Member node, OperatorClient client) {
     if (asking.compareAndSet(false, true)) {
@@ -40,7 +45,9 @@ final class Probe {
   /** Ends a poll. */
   synchronized Reading poll() {
     if (last == null) {
-      return failure == null ? Reading.PENDING : Reading.silent(failure);
+      return failure == null
+          ? Reading.PENDING
+          : gone ? Reading.gone(failure) : Reading.silent(failure);
     }
     Reading reading =
         missed <= MOST_MISSED
@@ -54,11 +61,23 @@ final class Probe {
     last = reading;
     failure = null;
     missed = 0;
+    refusals = 0;
+  }
+
+  /** It is there, and its last reading stands while the two may only be changing credentials. */
+  synchronized void refused(String cause) {
+    refusals = Math.min(refusals, MOST_REFUSED) + 1;
+    if (last == null || refusals > MOST_REFUSED || missed > MOST_MISSED) {
+      last = new Reading(Health.LOCKED, cause, null, null, 0);
+    }
+    failure = null;
+    missed = 0;
   }
 
   /** {@code gone} says that nothing listens there, so that no late answer can come. */
   synchronized void failed(String cause, boolean gone) {
     failure = cause;
+    this.gone = gone;
     if (gone) {
       last = null;
     }
@@ -67,7 +86,13 @@ final class Probe {
   private void fetch(Member node, OperatorClient client) {
     try (InputStream body = client.open(node.id(), "GET", NodeStatus.PATH, new byte[0])) {
       answered(read(node, Json.read(body.readNBytes(MAX_STATUS_BYTES), JsonNode.class)));
-    } catch (IOException | HttpError | BadInputException e) {
+    } catch (HttpError e) {
+      if (e.status() == 401 || e.status() == 403) {
+        refused(String.valueOf(e.getMessage()));
+      } else {
+        failed(String.valueOf(e.getMessage()), false);
+      }
+    } catch (IOException | BadInputException e) {
       failed(String.valueOf(e.getMessage()), e.getCause() instanceof ConnectException);
     } catch (JacksonException e) {
       failed("its status cannot be used: " + e.getOriginalMessage(), false);

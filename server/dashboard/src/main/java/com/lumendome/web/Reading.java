@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param figures for a site that answers
  * @param life for a node that answers
  * @param ageMs how long it has not answered, in whole polls
+ * @param gone whether its machine says that nothing listens there
  */
 record Reading(
     Health health,
     @Nullable String note,
     @Nullable Figures figures,
     @Nullable Life life,
-    long ageMs) {
+    long ageMs,
+    boolean gone) {
 
   /** The first request has yet to succeed or fail. */
   static final Reading PENDING = silent("not heard yet");
@@ -28,12 +30,25 @@ record Reading(
     }
   }
 
+  Reading(
+      Health health,
+      @Nullable String note,
+      @Nullable Figures figures,
+      @Nullable Life life,
+      long ageMs) {
+    this(health, note, figures, life, ageMs, false);
+  }
+
+  static Reading gone(String note) {
+    return new Reading(Health.SILENT, note, null, null, 0, true);
+  }
+
   static Reading silent(String note) {
     return new Reading(Health.SILENT, note, null, null, 0);
   }
 
   Reading aged(long byMs) {
-    return new Reading(health, note, figures, life, ageMs + byMs);
+    return new Reading(health, note, figures, life, ageMs + byMs, gone);
   }
 
   int viewers() {

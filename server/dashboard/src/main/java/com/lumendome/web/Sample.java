@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param atMs counts from the dashboard's start
  * @param turnDeg how far the crowd has just turned together, to the right; 0 if it has not
+ * @param riseDeg the same, upwards
  */
-record Sample(long atMs, @Nullable Point point, int turnDeg) {
+record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
   int viewers() {
     return point == null ? 0 : point.viewers();
   }
@@ -21,7 +22,8 @@ record Sample(long atMs, @Nullable Point point, int turnDeg) {
       double price,
       @Nullable Double clearingMs,
       long baseMisses,
-      int[] gazeByColumn) {
+      int[] gazeByColumn,
+      int[] gazeByRow) {
 
     static Point of(Figures f) {
       return new Point(
@@ -31,7 +33,8 @@ record Sample(long atMs, @Nullable Point point, int turnDeg) {
           f.price(),
           f.clearingMs(),
           f.baseMisses(),
-          f.gazeByColumn());
+          f.gazeByColumn(),
+          f.gazeByRow());
     }
   }
 }

@@ -22,14 +22,14 @@ final class SiteHistory {
       answeredMs = nowMs - reading.ageMs();
     } else {
       // The last answer stood in until the site counted as silent. Its viewers had left by then.
-      samples.replaceAll(old -> old.atMs() > answeredMs ? new Sample(old.atMs(), null, 0) : old);
+      samples.replaceAll(old -> old.atMs() > answeredMs ? new Sample(old.atMs(), null, 0, 0) : old);
     }
-    int turnDeg = 0;
+    Herd.Turn turn = Herd.Turn.NONE;
     if (point != null && !samples.isEmpty()) {
       Sample.Point before = at(nowMs - TURN_MS).point();
-      turnDeg = before == null ? 0 : Herd.turnDeg(before.gazeByColumn(), point.gazeByColumn());
+      turn = before == null ? turn : Herd.between(before, point);
     }
-    samples.add(new Sample(nowMs, point, turnDeg));
+    samples.add(new Sample(nowMs, point, turn.rightDeg(), turn.upDeg()));
     samples.removeIf(sample -> sample.atMs() < nowMs - SPAN_MS);
   }
 
@@ -37,8 +37,8 @@ final class SiteHistory {
     return List.copyOf(samples);
   }
 
-  int turnDeg() {
-    return samples.getLast().turnDeg();
+  Herd.Turn turn() {
+    return new Herd.Turn(samples.getLast().turnDeg(), samples.getLast().riseDeg());
   }
 
   /** By the last answer up to that time, or else by the first. */

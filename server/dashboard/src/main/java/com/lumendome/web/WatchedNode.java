@@ -32,7 +32,7 @@ final class WatchedNode {
         log.add(new Event(nowMs, id, Kind.FOUND, next.health(), next.viewers()));
       }
     } else if (restarted || changed) {
-      boolean stopped = before.health() == Health.DRAINING && next.health() == Health.SILENT;
+      boolean stopped = before.health() == Health.DRAINING && next.gone();
       Kind kind = restarted ? Kind.RESTARTED : stopped ? Kind.STOPPED : Kind.CHANGED;
       log.add(new Event(nowMs, id, kind, next.health(), before.viewers()));
     }
@@ -50,7 +50,7 @@ final class WatchedNode {
     reading = next;
 
     history.add(nowMs, next);
-    if (history.turnDeg() != 0 && nowMs >= nextFireworkMs) {
+    if (history.turn().isAny() && nowMs >= nextFireworkMs) {
       nextFireworkMs = nowMs + FIREWORK_MS;
       log.add(new Event(nowMs, id, Kind.FIREWORK, next.health(), next.viewers()));
     }

@@ -5,7 +5,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.Privilege;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -40,8 +39,7 @@ final class Watcher implements AutoCloseable {
   private record Setup(ClusterFile cluster, Credential credential, List<X509Certificate> trusted) {
     static Setup of(ClusterFile cluster) {
       Keys keys = new Keys(cluster.settings().keys());
-      return new Setup(
-          cluster, new Credential(keys.tokenFor(Privilege.METRICS)), keys.authorities());
+      return new Setup(cluster, Credential.in(keys), keys.authorities());
     }
 
     OperatorClient client() {
@@ -105,8 +103,7 @@ final class Watcher implements AutoCloseable {
     Setup edited =
         new Setup(
             cluster,
-            orElse(
-                () -> new Credential(keys.tokenFor(Privilege.METRICS)), setup.credential, causes),
+            orElse(() -> Credential.in(keys), setup.credential, causes),
             orElse(keys::authorities, setup.trusted, causes));
     if (!edited.equals(setup)) {
       client.close();

@@ -1,5 +1,6 @@
 package com.lumendome.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +12,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
@@ -25,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class DashboardTest {
   @TempDir Path folder;
@@ -64,6 +68,38 @@ class DashboardTest {
     assertThat(get("/api/fleet", "wrong").statusCode()).isEqualTo(401);
     assertThat(get("/api/fleet", keys.operatorToken()).statusCode()).isEqualTo(200);
     assertThat(get("/api/fleet", linkKey()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void theTokenThatTheFormNamesIsAdmittedAndTheStorefrontsIsNot() throws Exception {
+    assertThat(get("/", null).body()).contains("keys/operator/metrics-token");
+    assertThat(get("/api/fleet", keys.token(Privilege.METRICS).orElseThrow()).statusCode())
+        .isEqualTo(200);
+    assertThat(get("/api/fleet", keys.token(Privilege.TICKETS).orElseThrow()).statusCode())
+        .isEqualTo(401);
+  }
+
+  @Test
+  void aNodeThatRefusesTheCredentialIsNotCalledSilent() throws Exception {
+    AtomicFiles.write(keys.tokenFile(Privilege.OPERATOR), "a".repeat(64).getBytes(UTF_8));
+    await().until(() -> get("/api/fleet", "a".repeat(64)).statusCode() == 200);
+    try (Node origin = new Node(file, "origin1", Role.ORIGIN)) {
+      origin.start();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> fleet().at("/backends/0/health").asString().equals("locked"));
+    }
+  }
+
+  @Test
+  void viewersThatAreOnlyTryingASiteAreNotCounted() {
+    ObjectNode status =
+        Json.MAPPER.createObjectNode().put("viewers", 24).put("trying", 20).put("draining", false);
+    List.of("capacity", "link_rate", "base_rate", "granted_rate", "price", "base_misses")
+        .forEach(name -> status.put(name, 1));
+    status.set("gaze", Json.MAPPER.valueToTree(new int[72]));
+    status.set("levels", Json.MAPPER.valueToTree(new int[72]));
+    assertThat(Figures.of(status).viewers()).isEqualTo(4);
   }
 
   @Test

@@ -35,6 +35,25 @@ class FleetStateTest {
   }
 
   @Test
+  void aFireworkOverheadIsAnEventAndAGlanceUpIsNot() {
+    play(3_000, "s1", crowd(Map.of(STAGE, 100)));
+    play(3_000, "s1", crowd(Map.of(STAGE - 12, 100)));
+    play(3_000, "s1", crowd(Map.of(STAGE, 100)));
+    assertThat(fleet.view("").events()).isEmpty();
+
+    play(500, "s1", crowd(Map.of(STAGE, 20, STAGE - 24, 80)));
+    assertThat(site(0).riseDeg()).isEqualTo(48);
+    assertThat(fleet.view("").events()).map(Event::kind).containsExactly(Kind.FIREWORK);
+  }
+
+  @Test
+  void aDrainedNodeThatFreezesHasNotStopped() {
+    play(500, "origin1", origin(Health.DRAINING, 7, 100));
+    play(500, "origin1", Reading.silent("request timed out"));
+    assertThat(fleet.view("").events().getFirst().kind()).isEqualTo(Kind.CHANGED);
+  }
+
+  @Test
   void aTurnAcrossTheSeamKeepsItsDirection() {
     play(2_000, "s1", crowd(Map.of(34, 100)));
     play(500, "s1", crowd(Map.of(26, 100)));
@@ -124,7 +143,7 @@ class FleetStateTest {
   @Test
   void aNodeThatWasNeverUpHasEventsToo() {
     play(500, "origin1", origin(Health.DRAINING, 7, 100));
-    play(500, "origin1", SILENT);
+    play(500, "origin1", Reading.gone("cannot connect"));
     play(500, "origin1", origin(Health.UNREADY, 8, 0));
     play(500, "origin1", origin(Health.UP, 8, 1));
     assertThat(fleet.view("").events().reversed())

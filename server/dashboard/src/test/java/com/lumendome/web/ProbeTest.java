@@ -26,6 +26,17 @@ class ProbeTest {
   void aNodeThatRefusesTheConnectionIsSilentAtOnce() {
     probe.answered(UP);
     probe.failed("cannot connect", true);
-    assertThat(probe.poll()).isEqualTo(Reading.silent("cannot connect"));
+    assertThat(probe.poll()).isEqualTo(Reading.gone("cannot connect"));
+  }
+
+  @Test
+  void aNodeThatRefusesTheCredentialStaysUpForFiveSecondsAndIsNeverSilent() {
+    probe.answered(UP);
+    for (int poll = 0; poll < 10; poll++) {
+      probe.refused("wrong credential");
+      assertThat(probe.poll()).isEqualTo(UP);
+    }
+    probe.refused("wrong credential");
+    assertThat(probe.poll().health()).isEqualTo(Health.LOCKED);
   }
 }

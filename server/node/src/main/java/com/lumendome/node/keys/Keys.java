@@ -17,6 +17,7 @@ import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -127,6 +128,14 @@ public record Keys(Path folder) {
       throw new BadInputException(file + ": no such file; copy it here from the operator's keys");
     }
     return read(file, String::strip);
+  }
+
+  /** This very credential, if it is here. */
+  public Optional<String> token(Privilege privilege) {
+    return Optional.of(tokenFile(privilege))
+        .filter(Files::isReadable)
+        .map(file -> read(file, String::strip))
+        .filter(token -> !token.isEmpty());
   }
 
   /**
