@@ -1,6 +1,7 @@
 package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
@@ -12,6 +13,7 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.TicketOffice;
 import com.lumendome.origin.UnpublishMarks;
 import com.lumendome.store.Minio;
 import com.lumendome.store.OddGateway;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OddBucketIT {
   private static final Duration WAIT = Duration.ofSeconds(60);
   private static final S3Refusal DENIED = new S3Refusal(403, "InvalidAccessKeyId", Map.of());
+  private static final S3Refusal BUSY = new S3Refusal(503, "SlowDown", Map.of());
 
   @TempDir static Path folder;
   private static Minio minio;
@@ -242,6 +245,68 @@ class OddBucketIT {
       assertThat(InProcess.lumen(elsewhere, 0, "unpublish", id)).doesNotContain("would come back");
       await().atMost(WAIT).until(() -> minio.versions(id) == 0);
     }
+  }
+
+  @Test
+  void aTitleIsNotSoldFromAnEarlierListing() throws IOException {
+    String first = publish("unlisted");
+    String second = publishUnseen("unlisted");
+    gateway.manner = request -> request.contains("delimiter") ? BUSY : null;
+
+    assertThatThrownBy(() -> sold("unlisted")).hasMessageContaining("cannot be listed");
+    assertThat(sold(second)).isEqualTo(second);
+    assertThat(lumen(0, "ticket", first, "ann")).isNotBlank();
+    lumen(3, "unpublish", "unlisted");
+    mend();
+    assertThat(sold("unlisted")).isEqualTo(second);
+  }
+
+  @Test
+  void aVersionThatCannotBeReadIsNeitherPassedOverNorCalledUnknown() throws IOException {
+    publish("unread");
+    String second = publishUnseen("unread");
+    gateway.manner = request -> request.contains(second + "/manifest") ? BUSY : null;
+
+    assertThatThrownBy(() -> sold("unread")).hasMessageContaining(second + " cannot be read");
+    assertThatThrownBy(() -> sold(second)).hasMessageContaining("cannot be read");
+    lumen(3, "ticket", "unread", "ann");
+    assertThat(lumen(3, "unpublish", "unread")).contains("may be left");
+    mend();
+    lumen(0, "unpublish", "unread");
+    await().atMost(WAIT).until(() -> minio.count(second) == 0);
+  }
+
+  @Test
+  void originsSoonNoticeAShowThatReturnsUnannounced() throws IOException {
+    String id = publishUnseen("returning");
+    lumen(0, "unpublish", id);
+    // A listing would find it too, within a minute.
+    gateway.manner = request -> request.matches(".*prefix=shows%2F(&.*)?") ? BUSY : null;
+    publishUnseen("returning");
+
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .ignoreExceptions()
+        .until(
+            () ->
+                operator.call("origin1", "GET", "/v1/shows/" + id + "/manifest", new byte[0])
+                    != null);
+  }
+
+  /** Straight to the store, from a machine that reaches no node. */
+  private static String publishUnseen(String title) throws IOException {
+    Path studio = Files.createTempDirectory(folder, "studio").resolve("cluster.yaml");
+    LocalCluster.create(studio, 1);
+    Files.writeString(studio, minio.setting() + Files.readString(studio));
+    Minio.giveKeyTo(studio.resolveSibling("keys"));
+    return InProcess.lumen(studio, 0, "publish", title, "--seconds=1").lines().toList().getLast();
+  }
+
+  private static String sold(String show) throws IOException {
+    TicketOffice.Order order = new TicketOffice.Order(show, List.of("ann"), null);
+    return operator
+        .post("origin1", TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class)
+        .show();
   }
 
   @Test

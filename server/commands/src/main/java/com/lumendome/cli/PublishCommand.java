@@ -11,22 +11,27 @@ import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.SyntheticShow;
+import com.lumendome.origin.VersionOrder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.store.S3Storage;
 import com.lumendome.store.ShowUpload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,18 +95,19 @@ final class PublishCommand implements Callable<Integer> {
     long startMs = System.currentTimeMillis();
     CompletableFuture<Optional<OperatorClient>> nodes =
         CompletableFuture.supplyAsync(() -> connect(cluster), Thread::startVirtualThread);
-    CompletableFuture<Long> stamp =
+    CompletableFuture<AccessRules> rules =
         nodes.thenApply(
             client ->
                 client
-                    .map(c -> new AccessClient(cluster, c).survey().rules().highestShowSerial())
-                    .filter(serial -> serial > startMs)
-                    .orElse(startMs));
+                    .map(c -> new AccessClient(cluster, c).survey().rules())
+                    .orElse(AccessRules.NONE));
+    LongSupplier stamp = () -> Math.max(startMs, rules.join().highestShowSerial());
+    Supplier<Instant> newest = () -> VersionOrder.newestDate(rules.join(), title);
     try {
       Digest id =
           bucket.isPresent()
-              ? upload(cluster, bucket.get(), maker, stamp::join)
-              : write(maker, new Publisher(shows, stamp::join, this::note));
+              ? upload(cluster, bucket.get(), maker, stamp, newest)
+              : write(maker, new Publisher(shows, stamp, newest, this::note));
       nodes.join().ifPresent(client -> announce(new OriginClient(cluster, client), id));
       spec.commandLine().getOut().println(id);
     } finally {
@@ -173,7 +179,12 @@ final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  private Digest upload(ClusterFile cluster, Bucket bucket, ShowMaker maker, LongSupplier stamp)
+  private Digest upload(
+      ClusterFile cluster,
+      Bucket bucket,
+      ShowMaker maker,
+      LongSupplier stamp,
+      Supplier<Instant> newest)
       throws IOException {
     FolderStorage waiting = new FolderStorage(LocalLeftovers.uploadFolder(cluster));
     try (S3Storage store = S3Storage.patient(bucket, new Keys(cluster.settings().keys()))) {
@@ -185,7 +196,7 @@ final class PublishCommand implements Callable<Integer> {
       try (Progress progress = new Progress("Uploading")) {
         result =
             new ShowUpload(waiting.folder(id), store)
-                .run(stamp.getAsLong(), done -> progress.show(done, segments));
+                .run(stamp.getAsLong(), newest.get(), done -> progress.show(done, segments));
       } catch (IOException e) {
         throw new IOException(
             e.getMessage() + "; run the command again to resume, or unpublish " + id, e);

@@ -10,6 +10,7 @@ import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Every version of every show that the cluster knows of, whether it is on sale, unfinished,
@@ -26,14 +28,16 @@ import java.util.function.BinaryOperator;
  * @param highestSerial of any unpublishing
  * @param stamps of the stored copies that origins have read, by id
  * @param noOrigin why no origin answered, if none did
- * @param unsearched why each origin that did not list its unfinished shows did not, by its id
+ * @param unsearched why each origin that did not list all its shows did not, by its id
+ * @param nameless the ids of stored shows that cannot be read, and whose title nobody knows
  */
 record ShowVersions(
     Map<String, String> titles,
     long highestSerial,
     Map<String, Long> stamps,
     Optional<String> noOrigin,
-    Map<String, String> unsearched) {
+    Map<String, String> unsearched,
+    List<String> nameless) {
   /** Asks everybody at once, so that silent nodes cost one timeout. */
   static ShowVersions ask(ClusterFile cluster, OperatorClient client) {
     OriginClient origins = new OriginClient(cluster, client);
@@ -44,9 +48,12 @@ record ShowVersions(
         CompletableFuture.supplyAsync(origins::unfinished, Thread::startVirtualThread);
     Map<String, String> titles = new TreeMap<>();
     Map<String, Long> stamps = new HashMap<>();
+    Map<String, String> unsearched = new TreeMap<>();
     Optional<String> noOrigin = Optional.empty();
     try {
-      for (OriginClient.Holding holding : origins.shows()) {
+      OriginClient.Holdings holdings = origins.holdings();
+      unsearched.putAll(holdings.silent());
+      for (OriginClient.Holding holding : holdings.shows()) {
         titles.put(holding.show().id(), holding.show().title());
         stamps.put(holding.show().id(), Objects.requireNonNullElse(holding.show().stamp(), 0L));
       }
@@ -59,8 +66,36 @@ record ShowVersions(
       stamps.merge(show.id(), show.stamp(), Math::max);
     }
     rules.join().shows().forEach((id, listing) -> titles.merge(id, listing.title(), known));
+    unsearched.putAll(unfinished.join().silent());
+    List<String> nameless =
+        unfinished.join().shows().stream()
+            .filter(show -> show.damage() != null && "".equals(titles.get(show.id())))
+            .map(UnfinishedShow::id)
+            .distinct()
+            .toList();
     return new ShowVersions(
-        titles, rules.join().highestShowSerial(), stamps, noOrigin, unfinished.join().silent());
+        titles, rules.join().highestShowSerial(), stamps, noOrigin, unsearched, nameless);
+  }
+
+  /**
+   * Why {@link #named} may lack a version, apart from the origins that are down. None for an id.
+   */
+  List<String> doubts(String idOrTitle, List<String> down) {
+    if (isId(idOrTitle)) {
+      return List.of();
+    }
+    return Stream.concat(
+            unsearched.entrySet().stream()
+                .filter(origin -> !down.contains(origin.getKey()))
+                .map(origin -> "an origin did not list its shows: " + origin.getValue()),
+            nameless.stream().map(id -> "the title of show " + id + " cannot be read"))
+        .toList();
+  }
+
+  private boolean isId(String idOrTitle) {
+    String id = idOrTitle.toLowerCase(Locale.ROOT);
+    return titles.containsKey(id)
+        || (id.matches("[0-9a-f]{64}") && !titles.containsValue(idOrTitle));
   }
 
   /**
@@ -68,9 +103,8 @@ record ShowVersions(
    * traces outlast their copies. A title does, or its newest version could be missed.
    */
   Map<String, String> named(String idOrTitle) throws IOException {
-    String id = idOrTitle.toLowerCase(Locale.ROOT);
-    if (titles.containsKey(id)
-        || (id.matches("[0-9a-f]{64}") && !titles.containsValue(idOrTitle))) {
+    if (isId(idOrTitle)) {
+      String id = idOrTitle.toLowerCase(Locale.ROOT);
       return Map.of(id, titles.getOrDefault(id, ""));
     }
     if (noOrigin.isPresent()) {
@@ -82,7 +116,6 @@ record ShowVersions(
   }
 
   static BadInputException unknown(String idOrTitle) {
-    return new BadInputException(
-        "no origin that answers has the show '" + idOrTitle + "'; see 'lumen shows'");
+    return OriginClient.unknown(idOrTitle);
   }
 }

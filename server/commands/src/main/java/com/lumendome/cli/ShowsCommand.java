@@ -3,15 +3,18 @@ package com.lumendome.cli;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.ops.Table;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -33,12 +36,9 @@ final class ShowsCommand implements Callable<Integer> {
       OriginClient origins = new OriginClient(cluster, client);
       PrintWriter err = spec.commandLine().getErr();
       LocalLeftovers.Search local = new LocalLeftovers(cluster).find();
-      local
-          .unreadable()
-          .forEach(why -> err.println("lumen: this lacks the unfinished shows in " + why));
-      for (LocalLeftovers.Leftover leftover : local.found()) {
-        err.println(unfinished(leftover.show(), leftover.folder().toString()));
-      }
+      print(local, "");
+      CompletableFuture<List<NodePoll.Answer<LocalLeftovers.Search>>> drafts =
+          CompletableFuture.supplyAsync(origins::drafts, Thread::startVirtualThread);
       CompletableFuture<OriginClient.Unfinished> unfinished =
           CompletableFuture.supplyAsync(origins::unfinished, Thread::startVirtualThread);
       CompletableFuture<AccessClient.Survey> survey =
@@ -60,6 +60,14 @@ final class ShowsCommand implements Callable<Integer> {
           .forEach(
               origin ->
                   err.println("lumen: this lacks the unfinished shows of " + origin.getValue()));
+      for (NodePoll.Answer<LocalLeftovers.Search> answer : drafts.join()) {
+        LocalLeftovers.Search far = answer.value();
+        if (far == null && !holdings.silent().containsKey(answer.node().id())) {
+          err.println("lumen: this lacks the unfinished shows of " + answer.failure());
+        } else if (far != null && !far.equals(local)) {
+          print(far, answer.node().id() + "'s ");
+        }
+      }
       for (OriginClient.Holding holding : holdings.shows()) {
         FolderStorage.Show show = holding.show();
         table.row(
@@ -72,6 +80,14 @@ final class ShowsCommand implements Callable<Integer> {
     }
     table.listing().lines().forEach(spec.commandLine().getOut()::println);
     return Lumen.OK;
+  }
+
+  private void print(LocalLeftovers.Search search, String whose) {
+    PrintWriter err = spec.commandLine().getErr();
+    search
+        .unreadable()
+        .forEach(why -> err.println("lumen: this lacks the unfinished shows in " + whose + why));
+    search.found().forEach(left -> err.println(unfinished(left.show(), whose + left.folder())));
   }
 
   private static String unfinished(UnfinishedShow show, String place) {

@@ -1,11 +1,11 @@
 package com.lumendome.cli;
 
-import com.lumendome.cli.LocalLeftovers.Leftover;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
+import com.lumendome.origin.OriginClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,33 +48,27 @@ final class UnpublishCommand implements Callable<Integer> {
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT)) {
       ShowVersions versions = ShowVersions.ask(cluster, quick);
-      // Before the takedown, since a publish that begins during it is no leftover.
-      LocalLeftovers.Search leftovers = new LocalLeftovers(cluster).find();
-      List<Leftover> its = leftovers.of(show);
+      // Begun before the takedown, since a publish that begins during it is no leftover.
+      CompletableFuture<DiscardedDrafts> drafts =
+          CompletableFuture.supplyAsync(
+              () -> DiscardedDrafts.of(new OriginClient(cluster, patient), versions, show),
+              Thread::startVirtualThread);
       int status = Lumen.OK;
       try {
         Map<String, String> titles = versions.named(show);
         if (!titles.isEmpty()) {
           status = takeDown(new AccessClient(cluster, patient), versions, titles);
-        } else if (its.isEmpty() && leftovers.unreadable().isEmpty()) {
-          throw ShowVersions.unknown(show);
+        } else if (drafts.join().isEmpty()) {
+          List<String> doubts = versions.doubts(show, List.of());
+          if (doubts.isEmpty()) {
+            throw ShowVersions.unknown(show);
+          }
+          throw new IOException("no version of this title was found, but " + doubts.getFirst());
         }
       } finally {
-        for (Leftover leftover : its) {
-          leftover.discard();
-          spec.commandLine()
-              .getOut()
-              .println("Deleted its unfinished copy in " + leftover.folder() + ".");
-        }
+        drafts.join().print(spec.commandLine());
       }
-      leftovers
-          .unreadable()
-          .forEach(
-              why ->
-                  spec.commandLine()
-                      .getErr()
-                      .println("lumen: an unfinished copy may be left in " + why));
-      return leftovers.unreadable().isEmpty() ? status : Lumen.FAILED;
+      return drafts.join().failures().isEmpty() ? status : Lumen.FAILED;
     }
   }
 
@@ -113,7 +108,14 @@ final class UnpublishCommand implements Callable<Integer> {
       lines.add("Caches under show_urls keep their copies until those expire, or you purge them.");
     }
     lines.add("Connections ended: " + delivery.connectionsEnded() + ".");
-    return AccessReport.print(delivery, String.join("\n", lines), spec.commandLine());
+    int status = AccessReport.print(delivery, String.join("\n", lines), spec.commandLine());
+    List<String> doubts = versions.doubts(show, delivery.down());
+    doubts.forEach(
+        why ->
+            spec.commandLine()
+                .getErr()
+                .println("lumen: a version of the title may be left, so repeat this: " + why));
+    return doubts.isEmpty() ? status : Lumen.FAILED;
   }
 
   private static AccessRules unpublishing(Map<String, String> titles, long serial) {

@@ -12,8 +12,10 @@ import com.lumendome.origin.ShowStorage.OpenRange;
 import com.lumendome.origin.ShowStorage.Span;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -26,7 +28,9 @@ import java.time.format.DateTimeParseException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,10 @@ public record FolderStorage(Path path) implements ShowStorage {
       double byteScale,
       Instant published,
       @Nullable Long stamp) {
+    Show dated(Instant date) {
+      return new Show(id, title, seconds, byteScale, date, stamp);
+    }
+
     Show stamped(long read) {
       return new Show(id, title, seconds, byteScale, published, read);
     }
@@ -125,6 +133,20 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
+  public Set<String> filesOf(Digest show) throws IOException {
+    try (Stream<Path> all = Files.walk(folder(show).path(), 2, FileVisitOption.FOLLOW_LINKS)) {
+      return all.filter(Files::isRegularFile)
+          .map(file -> path.relativize(file).toString())
+          .collect(Collectors.toSet());
+    } catch (NoSuchFileException e) {
+      checkLinks(show.toString());
+      return Set.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
   public OpenRange open(String name, String rangeHeader) throws IOException {
     FileChannel file = openFile(name);
     try {
@@ -159,7 +181,7 @@ public record FolderStorage(Path path) implements ShowStorage {
    * use the folder that it points to.
    */
   @Override
-  public Optional<Path> remove(Digest show, long serial) throws IOException {
+  public Optional<Path> remove(Digest show, long serial, String origin) throws IOException {
     UnpublishMarks marks = new UnpublishMarks(this);
     String aside = WITHDRAWN + "-" + show + "-";
     Optional<Path> linked = Optional.empty();

@@ -2,6 +2,8 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.ops.NodePoll;
@@ -102,10 +104,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     List<FolderStorage.Show> shows = holdings.stream().map(Holding::show).toList();
     return FolderStorage.find(shows, idOrTitle)
         .map(show -> holdings.get(shows.indexOf(show)))
-        .orElseThrow(
-            () ->
-                new BadInputException(
-                    "no origin that answers has the show '" + idOrTitle + "'; see 'lumen shows'"));
+        .orElseThrow(() -> unknown(idOrTitle));
   }
 
   /** A ticket for each viewer, all for one version of the show. */
@@ -121,25 +120,102 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     if (lifeS != null) {
       TicketOffice.checkLife(lifeS);
     }
-    Holding holding = find(idOrTitle);
+    List<String> sellers = sellers(idOrTitle);
+    String show = idOrTitle;
     List<String> tickets = new ArrayList<>();
     while (tickets.size() < viewers.size()) {
       int end = Math.min(viewers.size(), tickets.size() + TicketOffice.MAX_BATCH);
-      TicketOffice.Order order =
-          new TicketOffice.Order(
-              holding.show().id(),
-              new ArrayList<>(viewers.subList(tickets.size(), end)),
-              lifeS,
-              opens);
-      tickets.addAll(
-          client
-              .post(
-                  holding.origins().getFirst(),
-                  TicketOffice.ISSUE_PATH,
-                  order,
-                  TicketOffice.Issued.class)
-              .tickets());
+      List<@Nullable String> batch = new ArrayList<>(viewers.subList(tickets.size(), end));
+      TicketOffice.Issued issued = buy(sellers, new TicketOffice.Order(show, batch, lifeS, opens));
+      show = issued.show();
+      tickets.addAll(issued.tickets());
     }
     return tickets;
+  }
+
+  /**
+   * The origins that hold the newest version that any lists. Each is still asked for the title,
+   * since only it knows whether it has a version that it cannot read.
+   */
+  private List<String> sellers(String idOrTitle) throws IOException {
+    try {
+      Holdings holdings = holdings();
+      if (FolderStorage.find(holdings.shows().stream().map(Holding::show).toList(), idOrTitle)
+          .isPresent()) {
+        return find(holdings.shows(), idOrTitle).origins();
+      }
+    } catch (IOException noneLists) {
+      if (!idOrTitle.matches("[0-9a-fA-F]{64}")) {
+        throw noneLists;
+      }
+    }
+    return cluster.origins().stream().map(Member::id).toList();
+  }
+
+  /** From the first that sells it. */
+  private TicketOffice.Issued buy(List<String> sellers, TicketOffice.Order order)
+      throws IOException {
+    List<String> failures = new ArrayList<>();
+    boolean unknown = false;
+    boolean unreadable = false;
+    for (String origin : sellers) {
+      try {
+        return client.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+      } catch (HttpError e) {
+        if (e.status() != 404 && e.status() != 503) {
+          throw e;
+        }
+        unknown |= e.status() == 404;
+        unreadable |= e.status() == 503;
+        failures.add(e.getMessage());
+      } catch (IOException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    if (unknown && !unreadable) {
+      throw unknown(String.valueOf(order.show()));
+    }
+    throw new IOException("no origin can sell the show now: " + String.join("; ", failures));
+  }
+
+  public static BadInputException unknown(String idOrTitle) {
+    return new BadInputException(
+        "no origin that answers has the show '" + idOrTitle + "'; see 'lumen shows'");
+  }
+
+  /**
+   * What interrupted publishes have left on the origins' machines, by origin. An origin of version
+   * 0.4.0 or earlier does not say.
+   */
+  public List<NodePoll.Answer<LocalLeftovers.Search>> drafts() {
+    return askAboutDrafts(
+        id -> client.get(id, OriginServer.DRAFTS_PATH, LocalLeftovers.Search.class));
+  }
+
+  /** Has each origin delete its {@link #drafts} of the show, and says which went. */
+  public List<NodePoll.Answer<LocalLeftovers.Search>> discardDrafts(String idOrTitle) {
+    return askAboutDrafts(
+        id ->
+            client.post(
+                id,
+                OriginServer.DISCARD_PATH,
+                new OriginServer.Discard(idOrTitle),
+                LocalLeftovers.Search.class));
+  }
+
+  private List<NodePoll.Answer<LocalLeftovers.Search>> askAboutDrafts(
+      NodePoll.Question<LocalLeftovers.Search> question) {
+    return NodePoll.ask(
+        cluster.origins(),
+        id -> {
+          try {
+            return question.ask(id);
+          } catch (HttpError e) {
+            if (e.status() == 404) {
+              return new LocalLeftovers.Search(List.of(), List.of());
+            }
+            throw e;
+          }
+        });
   }
 }

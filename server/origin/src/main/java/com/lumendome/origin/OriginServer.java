@@ -9,6 +9,7 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.BodyStream;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.SharedAccess;
@@ -27,6 +28,19 @@ public final class OriginServer {
   public static final String SHOWS_PATH = "/v1/shows";
   static final String UNFINISHED_PATH = "/v1/unfinished-shows";
 
+  static final String DRAFTS_PATH = "/v1/drafts";
+  static final String DISCARD_PATH = DRAFTS_PATH + "/discard";
+
+  /** The operator's command waits 15 s. */
+  private static final int DISCARD_WAIT_MS = 12_000;
+
+  /** Names a show, by id or title, whose drafts are to go. */
+  record Discard(String show) {
+    Discard {
+      Json.requirePresent(show);
+    }
+  }
+
   /** Stays in a core's cache between the read and TLS. */
   private static final int PIECE_BYTES = 256 << 10;
 
@@ -43,9 +57,9 @@ public final class OriginServer {
     this.storage = storage;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
     access = SharedAccess.install(node);
-    unpublisher = node.own(new Unpublisher(storage, threads, access, node.parts()));
+    unpublisher = node.own(new Unpublisher(node.id(), storage, threads, access, node.parts()));
     shows = new ShowList(storage, threads, access, unpublisher, node.parts());
-    watch = node.own(new StorageWatch(storage, threads, shows, node.parts()));
+    watch = node.own(new StorageWatch(storage, threads, shows, unpublisher, node.parts()));
     sentBytes = node.metrics().counter("lumen.origin.sent.bytes");
     missing = node.metrics().counter("lumen.origin.missing");
   }
@@ -66,6 +80,22 @@ public final class OriginServer {
     node.routes()
         .get(SHOWS_PATH, Access.NODE_OR_TICKETS, _ -> Response.json(shows.list()))
         .get(UNFINISHED_PATH, Access.OPERATOR, _ -> Response.json(shows.unfinished()))
+        .get(
+            DRAFTS_PATH,
+            Access.OPERATOR,
+            server.threads,
+            _ -> Response.json(new LocalLeftovers(node.cluster()).find()))
+        .post(
+            DISCARD_PATH,
+            Access.OPERATOR,
+            r -> {
+              String named = r.json(Discard.class).show();
+              return Response.json(
+                  server.threads.call(
+                      DRAFTS_PATH,
+                      DISCARD_WAIT_MS,
+                      () -> new LocalLeftovers(node.cluster()).discard(named)));
+            })
         .get(
             show + "/manifest",
             Access.NODE_OR_OPERATOR,

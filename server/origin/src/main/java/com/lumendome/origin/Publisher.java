@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,17 +41,31 @@ public final class Publisher {
 
   private static final String DRAFT = ".draft";
 
-  private final FolderStorage shows;
+  private static final int MENDING_TRIES = 3;
 
+  private final FolderStorage shows;
   private final LongSupplier lowestStamp;
+  private final Supplier<Instant> newestElsewhere;
   private final Consumer<String> notes;
 
   public Publisher(Path shows) {
     this(shows, () -> 0, _ -> {});
   }
 
-  /** {@code lowestStamp} covers the unpublishings that have left no {@link UnpublishMarks mark}. */
   public Publisher(Path shows, LongSupplier lowestStamp, Consumer<String> notes) {
+    this(shows, lowestStamp, () -> Instant.EPOCH, notes);
+  }
+
+  /**
+   * {@code lowestStamp} covers the unpublishings that have left no {@link UnpublishMarks mark}, and
+   * {@code newestElsewhere} the {@link VersionOrder versions} that are not in this folder.
+   */
+  public Publisher(
+      Path shows,
+      LongSupplier lowestStamp,
+      Supplier<Instant> newestElsewhere,
+      Consumer<String> notes) {
+    this.newestElsewhere = newestElsewhere;
     this.notes = notes;
     this.shows = new FolderStorage(shows);
     this.lowestStamp = lowestStamp;
@@ -84,7 +99,11 @@ public final class Publisher {
         if (lock == null) {
           throw new IOException("a publish is at work in " + shows.path() + "; stop it, or wait");
         }
-        Folders.delete(shows.path().resolve(show.id().isEmpty() ? DRAFT : show.id()));
+        if (!show.id().isEmpty()) {
+          Folders.delete(shows.path().resolve(show.id()));
+        } else if (draft().filter(now -> now.title().equals(show.title())).isPresent()) {
+          Folders.delete(shows.path().resolve(DRAFT));
+        }
       }
     }
   }
@@ -195,12 +214,37 @@ public final class Publisher {
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
       stamp(DRAFT, catalog.manifest().id());
-      date(draft);
-      Path place = shows.folder(catalog.manifest().id()).path();
-      Folders.delete(place);
-      Files.move(draft.path(), place, StandardCopyOption.ATOMIC_MOVE);
-      AtomicFiles.sync(shows.path());
+      date(DRAFT);
+      putInPlace(catalog);
       return catalog.manifest();
+    }
+
+    private void putInPlace(Catalog catalog) throws IOException {
+      Digest id = catalog.manifest().id();
+      ShowFolder place = shows.folder(id);
+      if (!Files.isDirectory(place.path())) {
+        Folders.delete(place.path());
+        Files.move(draft.path(), place.path(), StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        // An origin may take the copy away, stamp and all, for an unpublishing that came before.
+        for (int tries = 0; tries == 0 || !isStamped(id); tries++) {
+          if (tries == MENDING_TRIES) {
+            throw new IOException("the show is being unpublished; publish it again after that");
+          }
+          stamp(id.toString(), id);
+          new ShowMending(place, draft, catalog).all();
+        }
+      }
+      AtomicFiles.sync(shows.path());
+    }
+
+    private boolean isStamped(Digest id) throws IOException {
+      return new UnpublishMarks(shows).findStamp(id.toString()).isPresent();
+    }
+
+    private void date(String copy) throws IOException {
+      VersionOrder.date(
+          shows, copy, VersionOrder.nextDate(shows, maker.title(), newestElsewhere.get()));
     }
 
     /** The whole segments that an interrupted publish of this show left. */
@@ -228,27 +272,16 @@ public final class Publisher {
           maker.write(new ShowDraft(shows.path(), mended, intact, progress));
           for (int segment = 0; segment < segments; segment++) {
             if (!intact.contains(segment)) {
-              mend(show, mended, segment, catalog.indexDigest(segment));
+              new ShowMending(show, mended, catalog).segment(segment);
             }
           }
         }
       } finally {
         Folders.delete(mended.path());
       }
-      date(show);
+      date(catalog.manifest().id().toString());
       return Files.exists(show.manifest());
     }
-  }
-
-  private static void mend(ShowFolder show, ShowFolder mended, int segment, Digest indexDigest)
-      throws IOException {
-    if (!mended.readIndex(segment).digest().equals(indexDigest)) {
-      throw new IOException(
-          "segment %d of %s is damaged, and this machine encodes it differently; restore a copy, or unpublish the show and publish it again"
-              .formatted(segment, show.path()));
-    }
-    Folders.delete(show.segment(segment));
-    Files.move(mended.segment(segment), show.segment(segment));
   }
 
   private static Set<Integer> matching(
@@ -260,9 +293,5 @@ public final class Publisher {
   private void stamp(String copy, Digest id) throws IOException {
     UnpublishMarks marks = new UnpublishMarks(shows);
     marks.stamp(copy, Math.max(marks.latest(id), lowestStamp.getAsLong()));
-  }
-
-  private static void date(ShowFolder show) throws IOException {
-    AtomicFiles.write(show.published(), (Instant.now() + "\n").getBytes(UTF_8));
   }
 }

@@ -13,13 +13,16 @@ import com.lumendome.origin.FolderStorage.Show;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,9 @@ final class ShowList {
   private static final int AT_ONCE = 32;
   private static final long OVERDUE_US = 1_000_000;
 
+  /** Storage that is merely slow has answered by then. */
+  static final int LISTING_WAIT_MS = 8_000;
+
   private final ShowStorage storage;
   private final StorageThreads threads;
   private final SharedAccess access;
@@ -36,7 +42,7 @@ final class ShowList {
   private final FailingParts parts;
   private final Map<Digest, Show> known = new ConcurrentHashMap<>();
 
-  /** Why the last read of each of these failed, though it has a manifest or may have one. */
+  /** What is wrong with each of these, whose publish did finish. */
   private final Map<Digest, String> damaged = new ConcurrentHashMap<>();
 
   /** A show with a read that is overdue is not waited for again until that read ends. */
@@ -60,28 +66,82 @@ final class ShowList {
 
   /** The newest first. */
   List<Show> list() {
-    return list(ids(), _ -> true);
+    List<Digest> ids = ids();
+    look(ids, _ -> true);
+    return newestFirst(ids);
   }
 
-  /** Reads only the shows that could be meant, since a sale should not cost a read of each. */
+  /**
+   * The show with this id, or else the newest with this title. Throws status 503 if it cannot be
+   * told. It reads only the shows that could be meant, since a sale should not cost a read of each.
+   */
   Optional<Show> find(String idOrTitle) {
-    return FolderStorage.find(
-        list(ids(), show -> FolderStorage.find(List.of(show), idOrTitle).isPresent()), idOrTitle);
+    Optional<Show> byId =
+        idOrTitle.matches("[0-9a-fA-F]{64}")
+            ? withId(Digest.parse(idOrTitle.toLowerCase(Locale.ROOT)))
+            : Optional.empty();
+    return byId.or(() -> newest(idOrTitle));
+  }
+
+  /** Sites may hold a show while the storage is down, so one that was seen stays on sale. */
+  private Optional<Show> withId(Digest id) {
+    Optional<String> failure = Optional.ofNullable(unpublisher.review(List.of(id)).get(id));
+    if (isUnpublished(id)) {
+      known.remove(id);
+    } else {
+      failure = describe(id);
+    }
+    Optional<Show> show = Optional.ofNullable(known.get(id));
+    if (show.isEmpty() && failure.isPresent()) {
+      throw new HttpError(503, "the show cannot be read: " + failure.get());
+    }
+    return show;
+  }
+
+  private Optional<Show> newest(String title) {
+    List<Digest> ids = ids();
+    Map<Digest, String> unread = look(ids, show -> show.title().equals(title));
+    AccessRules rules = access.rules();
+    List<Show> versions =
+        newestFirst(ids).stream().filter(show -> show.title().equals(title)).toList();
+    unread.forEach(
+        (id, why) -> {
+          String its = rules.listing(id.toString()).title();
+          boolean isTheOnlyOne = versions.size() == 1 && known.containsKey(id);
+          if ((its.equals(title) || its.isEmpty()) && !isTheOnlyOne) {
+            throw new HttpError(
+                503,
+                "show %s cannot be read, and may be the title's newest version: %s"
+                    .formatted(id, why));
+          }
+        });
+    Optional<Show> newest = versions.stream().findFirst();
+    Optional<String> newer = newest.flatMap(show -> VersionOrder.successor(rules, show));
+    if (newer.isPresent()) {
+      throw new HttpError(
+          503,
+          "this origin lacks the title's newest version, %s; publish it here, or unpublish it"
+              .formatted(newer.get()));
+    }
+    return newest;
   }
 
   /** Those that are stored and not listed. */
   List<UnfinishedShow> unfinished() throws IOException {
     List<Digest> ids = ids();
-    list(ids, _ -> true);
+    Map<Digest, String> unread = look(ids, _ -> true);
     List<UnfinishedShow> unfinished = new ArrayList<>();
     for (Digest show : ids) {
       String id = show.toString();
       if (!known.containsKey(show)) {
         UnfinishedShow found = threads.call(id, () -> UnfinishedShow.read(storage, id, id));
         Listing listing = access.rules().listing(id);
-        if (!listing.unpublished() || found.stamp() >= listing.serial()) {
+        if (!listing.unpublished()
+            || found.stamp() >= listing.serial()
+            || unpublisher.spares(show)) {
           String title = found.title().isEmpty() ? listing.title() : found.title();
-          unfinished.add(new UnfinishedShow(id, title, found.stamp(), damaged.get(show)));
+          String damage = unread.containsKey(show) ? unread.get(show) : damaged.get(show);
+          unfinished.add(new UnfinishedShow(id, title, found.stamp(), damage));
         }
       }
     }
@@ -99,62 +159,76 @@ final class ShowList {
 
   /** Lists the storage, and reads only the shows that are new. */
   void refresh(int waitMs) throws IOException {
-    list(threads.call("", waitMs, () -> FolderStorage.ids(storage)), _ -> false);
+    look(threads.call("", waitMs, () -> FolderStorage.ids(storage)), _ -> false);
   }
 
-  /** Reads the shows that are new or wanted, and returns those of them that are whole. */
-  private List<Show> list(List<Digest> ids, Predicate<Show> wanted) {
-    unpublisher.review(ids);
+  /** Reads the shows that are new or wanted, and says why of each that it could not. */
+  private Map<Digest, String> look(List<Digest> ids, Predicate<Show> wanted) {
+    Map<Digest, String> unread = new HashMap<>(unpublisher.review(ids));
     stored.stream()
         .filter(Predicate.not(Set.copyOf(ids)::contains))
         .map(ShowList::part)
         .forEach(parts::works);
     stored = ids;
-    AccessRules rules = access.caughtUpRules();
     known.keySet().retainAll(Set.copyOf(ids));
     damaged.keySet().retainAll(Set.copyOf(ids));
-    known.keySet().removeIf(id -> rules.listing(id.toString()).unpublished());
-    return ids.stream()
-        .filter(id -> !rules.listing(id.toString()).unpublished())
+    known.keySet().removeIf(this::isUnpublished);
+    ids.stream()
+        .filter(id -> !isUnpublished(id))
         .filter(id -> Optional.ofNullable(known.get(id)).map(wanted::test).orElse(true))
-        .gather(Gatherers.mapConcurrent(AT_ONCE, this::describe))
-        .flatMap(Optional::stream)
+        .gather(Gatherers.mapConcurrent(AT_ONCE, (Digest id) -> Map.entry(id, describe(id))))
+        .forEach(read -> read.getValue().ifPresent(why -> unread.put(read.getKey(), why)));
+    return unread;
+  }
+
+  private List<Show> newestFirst(List<Digest> ids) {
+    AccessRules rules = access.rules();
+    return ids.stream()
+        .filter(id -> !isUnpublished(id))
+        .flatMap(id -> Stream.ofNullable(known.get(id)))
+        .map(show -> VersionOrder.asKnown(rules, show))
         .sorted(FolderStorage.NEWEST_FIRST)
         .toList();
   }
 
-  /** Sites may hold a show while the storage is down, so those that were seen stay on sale. */
+  private boolean isUnpublished(Digest id) {
+    return access.caughtUpRules().listing(id.toString()).unpublished();
+  }
+
+  /** An earlier listing will not do, since it may lack a title's newest version. */
   private List<Digest> ids() {
     try {
-      return threads.call("", () -> FolderStorage.ids(storage));
+      return threads.call("", LISTING_WAIT_MS, () -> FolderStorage.ids(storage));
     } catch (IOException | HttpError e) {
-      if (known.isEmpty()) {
-        throw new HttpError(503, "the shows cannot be listed: " + Causes.describe(e));
-      }
-      return List.copyOf(known.keySet());
+      throw new HttpError(503, "the shows cannot be listed: " + Causes.describe(e));
     }
   }
 
-  private Optional<Show> describe(Digest id) {
+  /** Brings what is known of the show up to date, or says why the storage did not let it. */
+  private Optional<String> describe(Digest id) {
     Long sinceUs = readingSinceUs.get(id);
-    if (sinceUs == null || MachineLoop.nowUs() - sinceUs < OVERDUE_US) {
-      try {
-        threads.call(id.toString(), () -> read(id));
-      } catch (NoSuchFileException e) {
-        known.remove(id);
-        parts.works(part(id));
-        damaged.remove(id);
-        LOG.debug("show {} is unfinished, and is not listed", id, e);
-      } catch (BadInputException e) {
-        known.remove(id);
-        damaged.put(id, Causes.describe(e));
-        parts.fails(part(id), "it is damaged, and is not listed: " + e.getMessage());
-      } catch (IOException | HttpError e) {
-        damaged.put(id, Causes.describe(e));
+    if (sinceUs != null && MachineLoop.nowUs() - sinceUs >= OVERDUE_US) {
+      return Optional.of("an earlier read of it has not ended");
+    }
+    try {
+      threads.call(id.toString(), () -> read(id));
+    } catch (NoSuchFileException e) {
+      known.remove(id);
+      parts.works(part(id));
+      damaged.remove(id);
+      LOG.debug("show {} is unfinished, and is not listed", id, e);
+    } catch (BadInputException e) {
+      known.remove(id);
+      damaged.put(id, Causes.describe(e));
+      parts.fails(part(id), "it is damaged, and is not listed: " + e.getMessage());
+    } catch (IOException | HttpError e) {
+      // Anybody who sells tickets may ask for an id, and only a listing clears these again.
+      if (stored.contains(id)) {
         parts.fails(part(id), Causes.describe(e));
       }
+      return Optional.of(Causes.describe(e));
     }
-    return Optional.ofNullable(known.get(id));
+    return Optional.empty();
   }
 
   private Show read(Digest id) throws IOException {
@@ -162,13 +236,10 @@ final class ShowList {
     try {
       Show show = FolderStorage.describe(storage, id);
       // On slow storage, a new show is on sale one read sooner.
-      known.putIfAbsent(id, show);
+      known.merge(id, show, (before, _) -> before.dated(show.published()));
       known.put(id, show.stamped(new UnpublishMarks(storage).stampOf(show.id())));
       parts.works(part(id));
-      // Traces outlast their show, and are deleted by its title.
-      if (access.rules().listing(show.id()).title().isEmpty()) {
-        access.merge(AccessRules.ofShows(Map.of(show.id(), new Listing(0, false, show.title()))));
-      }
+      VersionOrder.newsOf(access.rules(), show).ifPresent(access::merge);
       return show;
     } finally {
       readingSinceUs.remove(id);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Where published shows lie. A path is {@code <show>/<file>}. Calls block, perhaps for ever, and
@@ -33,6 +34,9 @@ public interface ShowStorage {
 
   /** The names in a folder, which is {@code ""} at the top. None if there is no such folder. */
   List<String> names(String folder) throws IOException;
+
+  /** The path of each file that the show has. */
+  Set<String> filesOf(Digest show) throws IOException;
 
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;
@@ -59,5 +63,10 @@ public interface ShowStorage {
    *
    * @return a folder elsewhere that the show was only a link to, and which stays
    */
-  Optional<Path> remove(Digest show, long serial) throws IOException;
+  Optional<Path> remove(Digest show, long serial, String origin) throws IOException;
+
+  /**
+   * Clears away what this origin's removals had to leave behind. It is called every few seconds.
+   */
+  default void tidy(String origin) throws IOException {}
 }

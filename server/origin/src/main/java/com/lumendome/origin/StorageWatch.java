@@ -24,14 +24,16 @@ final class StorageWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final long PROBE_PERIOD_US = 5_000_000;
 
-  /** Storage that is merely slow has answered by then. */
-  private static final int WAIT_MS = 8_000;
+  private static final int WAIT_MS = ShowList.LISTING_WAIT_MS;
 
   private static final String READING = "the reading of shows";
+
+  private static final String FOLLOWING = "the following up of unpublished shows";
 
   private final ShowStorage storage;
   private final StorageThreads threads;
   private final ShowList shows;
+  private final Unpublisher unpublisher;
   private final FailingParts parts;
   private final Thread watcher = Thread.ofVirtual().name("storage-watch").unstarted(this::watch);
   private final AtomicReference<@Nullable String> failedPath = new AtomicReference<>();
@@ -41,7 +43,13 @@ final class StorageWatch implements AutoCloseable {
   private long listDueUs = MachineLoop.nowUs();
   private long probeDueUs;
 
-  StorageWatch(ShowStorage storage, StorageThreads threads, ShowList shows, FailingParts parts) {
+  StorageWatch(
+      ShowStorage storage,
+      StorageThreads threads,
+      ShowList shows,
+      Unpublisher unpublisher,
+      FailingParts parts) {
+    this.unpublisher = unpublisher;
     this.storage = storage;
     this.threads = threads;
     this.shows = shows;
@@ -74,6 +82,7 @@ final class StorageWatch implements AutoCloseable {
       while (true) {
         look(MachineLoop.nowUs());
         firstLook.complete(null);
+        followUp();
         Thread.sleep(PERIOD);
       }
     } catch (InterruptedException closed) {
@@ -102,6 +111,26 @@ final class StorageWatch implements AutoCloseable {
       } catch (IOException | RuntimeException e) {
         parts.failsAndStopsNode(storage.name(), Causes.describe(e));
       }
+    }
+  }
+
+  private void followUp() {
+    try {
+      threads.call(
+          UnpublishMarks.FOLDER,
+          WAIT_MS,
+          () -> {
+            unpublisher.tidy();
+            if (storage.listingPeriod().compareTo(PERIOD) > 0) {
+              unpublisher.followNews();
+            }
+            return true;
+          });
+      parts.works(FOLLOWING);
+    } catch (InterruptedIOException closing) {
+      // The sleep that follows ends the thread.
+    } catch (IOException | RuntimeException e) {
+      parts.fails(FOLLOWING, Causes.describe(e));
     }
   }
 

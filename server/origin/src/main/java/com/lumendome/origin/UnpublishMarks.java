@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.OptionalLong;
+import java.util.UUID;
 
 /**
  * Tells a copy of a show that was published after its unpublishing from one that was left over.
@@ -15,6 +17,8 @@ import java.nio.file.NoSuchFileException;
 public record UnpublishMarks(ShowStorage storage) {
   public static final String STAMP_FILE = "after-unpublish";
   public static final String FOLDER = ".unpublished";
+
+  private static final String NEWS = FOLDER + "/news";
 
   /** Leaves room for later serials in a long. */
   private static final String SERIAL = "[0-9]{1,18}";
@@ -39,11 +43,25 @@ public record UnpublishMarks(ShowStorage storage) {
 
   /** 0 for a copy that has none or a damaged one, which every unpublishing covers. */
   public long stampOf(String copy) throws IOException {
+    return findStamp(copy).orElse(0);
+  }
+
+  OptionalLong findStamp(String copy) throws IOException {
     try {
       String stamp = new String(storage.read(copy + "/" + STAMP_FILE), UTF_8).strip();
-      return stamp.matches(SERIAL) ? Long.parseLong(stamp) : 0;
+      return stamp.matches(SERIAL) ? OptionalLong.of(Long.parseLong(stamp)) : OptionalLong.empty();
     } catch (NoSuchFileException e) {
-      return 0;
+      return OptionalLong.empty();
     }
+  }
+
+  /** Tells origins that seldom list this storage to look at the stamps again. */
+  public void announce() throws IOException {
+    storage.write(NEWS, UUID.randomUUID().toString().getBytes(UTF_8));
+  }
+
+  /** Differs after each {@link #announce}. */
+  String news() throws IOException {
+    return new String(storage.read(NEWS), UTF_8);
   }
 }

@@ -8,11 +8,14 @@ import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.node.tickets.SharedAccess;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -40,10 +43,20 @@ final class Unpublisher implements AutoCloseable {
   /** The latest for each show. One that is done stays, so that an idle origin asks nothing. */
   private final Map<String, Removal> removals = new ConcurrentHashMap<>();
 
+  private final String origin;
+  private final ArrivingCopies arriving;
+  private final Set<Digest> spared = ConcurrentHashMap.newKeySet();
+  private volatile String lastNews = "";
   private volatile boolean closed;
 
   Unpublisher(
-      ShowStorage storage, StorageThreads threads, SharedAccess access, FailingParts parts) {
+      String origin,
+      ShowStorage storage,
+      StorageThreads threads,
+      SharedAccess access,
+      FailingParts parts) {
+    this.origin = origin;
+    arriving = new ArrivingCopies(storage);
     this.storage = storage;
     this.threads = threads;
     this.access = access;
@@ -59,32 +72,76 @@ final class Unpublisher implements AutoCloseable {
   }
 
   /**
-   * Looks at those of these shows that are unpublished. Each has been published again, or is a
-   * restored copy or a leftover, which is removed.
+   * Looks at those of these shows that are unpublished. Each has been published again, is still
+   * being copied in, or is a restored copy or a leftover, which is removed.
+   *
+   * @return why it could not be told, for those of which it could not
    */
-  void review(List<Digest> stored) {
+  Map<Digest, String> review(List<Digest> stored) {
+    Map<Digest, String> unknown = new HashMap<>();
     for (Digest show : stored) {
-      String id = show.toString();
-      Listing listing = access.caughtUpRules().listing(id);
+      Listing listing = access.caughtUpRules().listing(show.toString());
       if (listing.unpublished()) {
         try {
-          threads.call(id, () -> review(id, listing));
+          threads.call(show.toString(), () -> review(show, listing));
         } catch (IOException | HttpError e) {
           LOG.debug("show {} stays unpublished", show, e);
+          unknown.put(show, Causes.describe(e));
         }
       }
     }
+    return unknown;
   }
 
-  private Listing review(String id, Listing listing) throws IOException {
+  private Listing review(Digest show, Listing listing) throws IOException {
+    String id = show.toString();
     if (marks.stampOf(id) < listing.serial()) {
       removals.computeIfPresent(id, (_, last) -> last.done.isDone() ? null : last);
       removal(id, listing.serial());
-    } else if (storage.read(id + "/manifest").length > 0) {
+    } else if (arriving.isWhole(show)) {
       access.merge(AccessRules.ofShows(Map.of(id, listing.returned())));
       LOG.info("show {} has been published again", id);
     }
     return listing;
+  }
+
+  /** Whether a copy of this unpublished show was last seen with no stamp, and so was left alone. */
+  boolean spares(Digest show) {
+    return spared.contains(show);
+  }
+
+  /**
+   * For storage that is seldom listed: notices a publisher's {@link UnpublishMarks#announce word}.
+   */
+  void followNews() throws IOException {
+    List<Digest> down =
+        access.caughtUpRules().shows().entrySet().stream()
+            .filter(show -> show.getValue().unpublished())
+            .map(show -> Digest.parse(show.getKey()))
+            .toList();
+    if (down.isEmpty()) {
+      return;
+    }
+    try {
+      String news = marks.news();
+      if (!news.equals(lastNews)) {
+        for (Digest show : down) {
+          Listing listing = access.rules().listing(show.toString());
+          if (listing.unpublished() && marks.stampOf(show.toString()) >= listing.serial()) {
+            review(show, listing);
+          }
+        }
+        lastNews = news;
+      }
+    } catch (NoSuchFileException noneYet) {
+      // To make sure that a file is missing takes a listing each time.
+      marks.announce();
+    }
+  }
+
+  /** See {@link ShowStorage#tidy}. */
+  void tidy() throws IOException {
+    storage.tidy(origin);
   }
 
   @Override
@@ -127,11 +184,11 @@ final class Unpublisher implements AutoCloseable {
       return Optional.of(
           "is still deleting files from " + storage.name() + ", and finishes by itself");
     }
-    List<String> spared =
+    List<String> kept =
         all.stream().flatMap(each -> Stream.ofNullable(each.linked)).map(Path::toString).toList();
-    return spared.isEmpty()
+    return kept.isEmpty()
         ? Optional.empty()
-        : Optional.of("deleted only a link; the files stay in " + String.join(", ", spared));
+        : Optional.of("deleted only a link; the files stay in " + String.join(", ", kept));
   }
 
   /** Tries until the files are gone, or the rules have moved on. */
@@ -172,8 +229,14 @@ final class Unpublisher implements AutoCloseable {
     private boolean attempt() {
       Digest show = Digest.parse(id);
       try {
-        storage.remove(show, serial).ifPresent(folder -> linked = folder);
-        if (marks.latest(show) < serial) {
+        boolean removedBefore = marks.latest(show) >= serial;
+        if (removedBefore && arriving.awaitsStamp(show)) {
+          spared.add(show);
+          return true;
+        }
+        spared.remove(show);
+        storage.remove(show, serial, origin).ifPresent(folder -> linked = folder);
+        if (!removedBefore) {
           marks.leave(show, serial);
         }
         return true;

@@ -139,9 +139,9 @@ class OddStorageTest {
     FolderStorage storage = new FolderStorage(folder.resolve("other"));
     new UnpublishMarks(storage).stamp(show.toString(), 7);
     Files.move(storage.folder(show).path(), storage.path().resolve(".withdrawn-" + show + "-1"));
-    storage.remove(show, 7);
+    storage.remove(show, 7, "origin1");
     assertThat(storage.folder(show).manifest()).exists();
-    storage.remove(show, 8);
+    storage.remove(show, 8, "origin1");
     assertThat(storage.names("")).containsExactly(".lock");
   }
 

@@ -5,12 +5,11 @@ import com.lumendome.origin.UnpublishMarks;
 import com.lumendome.store.S3Storage.Stored;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -25,91 +24,49 @@ final class BucketRemoval {
 
   private static final int BATCH = 4 * DELETES_AT_ONCE;
 
-  /** A remover ends its batch well within this, unless it has crashed. */
-  private static final Duration FLAG_PATIENCE = Duration.ofSeconds(45);
-
-  private static final Duration FLAG_POLL = Duration.ofMillis(250);
-
   private final S3Storage store;
-  private final String show;
-  private final UnpublishMarks marks;
-  private final String flagStart;
+  private final RemovalFlags flags;
+  private final Digest show;
+  private final long serial;
+  private final String origin;
 
-  BucketRemoval(S3Storage store, Digest show) {
+  private Optional<Stored> flag = Optional.empty();
+
+  /** Whether a delete got no answer, so that the store may yet carry it out. */
+  private boolean inDoubt;
+
+  BucketRemoval(S3Storage store, RemovalFlags flags, Digest show, long serial, String origin) {
     this.store = store;
-    this.show = show.toString();
-    marks = new UnpublishMarks(store);
-    flagStart = UnpublishMarks.FOLDER + "/" + show + ".removing-";
+    this.flags = flags;
+    this.show = show;
+    this.serial = serial;
+    this.origin = origin;
   }
 
-  /**
-   * {@code stuckFlags} holds those that earlier attempts could not lower. They go first, so that a
-   * key that may write and not delete leaves one flag, and not one for each attempt.
-   */
-  void run(long serial, Set<Stored> stuckFlags) throws IOException {
-    for (Stored stuck : stuckFlags) {
-      if (stuck.path().startsWith(flagStart)) {
-        lower(Optional.of(stuck), stuckFlags);
-      }
-    }
-    Optional<Stored> flag = raiseFlag();
-    try (Closeable _ = () -> lower(flag, stuckFlags)) {
-      boolean keepsVersions = flag.map(Stored::version).isPresent();
+  void run() throws IOException {
+    // So a key that may write and not delete leaves one flag, and not one for each attempt.
+    flags.lowerDue(show);
+    flag = flags.raise(show, origin);
+    try (Closeable _ = this::lowerFlag) {
+      boolean keepsVersions = flag.filter(Stored::isVersion).isPresent();
       // The manifest first, so that no origin lists half a show.
-      List<Stored> manifest = current(show + "/manifest");
-      if (delete(manifest, serial) && delete(versions(keepsVersions), serial)) {
-        delete(current(show + "/"), serial);
-      }
-    }
-  }
-
-  /** Stamps a new copy. Once this returns, no earlier unpublishing touches the show's files. */
-  void claim(long stamp) throws IOException {
-    long deadlineNs = System.nanoTime() + FLAG_PATIENCE.toNanos();
-    while (true) {
-      marks.stamp(show, stamp);
-      Set<String> flags = store.tags(flagStart).keySet();
-      // A remover that has just finished may have taken the stamp with it.
-      if (flags.isEmpty() && marks.stampOf(show) >= stamp) {
+      if (!delete(current(show + "/manifest"))) {
         return;
       }
-      if (System.nanoTime() - deadlineNs > 0) {
-        for (String flag : flags) {
-          store.delete(new Stored(flag, null));
-        }
-      }
-      try {
-        Thread.sleep(FLAG_POLL);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("publishing was interrupted");
+      // To name a version takes a right of its own, even where it is the only one, "null".
+      if ((keepsVersions || delete(current(show + "/"))) && delete(versions(keepsVersions))) {
+        delete(current(show + "/"));
       }
     }
+  }
+
+  private void lowerFlag() throws IOException {
+    flag.ifPresent(up -> flags.release(up, inDoubt ? RemovalFlags.REQUEST_LIFE : Duration.ZERO));
+    flags.lowerDue(show);
   }
 
   private List<Stored> current(String pathStart) throws IOException {
-    return store.tags(pathStart).keySet().stream().map(path -> new Stored(path, null)).toList();
-  }
-
-  /** A bucket that is full takes no flag, and no publish either. It must still be emptied. */
-  private Optional<Stored> raiseFlag() throws IOException {
-    try {
-      return Optional.of(store.put(flagStart + UUID.randomUUID(), new byte[0]));
-    } catch (IOException e) {
-      if (isRefusal(e) || S3Storage.status(e) == 507) {
-        return Optional.empty();
-      }
-      throw e;
-    }
-  }
-
-  private void lower(Optional<Stored> flag, Set<Stored> stuckFlags) throws IOException {
-    Optional<IOException> failure = flag.flatMap(this::tryToDelete);
-    if (failure.isPresent()) {
-      flag.ifPresent(stuckFlags::add);
-      throw failure.get();
-    }
-    flag.ifPresent(stuckFlags::remove);
+    return store.files(pathStart).stream().map(path -> new Stored(path, null)).toList();
   }
 
   /** A store that keeps no versions need not be able to list them. */
@@ -117,31 +74,36 @@ final class BucketRemoval {
     try {
       return store.versions(show + "/");
     } catch (IOException e) {
-      if (!isRefusal(e)) {
+      if (!S3Storage.isRefusal(e)) {
         throw e;
       }
       if (keepsVersions) {
-        throw forVersions(e);
+        throw S3Storage.forVersions(e);
       }
       return List.of();
     }
   }
 
-  private static IOException forVersions(IOException refusal) {
-    return new IOException(
-        "the bucket keeps versions, and the key must be able to list and delete them: "
-            + refusal.getMessage(),
-        refusal);
+  /**
+   * False if it stopped for a new copy. The stamp goes last, since a part of a show that has none
+   * is taken for a copy that is still arriving.
+   */
+  private boolean delete(List<Stored> files) throws IOException {
+    Map<Boolean, List<Stored>> isStamp =
+        files.stream()
+            .collect(
+                Collectors.partitioningBy(file -> file.path().endsWith(UnpublishMarks.STAMP_FILE)));
+    return deleteInBatches(isStamp.getOrDefault(false, List.of()))
+        && deleteInBatches(isStamp.getOrDefault(true, List.of()));
   }
 
-  private static boolean isRefusal(IOException e) {
-    return List.of(400, 403, 404, 405, 501).contains(S3Storage.status(e));
-  }
-
-  /** False if it stopped for a new copy. */
-  private boolean delete(List<Stored> files, long serial) throws IOException {
+  private boolean deleteInBatches(List<Stored> files) throws IOException {
     for (List<Stored> batch : files.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-      if (marks.stampOf(show) >= serial) {
+      if (flag.isEmpty()) {
+        // A bucket that was full may have room by now.
+        flag = flags.raise(show, origin);
+      }
+      if (new UnpublishMarks(store).stampOf(show.toString()) >= serial) {
         return false;
       }
       // All of a batch is waited for, so that no delete is under way once the flag is down.
@@ -151,6 +113,7 @@ final class BucketRemoval {
               .flatMap(Optional::stream)
               .toList();
       if (!failures.isEmpty()) {
+        inDoubt = failures.stream().anyMatch(S3Storage::wentUnanswered);
         throw failures.getFirst();
       }
     }
@@ -159,16 +122,10 @@ final class BucketRemoval {
 
   private Optional<IOException> tryToDelete(Stored file) {
     try {
-      store.delete(file);
+      store.erase(file);
       return Optional.empty();
     } catch (IOException e) {
-      // A bucket that keeps no versions lists each file with the version "null".
-      boolean isVersion = file.version() != null && !file.version().equals("null");
-      return switch (S3Storage.status(e)) {
-        case 404 -> Optional.empty();
-        case 403 -> Optional.of(isVersion ? forVersions(e) : e);
-        default -> Optional.of(e);
-      };
+      return Optional.of(e);
     }
   }
 }

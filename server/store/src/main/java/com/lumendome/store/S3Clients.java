@@ -3,19 +3,23 @@ package com.lumendome.store;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
 import java.time.Duration;
+import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Sets the SDK up from the cluster file and the keys folder alone. It talks to that endpoint and no
@@ -39,6 +43,25 @@ final class S3Clients {
 
   private static final BackoffStrategy QUICK_PAUSES =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofMillis(400));
+
+  /** For a request that is tried again only if the store has said that it did not carry it out. */
+  static final SdkPlugin RETRY_IF_TURNED_AWAY =
+      client ->
+          client.overrideConfiguration(
+              client.overrideConfiguration().toBuilder()
+                  .retryStrategy(
+                      DefaultRetryStrategy.standardStrategyBuilder()
+                          .useClientDefaults(false)
+                          .maxAttempts(QUICK_ATTEMPTS)
+                          .backoffStrategy(QUICK_PAUSES)
+                          .throttlingBackoffStrategy(QUICK_PAUSES)
+                          .circuitBreakerEnabled(false)
+                          .retryOnException(
+                              e ->
+                                  e instanceof S3Exception refusal
+                                      && List.of(429, 500, 503).contains(refusal.statusCode()))
+                          .build())
+                  .build());
 
   private S3Clients() {}
 

@@ -10,6 +10,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -53,11 +53,16 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   private static final Duration LISTING_PERIOD = Duration.ofMinutes(1);
 
   /** One stored version of a file. The version is null for whichever is the current one. */
-  record Stored(String path, @Nullable String version) {}
+  record Stored(String path, @Nullable String version) {
+    /** A bucket that keeps no versions lists each file with the version "null". */
+    boolean isVersion() {
+      return version != null && !version.equals("null");
+    }
+  }
 
   private final Bucket bucket;
   private final S3Client s3;
-  private final Set<Stored> stuckFlags = ConcurrentHashMap.newKeySet();
+  private final RemovalFlags flags = new RemovalFlags(this);
 
   private S3Storage(Bucket bucket, Keys keys, boolean patient) {
     this.bucket = bucket;
@@ -174,9 +179,24 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   @Override
-  public Optional<Path> remove(Digest show, long serial) throws IOException {
-    new BucketRemoval(this, show).run(serial, stuckFlags);
+  public Optional<Path> remove(Digest show, long serial, String origin) throws IOException {
+    new BucketRemoval(this, flags, show, serial, origin).run();
     return Optional.empty();
+  }
+
+  @Override
+  public void tidy(String origin) throws IOException {
+    flags.tidy(origin);
+  }
+
+  @Override
+  public Set<String> filesOf(Digest show) throws IOException {
+    return files(show + "/");
+  }
+
+  /** The paths that begin so. */
+  Set<String> files(String pathStart) throws IOException {
+    return tags(pathStart).keySet();
   }
 
   /** Every version of the files whose path begins so, and the markers of deleted ones. */
@@ -201,6 +221,44 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
         () ->
             s3.deleteObject(
                 r -> r.bucket(bucket.name()).key(key(file.path())).versionId(file.version())));
+  }
+
+  /** As {@link #delete}, but no second try hides a first that {@link #wentUnanswered}. */
+  void erase(Stored file) throws IOException {
+    try {
+      call(
+          () ->
+              s3.deleteObject(
+                  r ->
+                      r.bucket(bucket.name())
+                          .key(key(file.path()))
+                          .versionId(file.version())
+                          .overrideConfiguration(
+                              c -> c.addPlugin(S3Clients.RETRY_IF_TURNED_AWAY))));
+    } catch (IOException e) {
+      if (status(e) != 404) {
+        throw status(e) == 403 && file.isVersion() ? forVersions(e) : e;
+      }
+    }
+  }
+
+  static IOException forVersions(IOException refusal) {
+    return new IOException(
+        "the bucket keeps versions, and the key must be able to list and delete them: "
+            + refusal.getMessage(),
+        refusal);
+  }
+
+  /** Whether the request was sent, and may still be on its way to the store. */
+  static boolean wentUnanswered(IOException failure) {
+    return status(failure) == 504
+        || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+            // A connect that times out throws a subclass.
+            .anyMatch(cause -> cause.getClass() == SocketTimeoutException.class);
+  }
+
+  static boolean isRefusal(IOException failure) {
+    return List.of(400, 403, 404, 405, 501).contains(status(failure));
   }
 
   /** The status with which the store refused a call, or 0. */

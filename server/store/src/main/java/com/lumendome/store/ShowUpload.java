@@ -8,11 +8,13 @@ import com.lumendome.media.Manifest;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.origin.VersionOrder;
 import com.lumendome.store.S3Storage.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,12 +50,14 @@ public final class ShowUpload {
    * Uploads what is missing.
    *
    * @param lowestStamp covers the unpublishings that have left no mark in the bucket
+   * @param newestElsewhere see {@link VersionOrder#nextDate}
    * @param progress is told how many segments are done, on the calling thread
    */
-  public Result run(long lowestStamp, IntConsumer progress) throws IOException {
+  public Result run(long lowestStamp, Instant newestElsewhere, IntConsumer progress)
+      throws IOException {
     UnpublishMarks marks = new UnpublishMarks(store);
     long stamp = Math.max(lowestStamp, Math.max(marks.latest(id), marks.stampOf(id.toString())));
-    new BucketRemoval(store, id).claim(stamp);
+    new BucketClaim(store, id).make(stamp, BucketClaim.PATIENCE);
     Stored title =
         store.put(id + "/" + UnfinishedShow.TITLE_FILE, manifest.title().getBytes(UTF_8));
     Map<String, String> stored = store.tags(id + "/");
@@ -70,8 +74,10 @@ public final class ShowUpload {
       throw e.getCause();
     }
     checkAllAreThere();
-    store.write(key(folder.published()), Files.readAllBytes(folder.published()));
+    VersionOrder.date(
+        store, id.toString(), VersionOrder.nextDate(store, manifest.title(), newestElsewhere));
     sent += send(List.of(folder.manifest()), Map.of());
+    marks.announce();
     store.delete(title);
     return new Result(sent, manifest.segments() * (Grid.LEVELS + 1) + 2 - sent);
   }

@@ -1,0 +1,13 @@
+# A version that was published on a slow clock was never sold
+
+**Found by.** An independent model tester of the shows.
+
+**How it showed.** A corrected version was published from a machine that was ten minutes behind, with status 0. Tickets went on naming the first.
+
+**Cause.** Versions were ordered by their publishers' wall clocks.
+
+**Fix.** The date is now a serial: a publisher picks one after every version of the title in its storage or known to the nodes. The file's format is the same, so earlier origins agree.
+
+**Cost.** A publish reads two small files of every stored show, and fails if one cannot be read.
+
+**Test.** `RepairTest.aNewVersionIsDatedAfterOneFromAClockThatWasAhead` and `OwnFoldersIT.aVersionComesAfterOneThatOnlyAnotherOriginHasFromAFastClock`.

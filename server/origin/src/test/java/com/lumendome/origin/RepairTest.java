@@ -1,0 +1,57 @@
+package com.lumendome.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.media.Manifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Publishing over a show that is on sale. */
+class RepairTest {
+  @TempDir Path shows;
+
+  @Test
+  void aShowWithoutItsRecipeKeepsEverySoundFileInPlace() throws IOException {
+    ShowFolder show = publish(1);
+    byte[] right = Files.readAllBytes(show.pack(1, 2));
+    Path held = Files.createLink(shows.resolve("held"), show.pack(0, 0));
+    Files.delete(show.recipe());
+    Files.write(show.pack(1, 2), new byte[3]);
+
+    publish(1);
+
+    assertThat(Files.isSameFile(held, show.pack(0, 0))).as("the sound file stayed").isTrue();
+    assertThat(show.pack(1, 2)).hasBinaryContent(right);
+    assertThat(show.recipe()).exists();
+  }
+
+  @Test
+  void aDamagedSegmentsFolderIsNeverAway() throws IOException {
+    ShowFolder show = publish(1);
+    Path witness = Files.createFile(show.segment(1).resolve("witness"));
+    Files.write(show.pack(1, 2), new byte[3]);
+
+    publish(1);
+
+    assertThat(witness).exists();
+    assertThat(new SegmentFiles(show, 1).isIntact(show.readCatalog().indexDigest(1))).isTrue();
+  }
+
+  @Test
+  void aNewVersionIsDatedAfterOneFromAClockThatWasAhead() throws IOException {
+    Instant ahead = Instant.now().plus(Duration.ofMinutes(10));
+    Files.writeString(publish(1).published(), ahead + "\n");
+
+    assertThat(Instant.parse(Files.readString(publish(2).published()).strip())).isAfter(ahead);
+  }
+
+  private ShowFolder publish(long seed) throws IOException {
+    Manifest manifest = new Publisher(shows).publish("encore", seed, 2, 0.01, _ -> {});
+    return new FolderStorage(shows).folder(manifest.id());
+  }
+}

@@ -1,0 +1,96 @@
+package com.lumendome.store;
+
+import com.lumendome.media.Digest;
+import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.store.S3Storage.Stored;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The files by which an origin says that it may yet delete a show's files. Only that origin takes
+ * one away, since nobody else can tell that it has stopped: it may be paused, or cut off.
+ */
+final class RemovalFlags {
+  /** S3 refuses a request whose signature is older. */
+  static final Duration REQUEST_LIFE = Duration.ofMinutes(15);
+
+  private static final String REMOVING = ".removing-";
+  private static final String BY = "-by-";
+
+  private final S3Storage store;
+
+  /** Tells this run's flags from those of the origin's earlier runs. */
+  private final String run = UUID.randomUUID().toString();
+
+  /** Flags that no removal holds any more, and when each may go. */
+  private final Map<Stored, Long> dueNs = new ConcurrentHashMap<>();
+
+  private volatile boolean sweptEarlierRuns;
+
+  RemovalFlags(S3Storage store) {
+    this.store = store;
+  }
+
+  /** The paths of the show's flags, whoever raised them. */
+  Set<String> of(Digest show) throws IOException {
+    return store.files(start(show));
+  }
+
+  /** Those of version 0.4.0 name nobody. */
+  static String owner(String flag) {
+    return flag.contains(BY) ? flag.substring(flag.indexOf(BY) + BY.length()) : "an origin";
+  }
+
+  /** A bucket that is full takes no flag, and no publish either. It must still be emptied. */
+  Optional<Stored> raise(Digest show, String origin) throws IOException {
+    String path = start(show) + run + "." + UUID.randomUUID() + BY + origin;
+    try {
+      return Optional.of(store.put(path, new byte[0]));
+    } catch (IOException e) {
+      if (S3Storage.isRefusal(e) || S3Storage.status(e) == 507) {
+        return Optional.empty();
+      }
+      // It may have been written all the same.
+      release(new Stored(path, null), Duration.ZERO);
+      throw e;
+    }
+  }
+
+  /** Has {@link #lowerDue} take the flag away once that time has passed. */
+  void release(Stored flag, Duration after) {
+    dueNs.put(flag, System.nanoTime() + after.toNanos());
+  }
+
+  void lowerDue(Digest show) throws IOException {
+    lowerDue(start(show));
+  }
+
+  /** Lowers all that are due, and those that the origin left up when it last ended. */
+  void tidy(String origin) throws IOException {
+    if (!sweptEarlierRuns) {
+      store.files(UnpublishMarks.FOLDER + "/").stream()
+          .filter(path -> path.contains(BY) && owner(path).equals(origin) && !path.contains(run))
+          .forEach(path -> release(new Stored(path, null), Duration.ZERO));
+      sweptEarlierRuns = true;
+    }
+    lowerDue("");
+  }
+
+  private void lowerDue(String pathStart) throws IOException {
+    for (Map.Entry<Stored, Long> flag : Map.copyOf(dueNs).entrySet()) {
+      if (flag.getKey().path().startsWith(pathStart) && System.nanoTime() - flag.getValue() >= 0) {
+        store.erase(flag.getKey());
+        dueNs.remove(flag.getKey());
+      }
+    }
+  }
+
+  private static String start(Digest show) {
+    return UnpublishMarks.FOLDER + "/" + show + REMOVING;
+  }
+}
