@@ -1,5 +1,7 @@
 package com.lumendome.cli;
 
+import com.lumendome.node.Background;
+import com.lumendome.node.LogQueue;
 import com.lumendome.node.config.Address;
 import com.lumendome.web.Dashboard;
 import java.io.IOException;
@@ -34,6 +36,8 @@ final class DashboardCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    LogQueue.install();
+    Background.endProcessOnBug();
     try (Dashboard dashboard =
         Dashboard.start(
             clusterFile.path(), Address.parse(listen), Optional.ofNullable(certificate))) {

@@ -1,5 +1,7 @@
 package com.lumendome.cli;
 
+import com.lumendome.node.Background;
+import com.lumendome.node.LogQueue;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.Role;
@@ -25,6 +27,8 @@ final class NodeArguments {
 
   /** For a node that has this process to itself. */
   static Node open(Path file, String id, Role role) {
+    LogQueue.install();
+    Background.endProcessOnBug();
     Node node = new Node(file, id, role);
     RestartCommand.addRoute(node, file);
     return node;

@@ -34,9 +34,10 @@ public final class Dashboard implements AutoCloseable {
   private final HttpServer server;
   private final Address address;
 
-  private Dashboard(Path clusterFile, String host, int port, Optional<SSLContext> tls)
+  private Dashboard(
+      Path clusterFile, ClusterFile cluster, String host, int port, Optional<SSLContext> tls)
       throws IOException {
-    watcher = new Watcher(clusterFile);
+    watcher = new Watcher(clusterFile, cluster);
     try {
       server = listen(new InetSocketAddress(host, port), tls);
     } catch (IOException e) {
@@ -55,13 +56,18 @@ public final class Dashboard implements AutoCloseable {
    * outlive a restart. If that is taken, or there is none, it takes a free one.
    */
   public static Dashboard start(Path clusterFile) throws IOException {
-    Path note = ClusterFile.read(clusterFile).settings().data().resolve("dashboard.port");
+    return start(clusterFile, ClusterFile.read(clusterFile));
+  }
+
+  /** The same, from an earlier reading of a file that may have a bad edit by now. */
+  public static Dashboard start(Path clusterFile, ClusterFile cluster) throws IOException {
+    Path note = cluster.settings().data().resolve("dashboard.port");
     try {
       int port = Integer.parseInt(Files.readString(note).strip());
-      return new Dashboard(clusterFile, LOOPBACK, port, Optional.empty());
+      return new Dashboard(clusterFile, cluster, LOOPBACK, port, Optional.empty());
     } catch (IOException | NumberFormatException noneOrTaken) {
       Files.createDirectories(note.getParent());
-      Dashboard dashboard = new Dashboard(clusterFile, LOOPBACK, 0, Optional.empty());
+      Dashboard dashboard = new Dashboard(clusterFile, cluster, LOOPBACK, 0, Optional.empty());
       Files.writeString(note, dashboard.address.port() + "\n");
       return dashboard;
     }
@@ -79,7 +85,8 @@ public final class Dashboard implements AutoCloseable {
           address + " is not a loopback address, so the dashboard needs a --certificate for TLS");
     }
     Optional<SSLContext> tls = certificate.map(Dashboard::tls);
-    return new Dashboard(clusterFile, address.host(), address.port(), tls);
+    return new Dashboard(
+        clusterFile, ClusterFile.read(clusterFile), address.host(), address.port(), tls);
   }
 
   /**

@@ -47,9 +47,9 @@ final class Watcher implements AutoCloseable {
     }
   }
 
-  Watcher(Path clusterFile) {
+  Watcher(Path clusterFile, ClusterFile cluster) {
     file = clusterFile;
-    setup = Setup.of(ClusterFile.read(file));
+    setup = Setup.of(withSites(cluster));
     fleet = new FleetState(setup.cluster);
     client = setup.client();
     thread.start();
@@ -98,7 +98,7 @@ final class Watcher implements AutoCloseable {
   /** A bad cluster file must not keep a replaced credential alive, nor bad keys a removed node. */
   private void followEdits() {
     List<String> causes = new ArrayList<>();
-    ClusterFile cluster = orElse(() -> ClusterFile.read(file), setup.cluster, causes);
+    ClusterFile cluster = orElse(() -> withSites(ClusterFile.read(file)), setup.cluster, causes);
     Keys keys = new Keys(cluster.settings().keys());
     Setup edited =
         new Setup(
@@ -114,6 +114,14 @@ final class Watcher implements AutoCloseable {
       LOG.warn("ignoring an edit: {}", String.join("; ", causes));
     }
     badEdit = causes;
+  }
+
+  /** As a rule, a file without sites is one that is still being copied. */
+  private ClusterFile withSites(ClusterFile cluster) {
+    if (cluster.sites().isEmpty()) {
+      throw new BadInputException(file + ": there is no site to show");
+    }
+    return cluster;
   }
 
   private static <T> T orElse(Supplier<T> reader, T old, List<String> causes) {

@@ -103,6 +103,27 @@ class DashboardTest {
   }
 
   @Test
+  void anEmptyTokenFileAdmitsNobody() throws Exception {
+    Files.writeString(keys.tokenFile(Privilege.OPERATOR), "");
+    awaitRounds();
+    assertThat(get("/api/fleet", "").statusCode()).isEqualTo(401);
+    assertThatThrownBy(() -> Dashboard.start(file)).hasMessageContaining("it is empty");
+  }
+
+  @Test
+  void aFileThatIsCutOffBeforeItsSitesIsIgnored() throws Exception {
+    String whole = Files.readString(file);
+    Files.writeString(file, whole.substring(0, whole.indexOf("\nsites:") + 1));
+    awaitRounds();
+    assertThat(fleet().get("sites")).hasSize(2);
+  }
+
+  private void awaitRounds() throws Exception {
+    long beforeMs = fleet().get("now_ms").asLong();
+    await().until(() -> fleet().get("now_ms").asLong() > beforeMs + 1_500);
+  }
+
+  @Test
   void noNodeAcceptsTheLinksKey() throws Exception {
     String status = "https://" + cluster.member("s1").address() + "/v1/status";
     try (Node edge = new Node(file, "s1", Role.EDGE)) {

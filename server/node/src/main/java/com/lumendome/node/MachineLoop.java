@@ -2,6 +2,7 @@ package com.lumendome.node;
 
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.http.HttpError;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -84,15 +85,21 @@ public final class MachineLoop implements AutoCloseable {
     return offer(new Task(task, TASK_BYTES));
   }
 
-  /** Asks the loop's thread for a value. A failure goes to the caller, and the loop goes on. */
+  /**
+   * Asks the loop's thread for a value. A failure goes to the caller, and stops the loop as any
+   * task's would, unless it is a refusal.
+   */
   public <T> CompletableFuture<T> call(LongFunction<T> question) {
     CompletableFuture<T> answer = new CompletableFuture<>();
     execute(
         nowUs -> {
           try {
             answer.complete(question.apply(nowUs));
-          } catch (RuntimeException e) {
+          } catch (BadInputException | HttpError refusal) {
+            answer.completeExceptionally(refusal);
+          } catch (RuntimeException | Error e) {
             answer.completeExceptionally(e);
+            throw e;
           }
         });
     return answer;

@@ -103,4 +103,23 @@ class MachineLoopTest {
         });
     assertThatThrownBy(() -> loop.ended().join()).hasRootCauseMessage("a bug");
   }
+
+  @Test
+  void aFailureInAQuestionStopsTheLoopButARefusalDoesNot() {
+    loop.start(new Inbox(), 25_000);
+    CompletableFuture<String> refused =
+        loop.call(
+            _ -> {
+              throw new BadInputException("malformed");
+            });
+    assertThatThrownBy(refused::join).hasRootCauseMessage("malformed");
+    assertThat(loop.call(_ -> "still running").join()).isEqualTo("still running");
+    CompletableFuture<String> failed =
+        loop.call(
+            _ -> {
+              throw new IllegalStateException("a damaged table");
+            });
+    assertThatThrownBy(failed::join).hasRootCauseMessage("a damaged table");
+    await().until(loop.ended()::isCompletedExceptionally);
+  }
 }

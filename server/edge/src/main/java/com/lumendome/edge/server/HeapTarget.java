@@ -1,9 +1,8 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.node.Background;
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -19,8 +18,7 @@ final class HeapTarget implements AutoCloseable {
 
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap", true));
+  private final ScheduledExecutorService timer = Background.timer("heap");
   private final IntSupplier wantedMb;
   private long targetBytes = Long.parseLong(jvm.getVMOption(OPTION).getValue());
 

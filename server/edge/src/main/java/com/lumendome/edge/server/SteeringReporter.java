@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
+import com.lumendome.node.Background;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,15 +39,17 @@ final class SteeringReporter implements AutoCloseable {
   private final MeterRegistry registry;
   private final MultiGauge obstacles;
   private final Map<String, AtomicReference<Dealings>> latest = new HashMap<>();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("steering").factory());
+  private final ScheduledExecutorService timer = Background.timer("steering");
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
   SteeringReporter(Supplier<CompletableFuture<List<Dealings>>> source, MeterRegistry registry) {
     this.registry = registry;
     obstacles = MultiGauge.builder(PREFIX + "obstacle").register(registry);
     timer.scheduleWithFixedDelay(
-        () -> source.get().thenAcceptAsync(this::report, timer), 1, EVERY_S, TimeUnit.SECONDS);
+        () -> source.get().thenAccept(all -> timer.execute(() -> report(all))),
+        1,
+        EVERY_S,
+        TimeUnit.SECONDS);
   }
 
   @Override

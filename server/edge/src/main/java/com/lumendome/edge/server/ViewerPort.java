@@ -17,7 +17,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -120,7 +119,7 @@ final class ViewerPort implements AutoCloseable {
             .setMaxHeaderSize(ViewerLimits.HEADER_BYTES);
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(http), new HttpObjectAggregator(0), new Handshake(shared));
+        .addLast(new HttpServerCodec(http), new BodilessRequests(), new Handshake(shared));
   }
 
   static EventLoopGroup group(String name, int threads, IoHandlerFactory io) {

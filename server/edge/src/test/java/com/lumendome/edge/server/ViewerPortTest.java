@@ -53,6 +53,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The port on loopback, with the JDK's own WebSocket client. The test plays the site. */
 class ViewerPortTest {
@@ -138,6 +139,17 @@ class ViewerPortTest {
     assertThat(answerTo("GET /v2/play HTTP/1.1\r\n\r\n")).contains("404", "/v1/play");
     assertThat(answerTo("GET /v1/play HTTP/1.1\r\n\r\n")).contains("400");
     assertThat(guests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Expect: x\r\n\r\n",
+        "Content-Length: 1\r\n\r\nx",
+        "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n"
+      })
+  void aStrangerGetsOneAnswerHoweverManyRequestsItSends(String ending) throws Exception {
+    assertThat(answerTo(("GET / HTTP/1.1\r\n" + ending).repeat(3))).containsOnlyOnce("HTTP/1.1");
   }
 
   @Test

@@ -67,7 +67,12 @@ public final class YamlValue {
       throw new BadInputException(file + ":" + line + ": a no-break space; type an ordinary one");
     }
     try {
-      return new Compose(LoadSettings.builder().setCodePointLimit(MAX_BYTES).build())
+      // One buffer for all: the library fails on an emoji that straddles two.
+      return new Compose(
+              LoadSettings.builder()
+                  .setCodePointLimit(MAX_BYTES)
+                  .setBufferSize(text.length() + 1)
+                  .build())
           .composeString(text)
           .map(root -> new YamlValue(file, "the file", root))
           .orElseThrow(() -> new BadInputException(file + ": the file is empty"));

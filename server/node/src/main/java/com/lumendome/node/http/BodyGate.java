@@ -1,10 +1,13 @@
 package com.lumendome.node.http;
 
 import com.lumendome.node.net.Membership;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a request's body, but holds only a small one for a caller who is not yet known. */
 final class BodyGate extends HttpObjectAggregator {
@@ -18,6 +21,30 @@ final class BodyGate extends HttpObjectAggregator {
   BodyGate(Supplier<Membership> membership) {
     super(MAX_BYTES);
     this.membership = membership;
+  }
+
+  @Override
+  protected @Nullable Object newContinueResponse(
+      HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
+    Object answer = super.newContinueResponse(start, maxContentLength, pipeline);
+    if (answer != null) {
+      hangUpIfNotReading();
+    }
+    return answer;
+  }
+
+  @Override
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized)
+      throws Exception {
+    hangUpIfNotReading();
+    super.handleOversizedMessage(context, oversized);
+  }
+
+  /** The aggregator writes its own answers without waiting, so unread ones would pile up. */
+  private void hangUpIfNotReading() {
+    if (!ctx().channel().isWritable()) {
+      ctx().close();
+    }
   }
 
   @Override

@@ -56,6 +56,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   public static void install(ChannelPipeline pipeline, Routes routes, Supplier<Membership> known) {
+    pipeline.addFirst(new ReadGate());
     pipeline.addLast(
         new HttpServerCodec(),
         new HttpServerKeepAliveHandler(),

@@ -8,6 +8,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
+import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ public final class KeyMaker {
       // Only where the authority's key is, or each machine would make credentials of its own.
       if (Files.notExists(maker.keys.digestsFile(privilege))
           && Files.exists(maker.keys.folder().resolve(Keys.AUTHORITY_KEY))) {
-        maker.replaceToken(privilege);
+        maker.completeToken(privilege);
       }
     }
     List<Member> missing =
@@ -113,13 +114,13 @@ public final class KeyMaker {
     new SecureRandom().nextBytes(secret);
     String token = HexFormat.of().formatHex(secret);
     writePrivate(privilege.tokenFile, token + "\n");
-    writePublic(privilege.digestsFile(), Digest.of(token.getBytes(UTF_8)) + "\n");
+    writeDigest(privilege, token);
     return keys.tokenFile(privilege);
   }
 
   /**
    * Makes {@code target} hold what these nodes need, and no other key: those that an earlier export
-   * left there are deleted, and returned.
+   * left there are deleted, and returned. Files that are no keys stay.
    */
   public List<Path> export(List<Member> members, Path target) throws IOException {
     Set<Path> needed = new TreeSet<>();
@@ -139,7 +140,10 @@ public final class KeyMaker {
       }
       if (Files.isDirectory(target.resolve(part))) {
         try (Stream<Path> files = Files.list(target.resolve(part))) {
-          files.filter(file -> !needed.contains(target.relativize(file))).forEach(deleted::add);
+          files
+              .filter(file -> !needed.contains(target.relativize(file)))
+              .filter(file -> isLeftByExport(file, target.relativize(file)))
+              .forEach(deleted::add);
         }
       }
     }
@@ -155,17 +159,75 @@ public final class KeyMaker {
     return deleted;
   }
 
+  /**
+   * Whether this is a copy of one of the cluster's keys, and so may be deleted. Any other key is
+   * refused: it may be the only copy, and must not travel to these nodes' machine either.
+   */
+  private boolean isLeftByExport(Path file, Path name) {
+    boolean signsTickets = name.toString().equals(Keys.TICKET_SIGNING_KEYS);
+    if (!signsTickets
+        && !name.toString().equals(Keys.STORE_KEY)
+        && !name.toString().matches("(nodes|viewers)/.*\\.pem")) {
+      return false;
+    }
+    try {
+      Path original = keys.folder().resolve(name);
+      if (Files.exists(original) && Files.mismatch(original, file) < 0) {
+        return true;
+      }
+      if (name.startsWith("nodes")) {
+        X509Certificate certificate = Keys.read(file, Identity::parse).certificate();
+        certificate.verify(keys.authorities().getFirst().getPublicKey());
+        return true;
+      }
+      if (signsTickets
+          && Keys.read(file, JWKSet::parse).getKeys().stream()
+              .anyMatch(key -> keys.ticketKeys().getKeyByKeyId(key.getKeyID()) != null)) {
+        return true;
+      }
+    } catch (IOException | GeneralSecurityException | BadInputException notOurs) {
+      // Refused below.
+    }
+    throw new BadInputException(
+        file
+            + " is no copy of a key in "
+            + keys.folder()
+            + ", and these nodes do not need it; move it away, or export to another folder");
+  }
+
+  /** Secrets that are there, from a safe or from a run that was cut short, are kept and used. */
   private void create() throws IOException {
     if (Files.exists(keys.folder().resolve("nodes"))) {
       throw new BadInputException(
           keys.authoritiesFile()
               + " is missing, but nodes have keys; restore it, or empty the folder");
     }
+    Path authorityKey = keys.folder().resolve(Keys.AUTHORITY_KEY);
+    Path signing = keys.folder().resolve(Keys.TICKET_SIGNING_KEYS);
+    Path published = keys.folder().resolve(Keys.TICKET_KEYS);
+    checkNotOrphaned(
+        authorityKey,
+        List.of(
+            signing,
+            published,
+            keys.tokenFile(Privilege.OPERATOR),
+            keys.digestsFile(Privilege.OPERATOR)));
+    checkNotOrphaned(signing, List.of(published));
     try {
-      writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
-      new TicketKeys(keys, clock).create();
-      replaceToken(Privilege.OPERATOR);
-      FirstRegistrars.adopt(cluster);
+      if (Files.notExists(authorityKey)) {
+        writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
+      }
+      if (Files.notExists(signing)) {
+        new TicketKeys(keys, clock).create();
+      } else if (Files.notExists(published)) {
+        writePublic(Keys.TICKET_KEYS, keys.ticketSigningKeys().toString(true));
+      }
+      if (Files.notExists(keys.digestsFile(Privilege.OPERATOR))) {
+        completeToken(Privilege.OPERATOR);
+      }
+      if (Files.notExists(keys.folder().resolve(Keys.FIRST_REGISTRARS))) {
+        FirstRegistrars.adopt(cluster);
+      }
       // Last, because it marks the folder as complete.
       writePublic(
           Keys.AUTHORITIES,
@@ -173,6 +235,29 @@ public final class KeyMaker {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
     }
+  }
+
+  /** A new secret would not fit the files that were made with the old one. */
+  private static void checkNotOrphaned(Path secret, List<Path> others) {
+    for (Path other : others) {
+      if (!Files.exists(secret) && Files.exists(other)) {
+        throw new BadInputException(
+            secret + " is missing, but " + other + " is there; restore it, or empty the folder");
+      }
+    }
+  }
+
+  /** Writes a credential's digest, and makes the credential only if there is none. */
+  private void completeToken(Privilege privilege) throws IOException {
+    if (Files.notExists(keys.tokenFile(privilege))) {
+      replaceToken(privilege);
+    } else {
+      writeDigest(privilege, Keys.read(keys.tokenFile(privilege), Keys::filled));
+    }
+  }
+
+  private void writeDigest(Privilege privilege, String token) throws IOException {
+    writePublic(privilege.digestsFile(), Digest.of(token.getBytes(UTF_8)) + "\n");
   }
 
   private void writePublic(String name, String text) throws IOException {

@@ -55,7 +55,7 @@ public record Keys(Path folder) {
     }
   }
 
-  private interface Parser<T> {
+  interface Parser<T> {
     T parse(String text) throws GeneralSecurityException, ParseException;
   }
 
@@ -127,7 +127,7 @@ public record Keys(Path folder) {
     if (Files.notExists(file)) {
       throw new BadInputException(file + ": no such file; copy it here from the operator's keys");
     }
-    return read(file, String::strip);
+    return read(file, Keys::filled);
   }
 
   /** This very credential, if it is here. */
@@ -147,7 +147,20 @@ public record Keys(Path folder) {
     }
     return read(
         digestsFile(privilege),
-        text -> text.strip().lines().map(String::strip).map(Digest::parse).toList());
+        text ->
+            (privilege == Privilege.OPERATOR ? filled(text) : text.strip())
+                .lines()
+                .map(String::strip)
+                .map(Digest::parse)
+                .toList());
+  }
+
+  /** A failed copy leaves an empty file. */
+  static String filled(String text) {
+    if (text.isBlank()) {
+      throw new BadInputException("it is empty");
+    }
+    return text.strip();
   }
 
   public StoreKey storeKey() {
@@ -186,7 +199,7 @@ public record Keys(Path folder) {
     return folder.resolve("viewers/" + id + ".pem");
   }
 
-  private static <T> T read(Path file, Parser<T> parser) {
+  static <T> T read(Path file, Parser<T> parser) {
     try {
       return parser.parse(Files.readString(file));
     } catch (NoSuchFileException e) {

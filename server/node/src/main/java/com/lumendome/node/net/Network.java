@@ -1,5 +1,6 @@
 package com.lumendome.node.net;
 
+import com.lumendome.node.Background;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.Member;
 import io.netty.bootstrap.Bootstrap;
@@ -59,7 +60,7 @@ public final class Network implements AutoCloseable {
   /** Runs something short on a network thread, later. */
   public void schedule(Runnable task, long delayMs) {
     if (!group.isShuttingDown()) {
-      group.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+      group.schedule(Background.guarded(task), delayMs, TimeUnit.MILLISECONDS);
     }
   }
 

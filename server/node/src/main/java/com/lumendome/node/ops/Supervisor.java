@@ -1,6 +1,7 @@
 package com.lumendome.node.ops;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
@@ -9,9 +10,12 @@ import com.lumendome.node.keys.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -21,6 +25,9 @@ import java.util.function.Consumer;
 public final class Supervisor implements AutoCloseable {
   /** A node that ends sooner than this is failing to start, so its pauses double. */
   private static final Duration HEALTHY_AGE = Duration.ofSeconds(10);
+
+  /** A node that ends later than this had started, whatever its status says. */
+  private static final Duration LONGEST_START = Duration.ofMinutes(2);
 
   // How a node ends when it names a cause: a bad key, say, or a port in use.
   private static final int BAD_INPUT = 2;
@@ -57,6 +64,7 @@ public final class Supervisor implements AutoCloseable {
   private final List<String> only;
   private final Consumer<String> log;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
+  private final Set<String> unlaunched = new HashSet<>();
   private ClusterFile cluster;
   private String complaint = "";
   private boolean closed;
@@ -71,8 +79,11 @@ public final class Supervisor implements AutoCloseable {
     if (cluster.settings().tls()) {
       wanted().forEach(member -> keys().identity(member.id()));
     }
-    startNew();
-    slots.values().forEach(slot -> slot.fromTheStart = true);
+    for (Member member : wanted()) {
+      Slot slot = new Slot(launch(member.id()));
+      slot.fromTheStart = true;
+      slots.put(member.id(), slot);
+    }
   }
 
   /** The cluster file as last accepted. */
@@ -134,9 +145,10 @@ public final class Supervisor implements AutoCloseable {
     try {
       cluster = ClusterFile.read(file);
       complaint = "";
-    } catch (BadInputException e) {
-      if (!complaint.equals(e.getMessage())) {
-        complaint = String.valueOf(e.getMessage());
+    } catch (RuntimeException e) {
+      // Whatever is wrong with an edit, the nodes must run on.
+      if (!complaint.equals(Causes.describe(e))) {
+        complaint = Causes.describe(e);
         log.accept("ignoring an edit: " + complaint);
       }
     }
@@ -150,7 +162,9 @@ public final class Supervisor implements AutoCloseable {
     if (!slot.down) {
       boolean wasHealthy = slot.child.age().compareTo(HEALTHY_AGE) >= 0;
       int status = slot.child.exitStatus();
-      if (slot.fromTheStart && status == BAD_INPUT) {
+      if (slot.fromTheStart
+          && slot.child.age().compareTo(LONGEST_START) < 0
+          && status == BAD_INPUT) {
         throw new BadInputException(id + " did not start");
       }
       if (slot.fromTheStart
@@ -167,16 +181,34 @@ public final class Supervisor implements AutoCloseable {
           id + " ended with status " + status + "; restarting it in " + slot.pauseMs + " ms");
     }
     if (nowMs >= slot.restartAtMs) {
-      slot.child = launch(id);
-      slot.down = false;
+      tryLaunch(id)
+          .ifPresent(
+              child -> {
+                slot.child = child;
+                slot.down = false;
+              });
     }
   }
 
-  private void startNew() throws IOException {
+  private void startNew() {
     for (Member member : wanted()) {
       if (!slots.containsKey(member.id())) {
-        slots.put(member.id(), new Slot(launch(member.id())));
+        tryLaunch(member.id()).ifPresent(child -> slots.put(member.id(), new Slot(child)));
       }
+    }
+  }
+
+  /** One node that cannot be launched must not stop the others. The next pass tries again. */
+  private Optional<Child> tryLaunch(String id) {
+    try {
+      Child child = launch(id);
+      unlaunched.remove(id);
+      return Optional.of(child);
+    } catch (IOException | BadInputException e) {
+      if (unlaunched.add(id)) {
+        log.accept(id + " cannot be started: " + Causes.describe(e));
+      }
+      return Optional.empty();
     }
   }
 

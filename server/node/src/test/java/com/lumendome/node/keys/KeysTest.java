@@ -12,6 +12,7 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,47 @@ class KeysTest {
     assertThatThrownBy(() -> maker.export(List.of(cluster.member("s1")), keys.folder()))
         .hasMessageContaining("an operator's keys");
     assertThat(keys.identityFile("origin1")).exists();
+  }
+
+  @Test
+  void anExportDeletesOnlyCopiesOfTheClustersKeys(@TempDir Path machine) throws IOException {
+    List<Member> site = List.of(cluster.member("s1"));
+    maker.export(List.of(cluster.member("origin1")), machine);
+    maker.issue(cluster.member("origin1"));
+    new TicketKeys(keys, () -> now).add(Duration.ZERO);
+    Path notes = Files.writeString(machine.resolve("nodes/inventory.txt"), "the only copy");
+    assertThat(maker.export(site, machine)).hasSize(2).doesNotContain(notes);
+
+    Path bought = Files.createDirectory(machine.resolve("viewers")).resolve("wildcard.pem");
+    Files.writeString(bought, "the only copy");
+    assertThatThrownBy(() -> maker.export(site, machine)).hasMessageContaining("wildcard.pem");
+    assertThat(List.of(notes, bought)).allMatch(Files::exists);
+  }
+
+  @Test
+  void issuingBuildsOnSecretsThatWerePutBack() throws IOException {
+    String ticket = issue("ann");
+    Folders.delete(keys.folder().resolve("public"));
+    Folders.delete(keys.folder().resolve("nodes"));
+    Map<String, String> secrets = new HashMap<>();
+    for (String name : files(keys.folder())) {
+      secrets.put(name, Files.readString(keys.folder().resolve(name)));
+    }
+
+    KeyMaker.issueMissing(cluster);
+
+    secrets.forEach((name, text) -> assertThat(keys.folder().resolve(name)).hasContent(text));
+    assertThat(verify(ticket).viewer()).isEqualTo("ann");
+    assertThat(keys.tokenDigests(Privilege.OPERATOR))
+        .containsExactly(Digest.of(keys.operatorToken().getBytes(UTF_8)));
+    maker.check(cluster.member("s1"));
+  }
+
+  @Test
+  void anEmptyFileOfTheOperatorsDigestsIsRefused() throws IOException {
+    Files.writeString(keys.digestsFile(Privilege.OPERATOR), "");
+    assertThatThrownBy(() -> keys.tokenDigests(Privilege.OPERATOR))
+        .hasMessageContaining("it is empty");
   }
 
   @Test

@@ -1,0 +1,46 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.files.DataFolder;
+import com.lumendome.node.http.OperatorClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpIT {
+  @Test
+  void aDrainedSiteAndATypoCostNeitherTheDashboardNorTheNodes(@TempDir Path folder)
+      throws Exception {
+    Path file = folder.resolve("cluster.yaml");
+    ClusterFile cluster = LocalCluster.create(file, 1);
+    try (DataFolder data = DataFolder.claim(cluster, "s1")) {
+      Files.createFile(data.path().resolve("draining"));
+    }
+    try (Launched up = Launched.lumen(folder, "up", file);
+        OperatorClient operator = new OperatorClient(cluster, Duration.ofSeconds(10))) {
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .ignoreExceptions()
+          .until(
+              () ->
+                  cluster.members().stream()
+                          .allMatch(node -> node.id().equals("s1") || operator.isReady(node.id()))
+                      && operator.call("s1", "GET", "/health", new byte[0]).length > 0);
+      Files.writeString(file, Files.readString(file).replace("ticket_life_s", "ticket_live_s"));
+
+      up.awaitOutput("Dashboard: http");
+      assertThat(up.output()).containsPattern("Not ready yet: .*s1");
+
+      operator.call("s1", "DELETE", "/v1/drain", new byte[0]);
+      up.awaitOutput("nodes are ready");
+      assertThat(up.output()).contains("ticket_live_s").doesNotContain("There is no dashboard");
+      assertThat(up.process().isAlive()).isTrue();
+    }
+  }
+}
