@@ -14,14 +14,19 @@ import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.server.ShowTraces;
+import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry.Chunk;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,6 +39,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +132,7 @@ class TraceStoresIT {
   }
 
   @Test
-  void aDeleteSaysHowMuchWentAndTakesATitleAndEitherFormOfAName() throws Exception {
+  void aDeleteSaysHowMuchWentAndTakesATitleAndNoLookalikeOfAName() throws Exception {
     String cluster = rig.clusterFile().toString();
     for (String seconds : List.of("1", "2")) {
       assertThat(lumen("publish", cluster, "encore", "--seconds", seconds)).isEqualTo(Lumen.OK);
@@ -150,7 +156,14 @@ class TraceStoresIT {
           .isEqualTo(Lumen.BAD_INPUT);
       assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8", "no show has");
       assertThat(said("traces", "delete", cluster, "--viewer", "zoë")).contains("Found 0 chunks");
-      assertThat(said("traces", "delete", cluster, "--viewer", "Zoë", "--show", "encore").lines())
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë")).isEqualTo(Lumen.FAILED);
+      assertThat(errors.toString()).contains("another name (Zoe%CC%88)");
+      assertThat(viewers()).hasSize(3);
+      output.getBuffer().setLength(0);
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoe\u0308", "--show", "encore"))
+          .isEqualTo(Lumen.FAILED);
+      assertThat(errors.toString()).contains("no node knows the title of show " + SHOW);
+      assertThat(output.toString().lines())
           .filteredOn(line -> line.startsWith("Deleted 1 chunks"))
           .hasSize(2);
       assertThat(said("traces", "export", cluster, "--out", folder + "/out"))
@@ -161,19 +174,20 @@ class TraceStoresIT {
   @Test
   void aWholeShowGoesByItsTitleAfterItIsUnpublishedAndNobodyIsBanned() throws Exception {
     String cluster = rig.clusterFile().toString();
-    Digest show = Digest.parse(said("publish", cluster, "encore", "--seconds", "1").strip());
+    String title = "ab".repeat(32);
+    Digest show = Digest.parse(said("publish", cluster, title, "--seconds", "1").strip());
+    Digest other = Digest.parse(said("publish", cluster, "other", "--seconds", "2").strip());
     for (String viewer : List.of("ann", "bob")) {
       save(new Chunk(show, viewer, chunk("", 0).bytes())).join();
     }
-    save(chunk("ann", 0)).join();
+    save(in(other, "ann")).join();
     try (Node origin = new Node(rig.clusterFile(), "origin1", Role.ORIGIN)) {
       OriginServer.install(origin);
       origin.start();
-      said("unpublish", cluster, "encore");
+      said("unpublish", cluster, title);
       assertThat(lumen("traces", "delete", cluster)).isEqualTo(Lumen.BAD_INPUT);
       rig.kill("traces1");
-      assertThat(said("traces", "delete", cluster, "--show", "encore"))
-          .contains("Deleted 2 chunks");
+      assertThat(said("traces", "delete", cluster, "--show", title)).contains("Deleted 2 chunks");
     }
     assertThat(save(new Chunk(show, "ann", chunk("", 1).bytes())).join())
         .isEqualTo(UploadResult.SAVED);
@@ -275,6 +289,80 @@ class TraceStoresIT {
     await().atMost(Duration.ofSeconds(60)).until(() -> viewers().isEmpty());
     assertThat(said("traces", "restore", cluster, backup))
         .contains("Restored 0", "4 that are older");
+  }
+
+  @Test
+  void aRestoreIntoOtherStoresDecidesNothingThatItCannotKnow() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    String backup = folder + "/backup";
+    Digest deletedTwice = Digest.of(new byte[] {2});
+    Digest deletedThere = Digest.of(new byte[] {3});
+    said("traces", "delete", cluster, "--viewer", "ann");
+    said("traces", "delete", cluster, "--show", deletedThere.toString());
+    deleteOverHttp(deletedTwice);
+    List.of(chunk("bob", 0), in(deletedTwice, "cyd")).forEach(c -> save(c).join());
+    // Its clock puts this backup after all that follows.
+    try (TraceClient client = new TraceClient(rig.cluster())) {
+      Backup.write(client, Instant.now().plusSeconds(3_600), Path.of(backup), _ -> {});
+    }
+    rig.close();
+    rig = new StoreRig(folder.resolve("other"), 1, 1, System.getProperty("java.class.path"));
+    rig.start(rig.stores());
+    cluster = rig.clusterFile().toString();
+
+    said("traces", "delete", cluster, "--show", SHOW.toString());
+    deleteOverHttp(deletedTwice);
+    List.of(chunk("ann", 0), in(deletedThere, "dan")).forEach(c -> save(c).join());
+    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(errors.toString())
+        .contains(
+            "knows 'ann' as deleted",
+            "knows a delete of show " + deletedThere,
+            "--despite-delete " + SHOW,
+            "--despite-delete " + deletedTwice);
+    assertThat(viewers()).containsExactlyInAnyOrder("ann", "dan");
+    assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.SAVED);
+
+    said("traces", "delete", cluster, "--viewer", "ann");
+    deleteOverHttp(deletedThere);
+    lumen("traces", "restore", cluster, backup, "--despite-delete", SHOW.toString());
+    assertThat(viewers()).containsExactly("bob");
+
+    Path log = folder.resolve("other/keys/operator/deletes");
+    Folders.delete(log);
+    Files.createFile(log);
+    assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(Lumen.FAILED);
+    assertThat(errors.toString()).contains("a restore could undo it");
+  }
+
+  @Test
+  void aShowsDeleteThatFailedErasesNothingAfterItsRepeat() throws Exception {
+    List.of("traces2", "traces3").forEach(rig::kill);
+    assertThatThrownBy(
+            () -> call("traces1", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000"))
+        .isInstanceOf(HttpError.class);
+    rig.start(List.of("traces2", "traces3"));
+    assertThat(save(chunk("ann", 0)).join()).isEqualTo(UploadResult.SAVED);
+    try (TraceClient client = new TraceClient(rig.cluster())) {
+      assertThat(client.readAll().deletes().generation(SHOW))
+          .as("only its intent has spread")
+          .isZero();
+    }
+    assertThat(deleteOverHttp(SHOW)).isEqualTo(9_000_001);
+  }
+
+  /** As the manual says. Returns the generation. */
+  private int deleteOverHttp(Digest show) throws IOException {
+    String path = TraceServer.SHOWS_PATH + show;
+    int next = Json.read(call("traces1", "GET", path), ShowTraces.class).generation() + 1;
+    call("traces1", "DELETE", path + "/before/" + next);
+    return next;
+  }
+
+  private byte[] call(String store, String method, String path) throws IOException {
+    try (OperatorClient client = new OperatorClient(rig.cluster(), Duration.ofSeconds(20))) {
+      return client.call(store, method, path, new byte[0]);
+    }
   }
 
   @Test

@@ -8,12 +8,18 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
+import com.lumendome.traces.store.TraceStore;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,32 +98,54 @@ final class RestartCommand implements Callable<Integer> {
       }
     }
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
-      for (Member node : nodes) {
+      Deque<String> later = new ArrayDeque<>(nodes.stream().map(Member::id).toList());
+      Map<String, NodeStatus> restarted = new LinkedHashMap<>();
+      for (String id; (id = later.poll()) != null; ) {
         try {
-          spec.commandLine()
-              .getOut()
-              .println(
-                  node.id()
-                      + " is ready, with version "
-                      + restart(client, node.id()).version()
-                      + ".");
+          restarted.put(id, restart(client, id));
+          reportReady(client, restarted, later);
         } catch (IOException | HttpError e) {
           throw new IOException(
-              "stopped at " + node.id() + ", and left the nodes after it alone: " + e.getMessage(),
-              e);
+              "stopped at " + id + ", and left the nodes after it alone: " + e.getMessage(), e);
         }
       }
     }
     return Lumen.OK;
   }
 
-  private NodeStatus restart(OperatorClient client, String id)
+  /** Those that cannot be ready before a later node has restarted stay in {@code restarted}. */
+  private void reportReady(
+      OperatorClient client, Map<String, NodeStatus> restarted, Collection<String> later)
       throws IOException, InterruptedException {
+    for (Map.Entry<String, NodeStatus> node : Map.copyOf(restarted).entrySet()) {
+      NodeStatus now = awaitReturn(client, node.getKey(), node.getValue(), later);
+      if (now.problem() == null) {
+        restarted.remove(node.getKey());
+        spec.commandLine()
+            .getOut()
+            .println(node.getKey() + " is ready, with version " + now.version() + ".");
+      }
+    }
+  }
+
+  /** Returns its status from before. */
+  private static NodeStatus restart(OperatorClient client, String id) throws IOException {
     NodeStatus before = client.get(id, NodeStatus.PATH, NodeStatus.class);
     if (before.version() == null) {
       throw new IOException("its version is too old for this, so restart it on its machine");
     }
     client.call(id, "POST", PATH, new byte[0]);
+    return before;
+  }
+
+  /** A trace store whose group has a new member waits for its old peer to restart too. */
+  private static boolean waitsFor(Collection<String> later, String problem) {
+    return later.stream().anyMatch(id -> problem.startsWith(id + TraceStore.OTHER_GROUP));
+  }
+
+  private NodeStatus awaitReturn(
+      OperatorClient client, String id, NodeStatus before, Collection<String> later)
+      throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
     String state = "it has not ended";
     for (boolean ended = false; System.nanoTime() - deadlineNs < 0; ) {
@@ -126,7 +154,7 @@ final class RestartCommand implements Callable<Integer> {
         NodeStatus now = client.get(id, NodeStatus.PATH, NodeStatus.class);
         // In a container, each process may have the same id.
         ended = ended || now.pid() != before.pid() || now.uptimeS() < before.uptimeS();
-        if (ended && now.problem() == null) {
+        if (ended && (now.problem() == null || waitsFor(later, now.problem()))) {
           return now;
         }
         state = ended ? String.valueOf(now.problem()) : state;

@@ -1,5 +1,7 @@
 package com.lumendome.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.OperatorClient;
@@ -8,7 +10,12 @@ import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -45,6 +52,9 @@ final class TracesDeleteCommand implements Callable<Integer> {
       description = "Only this show: an id, or a title for all its versions. Default: every show.")
   @Nullable String show;
 
+  /** Why the delete may have missed something that the operator meant. */
+  private final List<String> doubts = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     if (viewer == null && show == null) {
@@ -57,33 +67,69 @@ final class TracesDeleteCommand implements Callable<Integer> {
     ClusterFile cluster = clusterFile.read();
     try (TraceClient client = new TraceClient(cluster)) {
       if (show != null) {
-        for (String id : ids(cluster, show)) {
+        for (String id : ids(cluster, client, show)) {
           if (viewer == null) {
-            reportShow(client.deleteShow(id), id);
+            reportShow(client.deleteShow(id, Instant.now()), id);
           } else {
-            report(client.delete(new DeleteRequest(viewer, id)), "show " + id);
+            delete(client, new DeleteRequest(viewer, id), "show " + id);
           }
         }
       } else if (viewer != null) {
-        report(client.delete(new DeleteRequest(viewer, null)), "all shows");
+        delete(client, new DeleteRequest(viewer, null), "all shows");
       }
     }
-    return Lumen.OK;
+    doubts.forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
+    return doubts.isEmpty() ? Lumen.OK : Lumen.FAILED;
+  }
+
+  /** One keyboard writes an accented letter as one character, and another as two. */
+  private void delete(TraceClient client, DeleteRequest request, String where) throws IOException {
+    OptionalLong chunks = client.delete(request);
+    report(chunks, where);
+    if (chunks.equals(OptionalLong.of(0))) {
+      for (DeleteRequest other : request.lookalikes()) {
+        if (client.count(other) > 0) {
+          doubts.add(
+              "'%s' looks the same, but is another name (%s), and keeps its chunks in %s"
+                  .formatted(other.viewer(), URLEncoder.encode(other.viewer(), UTF_8), where));
+        }
+      }
+    }
   }
 
   /** An id needs no origin, since traces outlast their show. */
-  private Set<String> ids(ClusterFile cluster, String idOrTitle) throws IOException {
-    if (idOrTitle.matches("\\p{XDigit}{64}")) {
-      return Set.of(idOrTitle);
+  private Set<String> ids(ClusterFile cluster, TraceClient stores, String idOrTitle)
+      throws IOException {
+    Set<String> held = stores.shows();
+    String asId = idOrTitle.toLowerCase(Locale.ROOT);
+    if (held.contains(asId)) {
+      return Set.of(asId);
     }
     try (OperatorClient client = new OperatorClient(cluster, ORIGIN_TIMEOUT)) {
-      Set<String> ids = ShowVersions.ask(cluster, client).named(idOrTitle).keySet();
+      ShowVersions versions = ShowVersions.ask(cluster, client);
+      Set<String> ids = versions.named(idOrTitle).keySet();
       if (ids.isEmpty()) {
         throw new BadInputException(
             "no origin that answers has a show titled '%s', and an id is 64 hex digits; see 'lumen shows'"
                 .formatted(idOrTitle));
       }
+      if (!ids.contains(asId)) {
+        doubtUntitled(stores, held, versions);
+      }
       return ids;
+    }
+  }
+
+  /** Traces can outlast every record of their show's title, as when a backup is restored. */
+  private void doubtUntitled(TraceClient stores, Set<String> held, ShowVersions versions)
+      throws IOException {
+    for (String id : held) {
+      if (versions.titles().getOrDefault(id, "").isEmpty()
+          && (viewer == null || stores.count(new DeleteRequest(viewer, id)) > 0)) {
+        doubts.add(
+            "no node knows the title of show %s, whose chunks were kept. If it is a version of '%s', delete it by that id"
+                .formatted(id, show));
+      }
     }
   }
 

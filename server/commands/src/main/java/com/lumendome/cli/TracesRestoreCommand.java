@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.traces.operator.Backup;
@@ -9,10 +10,14 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -28,6 +33,12 @@ final class TracesRestoreCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "DIR", description = "What 'traces backup' wrote.")
   Path folder;
 
+  @Option(
+      names = "--despite-delete",
+      paramLabel = "SHOW_ID",
+      description = "Restores this show although its traces were deleted here. May be repeated.")
+  List<String> despiteDelete = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
@@ -38,6 +49,7 @@ final class TracesRestoreCommand implements Callable<Integer> {
           Restore.run(
               cluster,
               backup,
+              despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()),
               Instant.now(),
               done -> progress.show(done, backup.summary().chunks()));
     }
@@ -48,6 +60,9 @@ final class TracesRestoreCommand implements Callable<Integer> {
     outcome
         .deletedShows()
         .forEach(show -> out.println("Show " + show + " was deleted after the backup."));
+    if (outcome.erased() > 0) {
+      out.printf("Erased %d chunks that the stores held of deleted viewers.%n", outcome.erased());
+    }
     if (outcome.expired() > 0) {
       out.printf("Left out %d that are older than keep_traces_days.%n", outcome.expired());
     }
@@ -55,6 +70,7 @@ final class TracesRestoreCommand implements Callable<Integer> {
         "If the stores have lost their disks, deletes since %s are known only from %s. Repeat any that were made from another machine.%n",
         backup.summary().began().truncatedTo(ChronoUnit.SECONDS),
         new Keys(cluster.settings().keys()).deleteLogFolder());
-    return Lumen.OK;
+    outcome.doubts().forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
+    return outcome.doubts().isEmpty() ? Lumen.OK : Lumen.FAILED;
   }
 }

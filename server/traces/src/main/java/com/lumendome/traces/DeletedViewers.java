@@ -1,6 +1,8 @@
 package com.lumendome.traces;
 
-import com.lumendome.node.tickets.AccessRules;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.Collection;
 import java.util.HashSet;
@@ -25,7 +27,7 @@ public record DeletedViewers(Set<String> keys) {
     return new DeletedViewers(
         tombstones.stream()
             .filter(it -> !Deletes.holdsNotes(it.show()))
-            .map(it -> AccessRules.viewerKey(it.viewer()) + "/" + it.show())
+            .map(it -> keyOf(it.viewer()) + "/" + it.show())
             .collect(Collectors.toSet()));
   }
 
@@ -33,7 +35,7 @@ public record DeletedViewers(Set<String> keys) {
     if (keys.isEmpty()) {
       return false;
     }
-    String prefix = AccessRules.viewerKey(viewer) + "/";
+    String prefix = keyOf(viewer) + "/";
     return keys.contains(prefix + EVERY_SHOW) || keys.contains(prefix + showId);
   }
 
@@ -45,5 +47,9 @@ public record DeletedViewers(Set<String> keys) {
     Set<String> all = new HashSet<>(keys);
     all.addAll(other.keys);
     return new DeletedViewers(all);
+  }
+
+  private static String keyOf(String viewer) {
+    return Digest.of(viewer.getBytes(UTF_8)).toString();
   }
 }

@@ -1,22 +1,29 @@
 package com.lumendome.traces;
 
 import com.lumendome.media.Digest;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ExpiryVote;
 import com.lumendome.traces.wire.ShowDelete;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
 public final class Deletes {
   private final Set<Tombstone> all = new HashSet<>();
   private final Map<Digest, Integer> generations = new HashMap<>();
+  private final Map<Digest, Integer> takenGenerations = new HashMap<>();
+  private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
+  private final Map<String, DiskClaim> claims = new HashMap<>();
   private final KnownGroups knownGroups = new KnownGroups();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
@@ -35,11 +42,18 @@ public final class Deletes {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
       if (KnownGroups.isNote(tombstone)) {
         knownGroups.learn(tombstone);
+        DiskClaim.in(tombstone)
+            .ifPresent(
+                claim ->
+                    claims.merge(
+                        claim.store(), claim, BinaryOperator.maxBy(DiskClaim.OLDEST_FIRST)));
       } else {
         count++;
         ExpiryVote.in(tombstone).ifPresent(expiries::learn);
         ShowDelete.in(tombstone)
             .ifPresent(delete -> generations.merge(delete.show(), delete.generation(), Math::max));
+        ShowDelete.recordedIn(tombstone).ifPresent(this::take);
+        DeleteIntent.in(tombstone).ifPresent(this::announce);
       }
     }
   }
@@ -75,6 +89,19 @@ public final class Deletes {
     return generations.getOrDefault(show, 0);
   }
 
+  /** The show's next delete must go above this, which counts announced and restored ones too. */
+  public int highestGeneration(Digest show) {
+    return Math.max(generation(show), takenGenerations.getOrDefault(show, 0));
+  }
+
+  public List<DeleteIntent> intents(ShowDelete delete) {
+    return List.copyOf(intents.getOrDefault(delete, List.of()));
+  }
+
+  public DiskClaim claimOn(String store) {
+    return claims.getOrDefault(store, new DiskClaim(store, 0, DiskClaim.NOBODY));
+  }
+
   public Set<Digest> wholeShows() {
     return Collections.unmodifiableSet(generations.keySet());
   }
@@ -100,5 +127,14 @@ public final class Deletes {
     return generation < generation(show)
         ? new ShowDelete(show, generation(show)).tombstone()
         : null;
+  }
+
+  private void announce(DeleteIntent intent) {
+    intents.computeIfAbsent(intent.delete(), _ -> new ArrayList<>()).add(intent);
+    take(intent.delete());
+  }
+
+  private void take(ShowDelete delete) {
+    takenGenerations.merge(delete.show(), delete.generation(), Math::max);
   }
 }

@@ -34,7 +34,13 @@ public final class Expiries {
     return cut != null && number <= cut.through() ? cut.tombstone() : null;
   }
 
-  /** For a chunk that lay in two streams, and has expired in the other. */
+  /** Whether any store has voted for the entry's expiry, so that one more vote may take it. */
+  public boolean isDoomed(long stream, long number) {
+    return votes.getOrDefault(stream, Map.of()).values().stream()
+        .anyMatch(vote -> number <= vote.through());
+  }
+
+  /** For a chunk that lay in two streams, and that an earlier version erased with the first. */
   public Entry.@Nullable Tombstone anyEraser() {
     return agreed.values().stream().findFirst().map(ExpiryVote::tombstone).orElse(null);
   }

@@ -108,7 +108,7 @@ final class PeerTargets {
                 true,
                 true,
                 Map.of(1L, 0L),
-                new TraceMessage.Vote(5, true, 0, 7L)),
+                new TraceMessage.Vote(5, true, 0, 7L, null)),
             new TraceMessage.MapQuery(window, 0),
             new TraceMessage.MapReply(
                 window, 1, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),

@@ -20,6 +20,7 @@ final class Ballast {
   private final Path file;
   private final byte[] piece = new byte[PIECE_BYTES];
   private long bytes;
+  private long lentBytes;
   private long releasedNs = System.nanoTime() - HOLD_OFF_NS;
 
   Ballast(Path folder) throws IOException {
@@ -31,12 +32,14 @@ final class Ballast {
 
   /**
    * Grows by a piece, if it is below that size. It takes only room that can be spared: what lies
-   * above the reserve, or on a fuller disk a quarter of what is left.
+   * above the reserve, or on a fuller disk a quarter of what is left, or what it gave up for the
+   * last delete.
    */
   void growTowards(long targetBytes, long freeBytes, long reserveBytes) {
     long grown = bytes + PIECE_BYTES;
+    long spareBytes = grown <= lentBytes ? PIECE_BYTES : Math.min(reserveBytes, 3 * grown);
     if (grown <= targetBytes
-        && freeBytes - PIECE_BYTES >= Math.min(reserveBytes, 3 * grown)
+        && freeBytes - PIECE_BYTES >= spareBytes
         && System.nanoTime() - releasedNs >= HOLD_OFF_NS) {
       try {
         Files.write(file, piece, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -49,6 +52,7 @@ final class Ballast {
 
   void release() throws IOException {
     Files.deleteIfExists(file);
+    lentBytes = Math.max(lentBytes, bytes);
     bytes = 0;
     releasedNs = System.nanoTime();
   }

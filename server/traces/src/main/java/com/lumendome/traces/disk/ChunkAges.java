@@ -1,6 +1,7 @@
 package com.lumendome.traces.disk;
 
 import com.lumendome.node.http.Json;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.ExpiryVote;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,12 +19,19 @@ import java.util.function.BooleanSupplier;
 /**
  * Chunks carry no date, so a store notes now and then how far each stream has come. Whatever lies
  * before such a mark is at least as old as the mark.
+ *
+ * <p>No mark and no vote rests on one clock: each needs a peer that says the same at that moment.
  */
 public final class ChunkAges {
   /**
    * A chunk outlives its time by up to this. Each mark ends in a purge, which rewrites the store.
    */
-  private static final Duration LONGEST_STEP = Duration.ofDays(1);
+  private static final Duration LONGEST_STEP = Duration.ofDays(1).minusMinutes(5);
+
+  /** A vote is final, so it waits out a clock that slips or a cluster file that is half saved. */
+  private static final int MOST_LOOKS = 60;
+
+  private static final int FEWEST_LOOKS = 3;
 
   /** How far each stream had come, by the wall clock in ms. */
   public record Marks(NavigableMap<Long, Map<Long, Long>> heads) {
@@ -39,6 +47,8 @@ public final class ChunkAges {
   private final Storage storage;
   private Instant markedAt = Instant.EPOCH;
   private Map<Long, Long> marked = Map.of();
+  private int looks;
+  private long lowestCutoffMs;
 
   public ChunkAges(String store, Ledger ledger, Storage storage) {
     this.store = store;
@@ -47,12 +57,34 @@ public final class ChunkAges {
   }
 
   /**
-   * Leaves a mark if one is due, and votes for the expiry of what lies before those that are older
-   * than {@code keep}. Throws {@link Storage.WriteFailedException}.
+   * Call once a second. Leaves a mark if one is due, and votes for the expiry of what lies before
+   * those that have been too old for a while. Throws {@link Storage.WriteFailedException}.
    *
+   * @param peers the readings of those that answer now
    * @param mayWrite is asked only when there is something to write
    */
-  public void tick(Instant now, Optional<Duration> keep, BooleanSupplier mayWrite) {
+  public void tick(ClockReading own, List<ClockReading> peers, BooleanSupplier mayWrite) {
+    if (own.equals(ClockReading.NONE) || peers.isEmpty()) {
+      looks = 0;
+      return;
+    }
+    // A mark that is dated too late only keeps chunks longer.
+    long peersMs = peers.stream().mapToLong(ClockReading::nowMs).min().orElseThrow();
+    markIfDue(Instant.ofEpochMilli(Math.max(own.nowMs(), peersMs)), own.keep(), mayWrite);
+
+    long peersCutoffMs = peers.stream().mapToLong(ClockReading::cutoffMs).max().orElseThrow();
+    long cutoffMs = Math.min(own.cutoffMs(), peersCutoffMs);
+    lowestCutoffMs = looks == 0 ? cutoffMs : Math.min(lowestCutoffMs, cutoffMs);
+    if (cutoffMs == ClockReading.NEVER) {
+      looks = 0;
+    } else if (++looks
+        >= Math.clamp(own.keep().orElseThrow().toSeconds() / 20, FEWEST_LOOKS, MOST_LOOKS)) {
+      looks = 0;
+      voteOnMarksUntil(lowestCutoffMs, mayWrite);
+    }
+  }
+
+  private void markIfDue(Instant now, Optional<Duration> keep, BooleanSupplier mayWrite) {
     if (Duration.between(markedAt, now).abs().compareTo(step(keep)) >= 0
         && !marked.equals(ledger.heads())
         && mayWrite.getAsBoolean()) {
@@ -60,7 +92,6 @@ public final class ChunkAges {
       markedAt = now;
       marked = Map.copyOf(ledger.heads());
     }
-    keep.ifPresent(time -> voteOnMarksUntil(now.minus(time), mayWrite));
   }
 
   /** Those that have not yet led to a vote. */
@@ -138,8 +169,8 @@ public final class ChunkAges {
     return new Marks(found);
   }
 
-  private void voteOnMarksUntil(Instant until, BooleanSupplier mayWrite) {
-    Map<Long, Map<Long, Long>> due = marksUntil(until.toEpochMilli()).heads();
+  private void voteOnMarksUntil(long untilMs, BooleanSupplier mayWrite) {
+    Map<Long, Map<Long, Long>> due = marksUntil(untilMs).heads();
     if (!due.isEmpty() && mayWrite.getAsBoolean()) {
       Map<Long, Long> old = new TreeMap<>();
       due.values().forEach(heads -> raise(old, heads));

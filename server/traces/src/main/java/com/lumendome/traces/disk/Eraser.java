@@ -69,7 +69,7 @@ record Eraser(Storage storage, WindowIndex index) {
   }
 
   /** One seek for each show. */
-  private List<Digest> shows() {
+  List<Digest> shows() {
     List<Digest> shows = new ArrayList<>();
     for (int found = -1; found < shows.size(); ) {
       found = shows.size();

@@ -17,10 +17,13 @@ import java.util.Arrays;
  * key                                              value
  * 'v'                                              format u32
  * 'g'                                              the group's name; empty until the store has joined
+ * 'o'                                              the origin that the group's disks share u64
+ * 'd'                                              this disk's id u64
  * 'p'                                              how many deletes are purged u32
  * 'h' stream u64                                   the stream's last number u64
  * 'm' wall clock ms u64                            each stream's last position at that time
  * 'l' stream u64 | number u64                      the 'e' key of that entry, or of its tombstone
+ * 'x' position                                     the position that the same chunk had before
  * 'e' 0 | show 32 | viewer                         position                  (a tombstone)
  * 'e' 1 | show 32 | viewer | tail | generation     position | chunk
  * 'w' show 32 | window u32 | hash u64 | viewer | tail    first ms u32 | last ms u32
@@ -29,8 +32,9 @@ import java.util.Arrays;
  * position: stream u64 | number u64        generation: u32, or nothing if it is 0
  * </pre>
  *
- * <p>Version 0.2.0 neither writes nor reads 'g' and 'p'. A disk turns to format 2, which earlier
- * versions refuse, as it first erases a whole show or an expired chunk.
+ * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'o',
+ * 'd' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first erases a whole
+ * show or an expired chunk.
  */
 public final class Layout {
   static final int FORMAT = 1;
@@ -38,6 +42,8 @@ public final class Layout {
   static final byte[] FORMAT_KEY = {'v'};
   static final byte[] GROUP_KEY = {'g'};
   static final byte[] PURGED_KEY = {'p'};
+  static final byte[] ORIGIN_KEY = {'o'};
+  static final byte[] DISK_KEY = {'d'};
   static final byte[] LOGS = {'l'};
   static final byte[] MARKS = {'m'};
   static final byte[] HEADS = {'h'};
@@ -139,6 +145,10 @@ public final class Layout {
 
   static byte[] log(long stream, long number) {
     return ByteBuffer.allocate(17).put(log(stream)).putLong(number).array();
+  }
+
+  static byte[] earlier(Position position) {
+    return join(new byte[] {'x'}, position.toBytes());
   }
 
   static byte[] index(Digest show) {

@@ -3,6 +3,7 @@ package com.lumendome.traces.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
@@ -37,11 +38,13 @@ public final class Ledger {
   private final WindowIndex index;
   private final SortedMap<Long, Long> heads = new TreeMap<>();
   private final Eraser eraser;
+  private final ChunkPositions positions;
   private Deletes deletes = new Deletes();
   private boolean missedShowDeletes;
   private long lastOwnTombstone;
   private int purgedDeletes;
   private @Nullable String group;
+  private long origin;
   private boolean joined;
   private boolean unsynced;
 
@@ -56,6 +59,7 @@ public final class Ledger {
     this.ownStream = ownStream;
     this.index = new WindowIndex(storage, mapViewerPrefix, show -> deletes.generation(show));
     this.eraser = new Eraser(storage, index);
+    this.positions = new ChunkPositions(storage);
     if (format() != Layout.FORMAT && format() != Layout.FORMAT_WITH_GENERATIONS) {
       throw new BadInputException(
           "these traces are in disk format %d, and this version reads only formats 1 and 2"
@@ -88,6 +92,7 @@ public final class Ledger {
     lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
     byte[] purged = storage.get(Layout.PURGED_KEY);
     purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
+    origin = readLong(Layout.ORIGIN_KEY);
     byte[] name = storage.get(Layout.GROUP_KEY);
     group = name == null || name.length == 0 ? null : new String(name, UTF_8);
     joined = name == null ? !heads.isEmpty() : name.length > 0;
@@ -95,13 +100,14 @@ public final class Ledger {
   }
 
   /**
-   * Adds the entry to this store's own stream, unless it is here already, and says where it is.
-   * Throws {@link BadInputException} for a malformed chunk.
+   * Adds the entry to this store's own stream, unless it is here already, and says where it is. A
+   * chunk that is about to expire is added anew. Throws {@link BadInputException} for a malformed
+   * chunk.
    */
   public Position add(Entry entry) {
     Keyed keyed = Keyed.of(entry);
     byte[] held = storage.get(keyed.key());
-    if (held != null) {
+    if (held != null && !isDoomed(entry, Position.read(held))) {
       return Position.read(held);
     }
     Position position = new Position(ownStream, head(ownStream) + 1);
@@ -127,11 +133,14 @@ public final class Ledger {
       // The chunk is proof of a delete that has not arrived yet.
       add(new ShowDelete(chunk.show(), chunk.generation()).tombstone());
     }
-    Tombstone expiry =
-        entry instanceof Chunk
-            ? deletes.expiries().eraserOf(position.stream(), position.number())
-            : null;
+    Tombstone expiry = entry instanceof Chunk ? expiryOf(position) : null;
     write(position, Keyed.of(expiry == null ? entry : expiry));
+  }
+
+  /** Whether the entry is a chunk that has expired at this position, or may be about to. */
+  public boolean isDoomed(Entry entry, Position position) {
+    return entry instanceof Chunk
+        && deletes.expiries().isDoomed(position.stream(), position.number());
   }
 
   /** Makes every write so far safe, and says whether there were any. */
@@ -185,8 +194,17 @@ public final class Ledger {
    */
   public long chunksUnder(Tombstone tombstone) {
     return ShowDelete.in(tombstone)
-        .map(delete -> eraser.countOfShow(delete.show()))
+        .map(
+            delete ->
+                delete.generation() > deletes.generation(delete.show())
+                    ? eraser.countOfShow(delete.show())
+                    : 0)
         .orElseGet(() -> eraser.countOfViewer(tombstone));
+  }
+
+  /** Those of which it holds chunks. */
+  public List<Digest> shows() {
+    return eraser.shows();
   }
 
   /** A part of the list of tombstones, which has the same order on every store. */
@@ -234,6 +252,25 @@ public final class Ledger {
     joined = true;
   }
 
+  /** The same on all disks that have descended from one start of a group; 0 until it has one. */
+  public long origin() {
+    return origin;
+  }
+
+  public void recordOrigin(long shared) {
+    writeLong(Layout.ORIGIN_KEY, shared);
+    origin = shared;
+  }
+
+  /** 0 until it has one. */
+  public long diskId() {
+    return readLong(Layout.DISK_KEY);
+  }
+
+  public void recordDiskId(long id) {
+    writeLong(Layout.DISK_KEY, id);
+  }
+
   /** Deletes whose chunks may still have bytes on this disk. */
   public int unpurgedDeletes() {
     return missedShowDeletes ? deletes.count() : deletes.count() - purgedDeletes;
@@ -262,8 +299,8 @@ public final class Ledger {
 
   /**
    * Makes the streams' rows of deleted chunks name the tombstone instead. A chunk does not know all
-   * its rows, since each store that took it has put it in a stream. Expired chunks are erased on
-   * the way.
+   * its rows, since each store that took it has put it in a stream. Chunks that have expired in all
+   * their streams are erased on the way.
    *
    * @return the row to go on from, or null at the end
    */
@@ -277,9 +314,11 @@ public final class Ledger {
         (row, key) -> {
           if (Layout.startsWith(key, Layout.CHUNKS)) {
             Position at = Position.read(Arrays.copyOfRange(row, Layout.LOGS.length, row.length));
-            Tombstone expiry = deletes.expiries().eraserOf(at.stream(), at.number());
+            Tombstone expiry = expiryOf(at);
             if (expiry != null) {
-              eraser.eraseChunk(key, changes);
+              if (positions.of(key).stream().allMatch(each -> expiryOf(each) != null)) {
+                eraser.eraseChunk(key, changes);
+              }
               work[0] += ROWS_AN_EXPIRY;
             }
             Tombstone tombstone = expiry == null ? eraserOf(key) : expiry;
@@ -312,6 +351,19 @@ public final class Ledger {
     return index;
   }
 
+  private @Nullable Tombstone expiryOf(Position position) {
+    return deletes.expiries().eraserOf(position.stream(), position.number());
+  }
+
+  private long readLong(byte[] key) {
+    byte[] value = storage.get(key);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  private void writeLong(byte[] key, long value) {
+    apply(List.of(new Change(key, ByteBuffer.allocate(8).putLong(value).array())));
+  }
+
   private int format() {
     byte[] format = storage.get(Layout.FORMAT_KEY);
     return format == null ? Layout.FORMAT : ByteBuffer.wrap(format).getInt();
@@ -333,6 +385,7 @@ public final class Ledger {
       changes.add(new Change(keyed.key(), Layout.value(position, entry)));
       erase(tombstone, changes);
     } else if (decoded != null && deletes.eraserOf(entry) == null) {
+      positions.add(keyed.key(), position, changes);
       changes.add(new Change(keyed.key(), Layout.value(position, entry)));
       index.add(keyed.key(), (Chunk) entry, decoded, changes);
     }

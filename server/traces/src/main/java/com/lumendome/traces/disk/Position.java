@@ -9,6 +9,10 @@ import java.nio.ByteBuffer;
 public record Position(long stream, long number) {
   static final int BYTES = 16;
 
+  byte[] toBytes() {
+    return ByteBuffer.allocate(BYTES).putLong(stream).putLong(number).array();
+  }
+
   static Position read(byte[] value) {
     ByteBuffer in = ByteBuffer.wrap(value);
     return new Position(in.getLong(), in.getLong());

@@ -5,14 +5,18 @@ import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.disk.Storage.WriteFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -39,11 +43,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Storage in a RocksDB folder. Writes collect in the write-ahead log's buffer, and one sync makes
- * them all safe. On a full disk it carries on read-only until there is room again.
+ * them all safe. On a full disk it carries on read-only until there is room again. Any other
+ * failure of a write, and any loss of what was synced, ends it for good: the store must start
+ * again, and catch up as from an old disk.
  */
 public final class RocksStorage implements Storage, AutoCloseable {
   /** Left free for the engine's own flushes and compactions. */
   public static final long RESERVE_BYTES = 512L << 20;
+
+  private static final Pattern LOCKED = Pattern.compile("lock hold by|While lock file");
 
   /** Enough for a tombstone, and the rows that it removes. */
   private static final long LEAST_ERASE_BYTES = 1 << 20;
@@ -66,6 +74,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private static final int JOBS = 4;
 
   private static final int JOBS_NEAR_RESERVE = 2;
+
+  /** A disk can be full of files and not of bytes, so free space need not show that it has room. */
+  private static final long REOPEN_NS = 5_000_000_000L;
 
   private static final Logger LOG = LoggerFactory.getLogger(RocksStorage.class);
 
@@ -91,6 +102,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private boolean writable;
   private int jobs;
   private long tooFewBytesToOpen;
+  private long failedToOpenNs;
+  private long syncedSequence;
+  private @Nullable UncheckedIOException fatal;
+  private @Nullable String logDamage;
   private boolean hadRoom = true;
 
   /** Opens the folder, and makes it if it is missing. */
@@ -103,8 +118,33 @@ public final class RocksStorage implements Storage, AutoCloseable {
       this.ballast = new Ballast(this.folder);
       this.db = open(usualOpenBytes());
     } catch (IOException | RocksDBException e) {
-      throw new BadInputException(folder + ": cannot open the trace store: " + e.getMessage(), e);
+      String message = folder + ": cannot open the trace store: " + e.getMessage();
+      throw needsOperator(e)
+          ? new BadInputException(message, e)
+          : new UncheckedIOException(message, new IOException(e));
     }
+  }
+
+  /** Other errors of a disk may pass, so the store is to be started again. */
+  private static boolean needsOperator(Exception e) {
+    return e instanceof AccessDeniedException
+        || e instanceof FileAlreadyExistsException
+        || (e instanceof RocksDBException engine
+            && (!has(engine, Status.Code.IOError)
+                || LOCKED.matcher(String.valueOf(e.getMessage())).find()));
+  }
+
+  private static boolean has(RocksDBException e, Status.Code code) {
+    return e.getStatus() != null && e.getStatus().getCode() == code;
+  }
+
+  private static boolean isNoSpace(RocksDBException e) {
+    return e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+  }
+
+  /** What the engine said of its log, if it had to drop the records from a damaged one on. */
+  public Optional<String> logDamage() {
+    return Optional.ofNullable(logDamage);
   }
 
   /** The launcher has the library beside the jar, so that the temporary folder is not needed. */
@@ -147,9 +187,6 @@ public final class RocksStorage implements Storage, AutoCloseable {
     return options
         .setCreateIfMissing(true)
         .setManualWalFlush(true)
-        // Replay stops at the first damaged record. What is left is an old disk, with no gaps,
-        // and catch-up restores the rest.
-        .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setBytesPerSync(1 << 20)
         .setWriteBufferSize(TABLE_BYTES)
@@ -168,7 +205,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {
-      return db.get(key);
+      return engine().get(key);
     } catch (RocksDBException e) {
       throw unreadable(e);
     }
@@ -176,7 +213,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   @Override
   public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    try (RocksIterator rows = db.newIterator()) {
+    try (RocksIterator rows = engine().newIterator()) {
       for (rows.seek(from); rows.isValid(); rows.next()) {
         byte[] key = rows.key();
         if (!Layout.startsWith(key, prefix) || !visitor.test(key, rows.value())) {
@@ -204,7 +241,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
           batch.put(change.key(), value);
         }
       }
-      db.write(unsynced, batch);
+      engine().write(unsynced, batch);
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -213,7 +250,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public void sync() {
     try {
+      long sequence = engine().getLatestSequenceNumber();
       db.flushWal(true);
+      syncedSequence = sequence;
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -222,6 +261,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   /** Throws if the folder has lost its files, since what was just synced is then on no disk. */
   @Override
   public boolean hasRoom() {
+    engine();
     try {
       if (writable && !files.intact()) {
         throw new IOException(
@@ -246,6 +286,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   @Override
   public boolean makeRoomToErase() {
+    engine();
     try {
       if (!hasSpace(purgeBytes())) {
         ballast.release();
@@ -265,7 +306,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   @Override
   public CompletableFuture<?> rewrite() {
-    RocksDB open = db;
+    RocksDB open = engine();
     rewriting =
         rewriting.handleAsync(
             (_, _) -> rewrite(open),
@@ -339,7 +380,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private void reopenIfReadOnly(long leastFreeBytes) throws IOException {
-    if (!writable && hasSpace(Math.max(leastFreeBytes, tooFewBytesToOpen + 1))) {
+    boolean mayHaveRoom =
+        System.nanoTime() - failedToOpenNs >= REOPEN_NS || hasSpace(tooFewBytesToOpen + 1);
+    if (!writable && mayHaveRoom && hasSpace(leastFreeBytes)) {
       reopen(leastFreeBytes);
     }
   }
@@ -350,6 +393,30 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   /** Whichever way it opens, everything that can then be read is synced. */
   private RocksDB open(long leastFreeBytes) throws IOException, RocksDBException {
+    RocksDB opened;
+    try {
+      opened = open(leastFreeBytes, WALRecoveryMode.TolerateCorruptedTailRecords);
+    } catch (RocksDBException e) {
+      if (!has(e, Status.Code.Corruption)) {
+        throw e;
+      }
+      // Replay stops at the first damaged record. What is left is an old disk, with no gaps,
+      // and catch-up restores the rest.
+      opened = open(leastFreeBytes, WALRecoveryMode.PointInTimeRecovery);
+      logDamage = e.getMessage();
+    }
+    if (opened.getLatestSequenceNumber() < syncedSequence) {
+      opened.close();
+      throw new IOException(
+          "it has lost what it had synced. Start it again, and it copies that from its peers");
+    }
+    syncedSequence = opened.getLatestSequenceNumber();
+    return opened;
+  }
+
+  private RocksDB open(long leastFreeBytes, WALRecoveryMode recovery)
+      throws IOException, RocksDBException {
+    options.setWalRecoveryMode(recovery);
     files.syncLogs();
     writable = false;
     long freeBytes = disk.getUsableSpace();
@@ -363,7 +430,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
         return opened;
       } catch (RocksDBException e) {
         // Opening turns the log into a table, and that can fill the disk by itself.
-        if (e.getStatus() == null || e.getStatus().getSubCode() != Status.SubCode.NoSpace) {
+        if (!isNoSpace(e)) {
           throw e;
         }
         if (!Files.exists(folder.resolve("CURRENT"))) {
@@ -372,6 +439,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
               folder + ": the disk is too full to begin a trace store", new IOException(e));
         }
         tooFewBytesToOpen = freeBytes;
+        failedToOpenNs = System.nanoTime();
       }
     }
     return RocksDB.openReadOnly(options, folder.toString());
@@ -382,14 +450,31 @@ public final class RocksStorage implements Storage, AutoCloseable {
     try {
       db = open(leastFreeBytes);
     } catch (IOException | RocksDBException e) {
-      throw unreadable(e);
+      throw end(unreadable(e));
+    } catch (UncheckedIOException e) {
+      throw end(e);
     }
+  }
+
+  /** A caller may swallow the failure that ended it, so every later call fails too. */
+  private RocksDB engine() {
+    if (fatal != null) {
+      throw fatal;
+    }
+    return db;
+  }
+
+  private UncheckedIOException end(UncheckedIOException cause) {
+    fatal = cause;
+    return cause;
   }
 
   private WriteFailedException failed(RocksDBException e) {
     LOG.warn("{}: a write failed: {}", folder, e.getMessage());
-    if (writable && !files.intact()) {
-      throw unreadable(e);
+    if (writable && (!isNoSpace(e) || !files.intact())) {
+      throw end(
+          new UncheckedIOException(
+              folder + ": cannot write the trace store: " + e.getMessage(), new IOException(e)));
     }
     reopen(usualOpenBytes());
     return new WriteFailedException(folder + ": " + e.getMessage(), e);

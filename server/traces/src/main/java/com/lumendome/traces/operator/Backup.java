@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.Json;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole backup in a folder:
@@ -55,8 +57,15 @@ public final class Backup {
    * What a backup holds.
    *
    * @param began it has every chunk that was saved, and every delete that succeeded, before this
+   * @param intents the stores' {@link DeleteIntent}s; null up to version 0.4.0
    */
-  public record Summary(int format, Instant began, long chunks, int deletes, int parts) {}
+  public record Summary(
+      int format,
+      Instant began,
+      long chunks,
+      int deletes,
+      int parts,
+      @Nullable List<String> intents) {}
 
   private final Path folder;
   private final Map<String, Digest> sums = new HashMap<>();
@@ -110,7 +119,7 @@ public final class Backup {
     MergedRead read = client.readAll();
     Set<Entry> news = DeleteLog.portable(read.deletes());
     news.removeAll(logged);
-    client.log().add(news);
+    client.log().addOrWarn(news);
     return write(read, logged, now, folder, progress);
   }
 
@@ -143,7 +152,13 @@ public final class Backup {
         progress.accept(chunks);
       }
     }
-    Summary summary = new Summary(FORMAT, began, chunks, deletes.size(), parts);
+    List<String> intents =
+        read.deletes().all().stream()
+            .filter(note -> DeleteIntent.in(note).isPresent())
+            .map(Entry::viewer)
+            .sorted()
+            .toList();
+    Summary summary = new Summary(FORMAT, began, chunks, deletes.size(), parts, intents);
     sums.append(save(folder, SUMMARY, Json.write(summary)));
     save(folder, SUMS, sums.toString().getBytes(UTF_8));
     AtomicFiles.sync(AtomicFiles.folderOf(folder));
@@ -152,6 +167,11 @@ public final class Backup {
 
   public Summary summary() {
     return summary;
+  }
+
+  /** Whether the stores had this when they were backed up. */
+  boolean knows(DeleteIntent intent) {
+    return summary.intents != null && summary.intents.contains(intent.tombstone().viewer());
   }
 
   Set<Entry> deletes() throws IOException {

@@ -71,23 +71,25 @@ record DeleteLog(Path folder) {
             .reduce(storesGeneration, Math::max);
     int step = highest == 0 ? new SecureRandom().nextInt(1, MAX_FIRST_GENERATION) : 1;
     ShowDelete delete = new ShowDelete(show, highest + step);
-    add(List.of(delete.tombstone()));
+    addOrWarn(List.of(delete.tombstone()));
     return delete;
   }
 
-  /** A folder that cannot be written stops no delete. */
-  void add(Collection<? extends Entry> tombstones) {
+  /** For deletes that are safe elsewhere, as in a backup. */
+  void addOrWarn(Collection<? extends Entry> tombstones) {
+    try {
+      add(tombstones);
+    } catch (IOException e) {
+      LOG.warn("deletes cannot be noted in {}: {}", folder, Causes.describe(e));
+    }
+  }
+
+  void add(Collection<? extends Entry> tombstones) throws IOException {
     if (tombstones.isEmpty()) {
       return;
     }
     byte[] bytes = Entry.encodeAll(tombstones);
-    try {
-      AtomicFiles.writePrivate(folder.resolve(Digest.of(bytes).toString()), bytes);
-    } catch (IOException e) {
-      LOG.warn(
-          "a restore onto empty stores will not know of this delete, so make a new backup: {}",
-          Causes.describe(e));
-    }
+    AtomicFiles.writePrivate(folder.resolve(Digest.of(bytes).toString()), bytes);
   }
 
   private Set<Entry> readOrWarn() {

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.traces.wire.Entry.Chunk;
 import java.io.BufferedOutputStream;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * What an export wrote: {@code SHOW/VIEWER-VIEWING.csv} for each viewing, and {@code chunks.csv}.
@@ -41,6 +44,8 @@ public record Export(long viewings, long chunks, List<String> gaps) {
 
   /** About one page of a store, so that the next is fetched while all cores write this one. */
   static final int BATCH_CHUNKS = 1_024;
+
+  private static final int SYNCS_AT_ONCE = 64;
 
   private static final byte[] TRACE_HEADER = "t_ms,yaw_deg,pitch_deg\n".getBytes(US_ASCII);
 
@@ -72,6 +77,8 @@ public record Export(long viewings, long chunks, List<String> gaps) {
     Files.createFile(folder.resolve(LISTING), PRIVATE_FILE);
     Files.createFile(folder.resolve(INCOMPLETE), PRIVATE_FILE);
     Files.writeString(folder.resolve(INCOMPLETE), "the export did not finish\n");
+    AtomicFiles.sync(folder.resolve(INCOMPLETE));
+    AtomicFiles.sync(folder);
     long viewings = 0;
     long chunks = 0;
     try (Writer listing = Files.newBufferedWriter(folder.resolve(LISTING))) {
@@ -88,12 +95,31 @@ public record Export(long viewings, long chunks, List<String> gaps) {
         }
       }
     }
+    syncAll(folder);
     if (read.gaps().isEmpty()) {
       Files.delete(folder.resolve(INCOMPLETE));
     } else {
       Files.write(folder.resolve(INCOMPLETE), read.gaps());
     }
+    AtomicFiles.sync(folder);
+    AtomicFiles.sync(AtomicFiles.folderOf(folder));
     return new Export(viewings, chunks, read.gaps());
+  }
+
+  /** Many at once, since a file system commits those together. */
+  private static void syncAll(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      paths.gather(Gatherers.mapConcurrent(SYNCS_AT_ONCE, Export::sync)).forEach(_ -> {});
+    }
+  }
+
+  private static Path sync(Path path) {
+    try {
+      AtomicFiles.sync(path);
+      return path;
+    } catch (IOException e) {
+      throw new UncheckedIOException(path + ": " + e.getMessage(), e);
+    }
   }
 
   private static List<Chunk> nextBatch(MergedRead read) {

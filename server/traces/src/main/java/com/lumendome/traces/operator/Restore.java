@@ -1,19 +1,26 @@
 package com.lumendome.traces.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -24,8 +31,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Adds a backup to what running stores hold. It takes nothing from them but the traces of deleted
- * viewers, and is safe to repeat. Deletes go first, so one that is cut short has undone none.
+ * Adds a backup to what running stores hold. It takes nothing from them but the traces of viewers
+ * whom this machine knows as deleted, and is safe to repeat. Deletes go first, so one that is cut
+ * short has undone none.
  */
 public final class Restore {
   /** A store takes a batch in one go, and its live uploads wait for some 20 ms meanwhile. */
@@ -49,31 +57,56 @@ public final class Restore {
    * @param deleted those of deleted viewers and shows
    * @param expired all others, if the backup is older than traces are kept
    * @param deletedShows those that are left out whole
+   * @param erased chunks of deleted viewers that the stores held before
+   * @param doubts what only the operator can decide; none if the restore is whole
    */
-  public record Outcome(long saved, long deleted, long expired, Set<Digest> deletedShows) {}
+  public record Outcome(
+      long saved,
+      long deleted,
+      long expired,
+      Set<Digest> deletedShows,
+      long erased,
+      List<String> doubts) {}
 
   /**
    * What the stores and the log said at one moment.
    *
    * @param deletedShows those with a delete that the backup does not know, which so came after it
+   * @param doubtfulShows those of them whose deletes may have come before it, in other stores
    */
-  private record Known(Deletes stores, Set<Digest> deletedShows) {}
+  private record Known(Deletes stores, Set<Digest> deletedShows, Set<Digest> doubtfulShows) {}
 
   private final TraceClient client;
   private final StoreGroups groups;
+  private final Backup backup;
+  private final Set<Digest> despiteDelete;
   private final Set<Entry> backedUp;
+  private final List<String> doubts = new ArrayList<>();
   private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
   private volatile Known known;
 
-  private Restore(ClusterFile cluster, TraceClient client, Backup backup) throws IOException {
+  private Restore(ClusterFile cluster, TraceClient client, Backup backup, Set<Digest> despiteDelete)
+      throws IOException {
+    this.backup = backup;
+    this.despiteDelete = despiteDelete;
     this.client = client;
     groups = new StoreGroups(cluster.traceIds());
     backedUp = backup.deletes();
     known = learn();
   }
 
-  /** {@code progress} is told how many of the backup's chunks are done. */
-  public static Outcome run(ClusterFile cluster, Backup backup, Instant now, LongConsumer progress)
+  /**
+   * Restores the backup.
+   *
+   * @param despiteDelete shows to restore although the backup does not know all their deletes
+   * @param progress is told how many of the backup's chunks are done
+   */
+  public static Outcome run(
+      ClusterFile cluster,
+      Backup backup,
+      Set<Digest> despiteDelete,
+      Instant now,
+      LongConsumer progress)
       throws IOException {
     boolean tooOld =
         cluster
@@ -82,10 +115,10 @@ public final class Restore {
             .filter(keep -> backup.summary().began().plus(keep).isBefore(now))
             .isPresent();
     try (TraceClient client = new TraceClient(cluster)) {
-      Restore restore = new Restore(cluster, client, backup);
-      restore.sendDeletes();
+      Restore restore = new Restore(cluster, client, backup, despiteDelete);
+      long erased = restore.sendDeletes();
       if (tooOld) {
-        return new Outcome(0, 0, backup.summary().chunks(), Set.of());
+        return new Outcome(0, 0, backup.summary().chunks(), Set.of(), erased, restore.doubts);
       }
       long done = 0;
       long saved = 0;
@@ -100,7 +133,14 @@ public final class Restore {
         }
       }
       shows.retainAll(restore.known.deletedShows);
-      return new Outcome(saved, done - saved, 0, shows);
+      for (Digest show : restore.known.doubtfulShows) {
+        if (shows.remove(show)) {
+          restore.doubts.add(
+              "show %s was left out. Its traces were deleted here before the backup was made elsewhere. To restore it, add --despite-delete %s"
+                  .formatted(show, show));
+        }
+      }
+      return new Outcome(saved, done - saved, 0, shows, erased, restore.doubts);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the restore is only partly done; run it again (" + e.getMessage() + ")", e);
@@ -114,26 +154,84 @@ public final class Restore {
       throw new IOException(
           "a restore needs the stores' deletes, but " + String.join("; ", read.gaps()));
     }
-    Set<Digest> deletedShows =
+    List<ShowDelete> unknown =
         Stream.concat(DeleteLog.portable(stores).stream(), client.log().finished().stream())
-            .filter(delete -> !backedUp.contains(delete))
             .flatMap(delete -> ShowDelete.recordedIn(delete).stream())
-            .map(ShowDelete::show)
-            .collect(Collectors.toSet());
-    return new Known(stores, deletedShows);
+            .filter(delete -> !despiteDelete.contains(delete.show()))
+            .filter(
+                delete ->
+                    !backedUp.contains(delete.record()) || isOfOtherStores(stores.intents(delete)))
+            .toList();
+    Set<Digest> deletedShows = unknown.stream().map(ShowDelete::show).collect(Collectors.toSet());
+    Set<Digest> doubtfulShows = new HashSet<>(deletedShows);
+    unknown.stream()
+        .filter(delete -> !cameBeforeElsewhere(stores.intents(delete)))
+        .forEach(delete -> doubtfulShows.remove(delete.show()));
+    return new Known(stores, deletedShows, doubtfulShows);
   }
 
-  /** From then on the stores themselves refuse a deleted viewer's chunks. */
-  private void sendDeletes() throws IOException {
+  /** Rebuilt stores can use a generation again, but its intent then has another time. */
+  private boolean isOfOtherStores(List<DeleteIntent> intents) {
+    return !intents.isEmpty() && intents.stream().noneMatch(backup::knows);
+  }
+
+  /** Clocks only decide whether the operator is asked. They never bring a chunk back. */
+  private boolean cameBeforeElsewhere(List<DeleteIntent> intents) {
+    return isOfOtherStores(intents)
+        && intents.stream().allMatch(intent -> intent.at().isBefore(backup.summary().began()));
+  }
+
+  /** From then on the stores themselves refuse a deleted viewer's chunks. Returns how many went. */
+  private long sendDeletes() throws IOException {
     Set<Entry> logged = client.log().finished();
-    client.log().add(backedUp.stream().filter(delete -> !logged.contains(delete)).toList());
+
     Set<Entry> missing = new HashSet<>(backedUp);
     missing.addAll(logged);
     missing.removeAll(DeleteLog.portable(known.stores));
+    Set<Entry> news = new HashSet<>(backedUp);
+    news.removeAll(logged);
+    Set<Digest> asked = new HashSet<>();
+    long erased = 0;
+    for (Entry delete : List.copyOf(missing)) {
+      Optional<ShowDelete> ofShow = ShowDelete.recordedIn(delete);
+      if (ofShow.isPresent()) {
+        Digest show = ofShow.get().show();
+        if (news.contains(delete) && asked.add(show) && client.countShow(show) > 0) {
+          doubts.add(
+              "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup, delete the show's traces, and restore this one with --despite-delete"
+                  .formatted(show));
+        }
+      } else {
+        long chunks = chunksUnder(delete);
+        if (chunks > 0 && news.remove(delete)) {
+          // In another cluster the name may have been somebody else's.
+          missing.remove(delete);
+          doubts.add(
+              "the backup knows '%s' as deleted, and the stores hold %d chunks under that name, which were kept. If it is the same viewer, run 'lumen traces delete'"
+                  .formatted(delete.viewer(), chunks));
+        } else {
+          erased += chunks;
+        }
+      }
+    }
+    client.log().addOrWarn(news);
     for (List<Entry> batch :
         missing.stream().gather(Gatherers.windowFixed(BATCH_DELETES)).toList()) {
       groups.members().forEach(stores -> send(stores, () -> batch));
     }
+    return erased;
+  }
+
+  /** Earlier versions also deleted longer spellings of a name, which no ticket can hold. */
+  private long chunksUnder(Entry delete) throws IOException {
+    return delete.viewer().getBytes(UTF_8).length > Ticket.MAX_VIEWER_BYTES
+        ? 0
+        : client.count(
+            new DeleteRequest(
+                delete.viewer(),
+                delete.show().equals(Entry.Tombstone.EVERY_SHOW)
+                    ? null
+                    : delete.show().toString()));
   }
 
   private long sendChunks(List<Entry.Chunk> chunks) {

@@ -9,6 +9,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.server.DeleteAnswer;
@@ -16,10 +17,12 @@ import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.ForgetRequest;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -42,11 +45,13 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /** From a store of version 0.2.0. */
   private static final String ANSWER_WITHOUT_COUNT = "deleted";
 
+  private final ClusterFile cluster;
   private final List<List<String>> groups;
   private final OperatorClient client;
   private final DeleteLog log;
 
   public TraceClient(ClusterFile cluster) {
+    this.cluster = cluster;
     this.groups = cluster.traceIds();
     this.log = new DeleteLog(new Keys(cluster.settings().keys()).deleteLogFolder());
     this.client = new OperatorClient(cluster, TIMEOUT);
@@ -82,7 +87,8 @@ public final class TraceClient implements StorePages, AutoCloseable {
     // Groups copy each other's deletes, so a later one may have nothing left by its turn.
     Queue<Long> before = new ArrayDeque<>();
     for (List<String> group : groups) {
-      before.add(count(group, request));
+      // A store that does not answer is for the delete itself to report.
+      before.add(count(group, request, new ArrayList<>()));
     }
     for (List<String> group : groups) {
       // A group that is joining has been noted by two stores, so by one of any two.
@@ -99,7 +105,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       chunks += most;
     }
     checkDone(gaps, known);
-    log.add(request.tombstones());
+    note(request.tombstone());
     return counted ? OptionalLong.of(chunks) : OptionalLong.empty();
   }
 
@@ -108,7 +114,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
    *
    * @return how many went, of which each group counts up to {@link Ledger#MOST_COUNTED_IN_SHOW}
    */
-  public long deleteShow(String id) throws IOException {
+  public long deleteShow(String id, Instant now) throws IOException {
     String path = TraceServer.SHOWS_PATH + id;
     int generation = 0;
     long chunks = 0;
@@ -122,6 +128,13 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
     ShowDelete delete = log.begin(Digest.parse(id), generation);
     List<String> gaps = new ArrayList<>();
+    byte[] intent = new DeleteIntent(delete, now).tombstone().encode();
+    for (List<String> group : groups) {
+      callTwo(group, "POST", TraceServer.RESTORE_PATH, intent, gaps);
+    }
+    if (!gaps.isEmpty()) {
+      throw new IOException("nothing was deleted; run it again (" + String.join("; ", gaps) + ")");
+    }
     Set<String> known = new TreeSet<>();
     for (List<String> group : groups) {
       for (byte[] body :
@@ -130,8 +143,65 @@ public final class TraceClient implements StorePages, AutoCloseable {
       }
     }
     checkDone(gaps, known);
-    log.add(List.of(delete.record()));
+    note(delete.record());
     return chunks;
+  }
+
+  /** How many chunks the stores hold of a viewer. */
+  public long count(DeleteRequest request) throws IOException {
+    List<String> gaps = new ArrayList<>();
+    long chunks = 0;
+    for (List<String> group : groups) {
+      chunks += count(group, request, gaps);
+    }
+    checkAnswered(gaps);
+    return chunks;
+  }
+
+  /** As {@link #deleteShow} counts. */
+  long countShow(Digest show) throws IOException {
+    long chunks = 0;
+    for (List<String> group : groups) {
+      chunks +=
+          describe(group, TraceServer.SHOWS_PATH + show).stream()
+              .mapToLong(ShowTraces::chunks)
+              .max()
+              .orElse(0);
+    }
+    return chunks;
+  }
+
+  /** The ids of the shows of which stores hold chunks. Stores up to version 0.4.0 cannot say. */
+  public Set<String> shows() throws IOException {
+    Set<String> shows = new TreeSet<>();
+    for (List<String> group : groups) {
+      GroupAnswers answers =
+          GroupAnswers.ask(
+              group,
+              store -> client.call(store, "GET", TraceServer.SHOW_LIST_PATH, new byte[0]),
+              Duration.ZERO);
+      checkAnswered(answers.refusal(404).isPresent() ? List.of() : answers.gaps());
+      answers.bodies().forEach(body -> shows.addAll(List.of(Json.read(body, String[].class))));
+    }
+    return shows;
+  }
+
+  private static void checkAnswered(List<String> gaps) throws IOException {
+    if (!gaps.isEmpty()) {
+      throw new IOException(
+          "two stores of each group must answer (" + String.join("; ", gaps) + ")");
+    }
+  }
+
+  private void note(Entry delete) throws IOException {
+    try {
+      log.add(List.of(delete));
+    } catch (IOException e) {
+      throw new IOException(
+          "the stores have carried out the delete, but a restore could undo it, since it cannot be noted in %s. Mend that, and run it again"
+              .formatted(log.folder()),
+          e);
+    }
   }
 
   /** Asks all three, since a store of an earlier version would keep the chunks. */
@@ -167,9 +237,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
   }
 
-  /** A store that does not answer is for the delete itself to report. */
-  private long count(List<String> group, DeleteRequest request) throws IOException {
-    return postToTwo(group, TraceServer.COUNT_PATH, request, new ArrayList<>()).stream()
+  private long count(List<String> group, DeleteRequest request, List<String> gaps)
+      throws IOException {
+    return postToTwo(group, TraceServer.COUNT_PATH, request, gaps).stream()
         .mapToLong(body -> Json.read(body, Long.class))
         .max()
         .orElse(0);
@@ -181,9 +251,19 @@ public final class TraceClient implements StorePages, AutoCloseable {
     if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
       throw new BadInputException("take " + name + " out of the cluster file first");
     }
+    boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
+    byte[] request = Json.write(new ForgetRequest(name));
     List<String> gaps = new ArrayList<>();
     for (List<String> group : groups) {
-      postToTwo(group, TraceServer.FORGET_PATH, new ForgetRequest(name), gaps);
+      GroupAnswers answers =
+          GroupAnswers.ask(
+              group,
+              store -> client.call(store, "POST", TraceServer.FORGET_PATH, request),
+              Duration.ZERO);
+      // Stores that never met the group have nothing to forget.
+      if (!wasNoted || answers.refusal(404).isEmpty()) {
+        gaps.addAll(answers.gaps());
+      }
     }
     if (!gaps.isEmpty()) {
       throw new IOException("not every group has forgotten it (" + String.join("; ", gaps) + ")");

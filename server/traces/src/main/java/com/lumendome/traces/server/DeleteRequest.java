@@ -1,5 +1,6 @@
 package com.lumendome.traces.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.text.Normalizer.normalize;
 
 import com.lumendome.media.BadInputException;
@@ -35,11 +36,17 @@ public record DeleteRequest(String viewer, @Nullable String show) {
     return id;
   }
 
-  /** One keyboard writes an accented letter as one character, and another as two. */
-  public List<Tombstone> tombstones() {
-    return Stream.of(viewer, normalize(viewer, Form.NFC), normalize(viewer, Form.NFD))
+  public Tombstone tombstone() {
+    return new Tombstone(id(show), viewer);
+  }
+
+  /** Other viewers, whose names Unicode only composes in another way. */
+  public List<DeleteRequest> lookalikes() {
+    return Stream.of(normalize(viewer, Form.NFC), normalize(viewer, Form.NFD))
         .distinct()
-        .map(name -> new Tombstone(id(show), name))
+        .filter(
+            name -> !name.equals(viewer) && name.getBytes(UTF_8).length <= Ticket.MAX_VIEWER_BYTES)
+        .map(name -> new DeleteRequest(name, show))
         .toList();
   }
 

@@ -12,7 +12,9 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
@@ -20,6 +22,7 @@ import com.lumendome.traces.disk.RocksStorage;
 import com.lumendome.traces.disk.SharedMemoryWitness;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.store.TraceStore.Health;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
@@ -40,6 +43,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** Runs a {@link TraceStore} on a node. The loop's thread owns the store and its disk. */
@@ -47,14 +51,15 @@ public final class TraceServer implements PeerMachine {
   public static final String READ_PATH = "/v1/traces";
   public static final String DELETE_PATH = "/v1/traces/delete";
   public static final String COUNT_PATH = "/v1/traces/count";
+  public static final String SHOW_LIST_PATH = "/v1/traces/shows";
   public static final String SHOWS_PATH = "/v1/traces/shows/";
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   public static final String RESTORE_PATH = "/v1/traces/restore";
 
   /**
-   * A tombstone's name may be the decomposed form of a viewer's, which is up to three times as
-   * long.
+   * In an earlier version's backup, a tombstone's name may be the decomposed form of a viewer's,
+   * which is up to three times as long.
    */
   private static final int MAX_NAME_BYTES = 3 * Ticket.MAX_VIEWER_BYTES;
 
@@ -77,16 +82,27 @@ public final class TraceServer implements PeerMachine {
   private volatile Health health;
   private volatile long healthUs = MachineLoop.nowUs();
 
-  private TraceServer(Node node) {
+  private TraceServer(Node node) throws IOException {
     this.node = node;
+    RocksStorage storage =
+        node.own(new RocksStorage(node.dataFolder(), RocksStorage.RESERVE_BYTES));
+    storage
+        .logDamage()
+        .ifPresent(
+            damage ->
+                node.warn(
+                    "its log was damaged (%s), so it copies all later entries from its peers. Check its disk"
+                        .formatted(damage)));
     this.store =
         new TraceStore(
             new TraceStore.Config(
                 node.id(),
                 node.cluster().traceIds(),
                 new SecureRandom().nextLong(),
-                node.cluster().settings().crowdMapViewers()),
-            node.own(new RocksStorage(node.dataFolder(), RocksStorage.RESERVE_BYTES)),
+                node.cluster().settings().crowdMapViewers(),
+                node.membership().self().address().canonical() + " " + node.dataFolder(),
+                NotedTraceGroups.problem(node.cluster())),
+            storage,
             node.own(new SharedMemoryWitness(node.dataFolder())),
             node.peers(),
             node.own(
@@ -105,6 +121,7 @@ public final class TraceServer implements PeerMachine {
         .get(READ_PATH, Access.OPERATOR, server::read)
         .post(DELETE_PATH, Access.OPERATOR, server::delete)
         .post(COUNT_PATH, Access.OPERATOR, server::count)
+        .get(SHOW_LIST_PATH, Access.OPERATOR, server::listShows)
         .get(SHOWS_PATH + "{show}", Access.OPERATOR, server::describeShow)
         .delete(SHOWS_PATH + "{show}/before/{generation}", Access.OPERATOR, server::deleteShow)
         .post(RESTORE_PATH, Access.OPERATOR, server::restore)
@@ -131,9 +148,9 @@ public final class TraceServer implements PeerMachine {
     if (nowUs >= nextExpiryUs) {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
-      store.expire(Instant.now(), node.cluster().settings().keepTraces());
     }
     if (nowUs >= nextCommitUs) {
+      store.expire(Instant.now(), node.cluster().settings().keepTraces());
       store.tick(nowUs);
       report(store.health(nowUs));
       long tookUs = MachineLoop.nowUs() - nowUs;
@@ -146,7 +163,7 @@ public final class TraceServer implements PeerMachine {
   public static void checkApart(List<Member> group) {
     Map<String, String> storeByHost = new HashMap<>();
     for (Member store : group) {
-      String other = storeByHost.put(store.address().host(), store.id());
+      String other = storeByHost.put(store.address().canonical().host(), store.id());
       if (other != null && !store.address().isLoopback()) {
         throw new BadInputException(
             "trace stores %s and %s are in one group, so they need different machines, but both are on %s"
@@ -209,39 +226,53 @@ public final class TraceServer implements PeerMachine {
   }
 
   private Response delete(Request request) throws InterruptedException, ExecutionException {
-    return delete(request.json(DeleteRequest.class).tombstones());
+    return delete(request.json(DeleteRequest.class).tombstone());
+  }
+
+  private Response listShows(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(
+        node.loop().call(_ -> store.shows().stream().map(Digest::toString).toList()).get());
   }
 
   private Response describeShow(Request request) throws InterruptedException, ExecutionException {
     Digest show = DeleteRequest.showId(request.path("show"));
-    int generation =
-        node.loop().call(_ -> store.generation(show)).get().orElseThrow(this::notReady);
+    int generation = fromDeletes(deletes -> deletes.highestGeneration(show));
     return Response.json(
-        new ShowTraces(
-            generation, chunksUnder(List.of(new ShowDelete(show, generation + 1).tombstone()))));
+        new ShowTraces(generation, chunksUnder(new ShowDelete(show, generation + 1).tombstone())));
   }
 
   private Response deleteShow(Request request) throws InterruptedException, ExecutionException {
     Digest show = DeleteRequest.showId(request.path("show"));
-    return delete(List.of(new ShowDelete(show, request.pathInt("generation")).tombstone()));
+    ShowDelete delete = new ShowDelete(show, request.pathInt("generation"));
+    if (fromDeletes(deletes -> deletes.generation(show)) < delete.generation()) {
+      DeleteIntent intent =
+          fromDeletes(deletes -> deletes.intents(delete)).stream()
+              .findFirst()
+              .orElseGet(() -> new DeleteIntent(delete, Instant.now()));
+      saveOrFail(intent.tombstone());
+    }
+    return delete(delete.tombstone());
   }
 
-  private Response delete(List<Tombstone> tombstones)
+  private <T> T fromDeletes(Function<Deletes, T> question)
       throws InterruptedException, ExecutionException {
-    long chunks = chunksUnder(tombstones);
-    saveAll(tombstones);
+    return node.loop().call(_ -> store.deletes().map(question)).get().orElseThrow(this::notReady);
+  }
+
+  private Response delete(Tombstone tombstone) throws InterruptedException, ExecutionException {
+    long chunks = chunksUnder(tombstone);
+    saveOrFail(tombstone);
     return Response.json(
         new DeleteAnswer(chunks, node.loop().call(_ -> store.knownGroups().names()).get()));
   }
 
   /** How many chunks a delete with this body would take from this store. */
   private Response count(Request request) throws InterruptedException, ExecutionException {
-    return Response.json(chunksUnder(request.json(DeleteRequest.class).tombstones()));
+    return Response.json(chunksUnder(request.json(DeleteRequest.class).tombstone()));
   }
 
-  private long chunksUnder(List<Tombstone> tombstones)
-      throws InterruptedException, ExecutionException {
-    return node.loop().call(_ -> tombstones.stream().mapToLong(store::chunksUnder).sum()).get();
+  private long chunksUnder(Tombstone tombstone) throws InterruptedException, ExecutionException {
+    return node.loop().call(_ -> store.chunksUnder(tombstone)).get();
   }
 
   private Response forget(Request request) throws InterruptedException, ExecutionException {
@@ -254,7 +285,7 @@ public final class TraceServer implements PeerMachine {
     if (!node.loop().call(_ -> store.knownGroups().everHad(group)).get()) {
       throw new HttpError(404, "it knows no group " + group);
     }
-    saveAll(List.of(node.loop().call(_ -> store.knownGroups().note(group, false)).get()));
+    saveOrFail(node.loop().call(_ -> store.knownGroups().note(group, false)).get());
     return Response.text("forgotten");
   }
 
@@ -267,8 +298,8 @@ public final class TraceServer implements PeerMachine {
     return Response.json(save(entries));
   }
 
-  private void saveAll(List<Tombstone> tombstones) throws InterruptedException, ExecutionException {
-    if (save(tombstones) < tombstones.size()) {
+  private void saveOrFail(Tombstone tombstone) throws InterruptedException, ExecutionException {
+    if (save(List.of(tombstone)) == 0) {
       throw new HttpError(503, "the store has refused it");
     }
   }

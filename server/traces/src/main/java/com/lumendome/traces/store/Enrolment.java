@@ -1,6 +1,7 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
@@ -15,9 +16,15 @@ import java.util.stream.Stream;
  * enrols once after each start, when it has caught up from two peers that name the same group. If
  * its {@link ProgressWitness} shows that the disk is as it left it, the last enrolment still
  * stands.
+ *
+ * <p>A disk that is new, or in a new place, first makes a {@link DiskClaim}. It enrols once both
+ * peers have that, so whatever ran under its id before can save with neither.
  */
 final class Enrolment {
+  private final String store;
   private final String group;
+  private final long diskId;
+  private final long disk;
   private final Ledger ledger;
   private final ProgressWitness witness;
   private boolean done;
@@ -26,7 +33,11 @@ final class Enrolment {
    * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
    * or a delete, and they could go on saving by themselves.
    */
-  Enrolment(String store, List<String> stores, Ledger ledger, ProgressWitness witness) {
+  Enrolment(TraceStore.Config config, List<String> stores, Ledger ledger, ProgressWitness witness) {
+    this.store = config.name();
+    this.diskId = ledger.diskId() == 0 ? config.incarnation() : ledger.diskId();
+    // A copy of a folder has its id too.
+    this.disk = diskId ^ StoreGroups.hash(config.place());
     this.group = KnownGroups.name(stores);
     this.ledger = ledger;
     this.witness = witness;
@@ -49,13 +60,32 @@ final class Enrolment {
     witness.keep(stands() ? mark() : null);
   }
 
+  long disk() {
+    return disk;
+  }
+
+  /** False once another disk has claimed this store's id. */
+  boolean holdsId() {
+    return ledger.deletes().claimOn(store).admits(disk);
+  }
+
+  /** Call with everything that both peers had at some moment since the start. */
+  void claimId(boolean hasRoom, BooleanSupplier makeRoom) {
+    DiskClaim last = ledger.deletes().claimOn(store);
+    done &= holdsId();
+    if (last.disk() != disk && (hasRoom || (!holdsId() && makeRoom.getAsBoolean()))) {
+      ledger.recordDiskId(diskId);
+      ledger.add(last.passedTo(disk).note());
+    }
+  }
+
   String group() {
     return group;
   }
 
   /** Whether the store may vote. It stops if it learns that its group was replaced or forgotten. */
   boolean stands() {
-    return done && ledger.knownGroups().has(group);
+    return done && holdsId() && ledger.knownGroups().has(group);
   }
 
   boolean done() {
@@ -64,7 +94,7 @@ final class Enrolment {
 
   /** Whether this disk has served this group before, and the group still counts. */
   boolean isOnDisk() {
-    return group.equals(ledger.group()) && ledger.knownGroups().has(group);
+    return group.equals(ledger.group()) && holdsId() && ledger.knownGroups().has(group);
   }
 
   /** Takes two calls if there is something to write, so that a sync comes between them. */

@@ -58,7 +58,7 @@ final class PendingWrites {
     boolean rightVotes = right.votes();
     for (Waiter waiter : takeAll()) {
       if (confirms(left, leftVotes, waiter) || confirms(right, rightVotes, waiter)) {
-        finish(waiter.done(), resultOfConfirmed(waiter.entry()));
+        finish(waiter.done(), resultOfConfirmed(waiter));
       } else if (nowUs - waiter.sinceUs() >= GIVE_UP_US) {
         finish(waiter.done(), UploadResult.RETRY);
       } else {
@@ -89,10 +89,14 @@ final class PendingWrites {
         || (waiter.entry() instanceof Tombstone && peer.hadSameDeletes(waiter.commit()));
   }
 
-  /** If a chunk was deleted meanwhile, what the peer has confirmed may be its tombstone. */
-  private UploadResult resultOfConfirmed(Entry entry) {
+  /**
+   * If a chunk was deleted or has expired meanwhile, what the peer has confirmed may be its
+   * tombstone.
+   */
+  private UploadResult resultOfConfirmed(Waiter waiter) {
+    Entry entry = waiter.entry();
     if (ledger.deletes().eraserOf(entry) == null) {
-      return UploadResult.SAVED;
+      return ledger.isDoomed(entry, waiter.position()) ? UploadResult.RETRY : UploadResult.SAVED;
     }
     return ledger.deletes().bans(entry.show(), entry.viewer())
         ? UploadResult.REFUSED

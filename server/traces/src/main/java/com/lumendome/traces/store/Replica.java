@@ -1,16 +1,20 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.machine.Peers;
+import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Position;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.Stamp;
+import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.Vote;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +48,8 @@ final class Replica {
   private final String name;
   private final long ownStream;
   private final long groupHash;
+  private final long ownDisk;
+
   private final Ledger ledger;
   private final Peers peers;
   private final Map<Long, Cursor> cursors = new HashMap<>();
@@ -55,10 +61,15 @@ final class Replica {
   /** What the peer had at some moment after this store started. */
   private @Nullable Map<Long, Long> catchUpTarget;
 
-  Replica(String name, long ownStream, String group, Ledger ledger, Peers peers) {
+  /** What it had at some moment when it let no other disk vote under this store's id. */
+  private @Nullable Map<Long, Long> takeOverTarget;
+
+  Replica(String name, long ownStream, Enrolment enrolment, Ledger ledger, Peers peers) {
     this.name = name;
     this.ownStream = ownStream;
-    this.groupHash = StoreGroups.hash(group);
+    this.groupHash = StoreGroups.hash(enrolment.group());
+    this.ownDisk = enrolment.disk();
+
     this.ledger = ledger;
     this.peers = peers;
   }
@@ -70,7 +81,9 @@ final class Replica {
   void receive(Status status, long nowUs) {
     if (status.sent().incarnation() != last.sent().incarnation()) {
       cursors.clear();
+      echoedCommit = 0;
       catchUpTarget = null;
+      takeOverTarget = null;
     } else if (status.sent().commit() <= last.sent().commit()) {
       return;
     }
@@ -85,6 +98,9 @@ final class Replica {
       }
       if (catchUpTarget == null && agrees()) {
         catchUpTarget = status.heads();
+      }
+      if (takeOverTarget == null && agrees() && admitsOwnDisk()) {
+        takeOverTarget = status.heads();
       }
     }
   }
@@ -111,15 +127,57 @@ final class Replica {
     cursors.clear();
   }
 
+  /** Until then, nothing is known of its disk. */
+  boolean hasSpoken() {
+    return !last.sent().equals(Stamp.NONE);
+  }
+
   /** Whether messages have lately passed both ways. */
   boolean linked(long nowUs) {
-    return echoedCommit > 0 && nowUs - echoedUs < SILENT_US;
+    return echoedCommit > 0 && nowUs - echoedUs < SILENT_US && !isForeign();
   }
 
   /** False if the peer's cluster file gives it another group, in which it may save without us. */
   boolean agrees() {
     Vote vote = last.vote();
-    return vote == null || vote.group() == groupHash;
+    return (vote == null || vote.group() == groupHash) && !isForeign();
+  }
+
+  /**
+   * Whether the group was rebuilt from nothing between the making of this disk and the peer's. The
+   * two then count the generations of shows apart, so each one's deletes could erase what the other
+   * saved later.
+   */
+  boolean isForeign() {
+    Standing theirs = standing();
+    if (theirs == null || theirs.origin() == 0) {
+      return false;
+    }
+    if (ledger.origin() != 0) {
+      return ledger.origin() != theirs.origin();
+    }
+    // This disk is from an earlier version. Those of one origin have streams in common.
+    return !ledger.deletes().wholeShows().isEmpty()
+        && Collections.disjoint(ledger.heads().keySet(), last.heads().keySet());
+  }
+
+  /** Null if the peer has not spoken, or is of an earlier version. */
+  @Nullable Standing standing() {
+    Vote vote = last.vote();
+    return vote == null ? null : vote.standing();
+  }
+
+  private boolean admitsOwnDisk() {
+    Standing theirs = standing();
+    return theirs == null || theirs.yourDisk() == DiskClaim.NOBODY || theirs.yourDisk() == ownDisk;
+  }
+
+  /** Whether each of the two disks is the one that the other knows under its id. */
+  private boolean knowEachOther() {
+    Standing theirs = standing();
+    return admitsOwnDisk()
+        && !isForeign()
+        && (theirs == null || ledger.deletes().claimOn(name).admits(theirs.disk()));
   }
 
   /** Whether every tombstone is here that the peer had at its last status. */
@@ -136,7 +194,7 @@ final class Replica {
    */
   boolean votes() {
     Vote vote = last.vote();
-    return (vote == null || vote.counts()) && sharedItsDeletes();
+    return (vote == null || vote.counts()) && knowEachOther() && sharedItsDeletes();
   }
 
   /** Whether the peer had the entry synced at a moment after this store's given commit. */
@@ -156,6 +214,7 @@ final class Replica {
         && last.echo().commit() >= commit
         && vote != null
         && agrees()
+        && knowEachOther()
         && Objects.equals(vote.deletes(), ledger.deletes().fingerprint());
   }
 
@@ -163,11 +222,25 @@ final class Replica {
     return catchUpTarget != null && toCatchUp() == 0;
   }
 
+  /** Whether this store has all that the peer saved with any other disk under this store's id. */
+  boolean handedOver() {
+    return takeOverTarget != null && lacking(takeOverTarget) == 0;
+  }
+
   /** How many entries this store must still copy to catch up from the peer, as far as it knows. */
   long toCatchUp() {
-    return catchUpTarget == null
+    return lacking(catchUpTarget);
+  }
+
+  /** As {@link #toCatchUp}, until {@link #handedOver}. */
+  long toTakeOver() {
+    return Math.max(toCatchUp(), lacking(takeOverTarget));
+  }
+
+  private long lacking(@Nullable Map<Long, Long> target) {
+    return target == null
         ? 0
-        : catchUpTarget.entrySet().stream()
+        : target.entrySet().stream()
             .mapToLong(h -> Math.max(0, h.getValue() - ledger.head(h.getKey())))
             .sum();
   }
@@ -203,6 +276,7 @@ final class Replica {
       boolean waiting,
       boolean hasRoom,
       boolean votes,
+      ClockReading clock,
       Replica third,
       long nowUs) {
     if (news || waiting || nowUs >= statusDueUs) {
@@ -211,12 +285,17 @@ final class Replica {
           new Status(
               new Stamp(ownStream, commit),
               last.sent(),
-              waiting || catchUpTarget == null,
+              waiting || (takeOverTarget == null && !isForeign()),
               third.linked(nowUs),
               hasRoom,
               ledger.heads(),
               new Vote(
-                  groupHash, votes, ledger.lastOwnTombstone(), ledger.deletes().fingerprint()));
+                  groupHash,
+                  votes,
+                  ledger.lastOwnTombstone(),
+                  ledger.deletes().fingerprint(),
+                  new Standing(
+                      ledger.origin(), ownDisk, ledger.deletes().claimOn(name).disk(), clock)));
       peers.send(name, TraceCodec.encode(status));
     }
   }

@@ -14,6 +14,7 @@ import com.lumendome.traces.disk.ProgressWitness;
 import com.lumendome.traces.disk.Purge;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.disk.Storage.WriteFailedException;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.TraceCodec;
@@ -24,6 +25,7 @@ import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleReply;
 import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
+import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
@@ -53,7 +55,12 @@ import org.jspecify.annotations.Nullable;
  * same fingerprint both have it.
  */
 public final class TraceStore implements PeerMachine {
+  /** Follows the id of a peer that must restart before this store can be ready. */
+  public static final String OTHER_GROUP = " runs with a cluster file in which its group is not ";
+
   private static final String CATCHING_UP = "it has not yet caught up from both peers";
+  private static final String REPLACED = "another process has taken over its id. Stop this one";
+  private static final long AGES_US = 1_000_000;
   private static final String HOLDS_DELETED =
       "its disk is so full that it cannot erase deleted traces";
 
@@ -62,9 +69,22 @@ public final class TraceStore implements PeerMachine {
    *
    * @param incarnation a random number, new at every start
    * @param mapViewerPrefix only viewers whose names start with this feed crowd maps
+   * @param place its address and folder, which change when it is moved
+   * @param lostGroup why its group must not begin from nothing, if it must not
    */
   public record Config(
-      String name, List<List<String>> groups, long incarnation, String mapViewerPrefix) {}
+      String name,
+      List<List<String>> groups,
+      long incarnation,
+      String mapViewerPrefix,
+      String place,
+      Optional<String> lostGroup) {
+    /** For a simulation in which no store moves. */
+    public Config(
+        String name, List<List<String>> groups, long incarnation, String mapViewerPrefix) {
+      this(name, groups, incarnation, mapViewerPrefix, name, Optional.empty());
+    }
+  }
 
   /**
    * How the store is doing. The counts from {@code saved} on are since it started.
@@ -96,6 +116,7 @@ public final class TraceStore implements PeerMachine {
       @Nullable String purgeFailure,
       List<String> silentPeers) {}
 
+  private final Config config;
   private final Storage storage;
   private final Peers peers;
   private final Ledger ledger;
@@ -108,6 +129,8 @@ public final class TraceStore implements PeerMachine {
   private final PendingWrites pending;
   private final Purge purge;
   private final ChunkAges ages;
+  private ClockReading clock = ClockReading.NONE;
+  private long agesDueUs = Long.MIN_VALUE;
   private long commit;
   private boolean hasRoom;
   private boolean takesStreams;
@@ -131,14 +154,13 @@ public final class TraceStore implements PeerMachine {
       Config config, Storage storage, ProgressWitness witness, Peers peers, Executor mapBuilder) {
     List<String> group = new StoreGroups(config.groups()).groupOf(config.name());
     List<String> others = group.stream().filter(name -> !name.equals(config.name())).toList();
+    this.config = config;
     this.storage = storage;
     this.peers = peers;
     this.ledger = new Ledger(storage, config.incarnation(), config.mapViewerPrefix());
-    this.enrolment = new Enrolment(config.name(), group, ledger, witness);
-    this.left =
-        new Replica(others.getFirst(), config.incarnation(), enrolment.group(), ledger, peers);
-    this.right =
-        new Replica(others.getLast(), config.incarnation(), enrolment.group(), ledger, peers);
+    this.enrolment = new Enrolment(config, group, ledger, witness);
+    this.left = new Replica(others.getFirst(), config.incarnation(), enrolment, ledger, peers);
+    this.right = new Replica(others.getLast(), config.incarnation(), enrolment, ledger, peers);
     this.stores = config.groups().stream().flatMap(List::stream).toList();
     List<List<String>> otherGroups =
         config.groups().stream().filter(other -> !other.equals(group)).toList();
@@ -152,6 +174,9 @@ public final class TraceStore implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] bytes, long nowUs) {
+    if (isReplaced()) {
+      return;
+    }
     try {
       TraceMessage message = TraceCodec.decode(bytes);
       if (message instanceof Upload upload) {
@@ -180,11 +205,24 @@ public final class TraceStore implements PeerMachine {
 
   @Override
   public void tick(long nowUs) {
+    if (isReplaced()) {
+      enrolment.synced();
+      pending.turnAllAway();
+      return;
+    }
     boolean news = true;
     boolean squeezesIn = false;
     boolean voted = enrolment.stands();
     try {
       exchange.write();
+      if (caughtUp || (left.caughtUpFrom() && right.caughtUpFrom())) {
+        enrolment.claimId(hasRoom, storage::makeRoomToErase);
+        drawOrigin();
+      }
+      if (nowUs >= agesDueUs) {
+        agesDueUs = nowUs + AGES_US;
+        ages.tick(clock, peersClocks(nowUs), () -> mayMark(clock.keep()));
+      }
       if (caughtUp && !enrolment.done() && exchange.unjoinedGroup().isEmpty()) {
         enrolment.advance(storage::makeRoomToErase);
       }
@@ -198,33 +236,40 @@ public final class TraceStore implements PeerMachine {
     hasRoom = storage.hasRoom();
     takesStreams = hasRoom || squeezesIn;
     enrolment.synced();
-    caughtUp = caughtUp || (left.caughtUpFrom() && right.caughtUpFrom());
+    caughtUp =
+        caughtUp
+            || (left.handedOver()
+                && right.handedOver()
+                && enrolment.holdsId()
+                && lostGroup().isEmpty());
     matchedDeletes = matchedDeletes || (left.hadSameDeletes(0) && right.hadSameDeletes(0));
     pending.settle(left, right, nowUs);
-    left.feed(right, nowUs);
-    right.feed(left, nowUs);
-    left.report(commit, news, pending.size() > 0, takesStreams, enrolment.stands(), right, nowUs);
-    right.report(commit, news, pending.size() > 0, takesStreams, enrolment.stands(), left, nowUs);
+    if (!isStray()) {
+      left.feed(right, nowUs);
+      right.feed(left, nowUs);
+    }
+    left.report(
+        commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, right, nowUs);
+    right.report(
+        commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, left, nowUs);
     maps.tick(nowUs);
     exchange.answer();
     if (ledger.joined()) {
       Stream<Replica> unfed = hasRoom ? Stream.empty() : Stream.of(left, right);
       exchange.follow(
-          unfed.filter(peer -> !peer.hadSameDeletes(0)).map(Replica::name).toList(), nowUs);
+          unfed
+              .filter(peer -> !peer.hadSameDeletes(0) && !peer.isForeign())
+              .map(Replica::name)
+              .toList(),
+          nowUs);
     } else if (caughtUp) {
       exchange.join(enrolment.group(), nowUs);
     }
   }
 
-  /**
-   * Call about once a second, with the wall clock and how long traces are kept, if not for ever.
-   */
+  /** Call before each tick, with the wall clock and how long traces are kept, if not for ever. */
   public void expire(Instant now, Optional<Duration> keep) {
-    try {
-      ages.tick(now, keep, () -> mayMark(keep));
-    } catch (WriteFailedException e) {
-      recover();
-    }
+    clock = ClockReading.of(now, keep);
   }
 
   public ChunkAges.Marks marks() {
@@ -273,9 +318,9 @@ public final class TraceStore implements PeerMachine {
     return isCurrent() ? Optional.of(ledger.page(afterKey, maxBytes, withNotes)) : Optional.empty();
   }
 
-  /** See {@link ShowDelete}. Empty while this store may have forgotten a delete. */
-  public Optional<Integer> generation(Digest show) {
-    return remembersDeletes() ? Optional.of(ledger.deletes().generation(show)) : Optional.empty();
+  /** Those of which it holds chunks. */
+  public List<Digest> shows() {
+    return ledger.shows();
   }
 
   public long chunksUnder(Tombstone tombstone) {
@@ -287,13 +332,12 @@ public final class TraceStore implements PeerMachine {
   }
 
   public Health health(long nowUs) {
-    List<String> silent =
-        Stream.of(left, right).filter(peer -> !peer.linked(nowUs)).map(Replica::name).toList();
+    List<String> silent = silentPeers(nowUs);
     return new Health(
         isCurrent(),
         hasRoom,
         enrolment.stands(),
-        obstacle(),
+        obstacle(nowUs),
         ledger.unpurgedDeletes() + exchange.unwrittenDeletes(),
         2 - silent.size(),
         ledger.entries(),
@@ -312,9 +356,15 @@ public final class TraceStore implements PeerMachine {
 
   private void receiveFromStore(String from, TraceMessage message, long nowUs) {
     Replica peer = from.equals(left.name()) ? left : from.equals(right.name()) ? right : null;
+    if (peer != null
+        && !(message instanceof Status)
+        && (!peer.hasSpoken() || peer.isForeign() || isStray())) {
+      return;
+    }
     switch (message) {
       case Status status when peer != null -> {
         peer.receive(status, nowUs);
+        adoptOrigin(peer);
         pending.settle(left, right, nowUs);
       }
       case Forward forward when peer != null -> {
@@ -344,9 +394,57 @@ public final class TraceStore implements PeerMachine {
     }
   }
 
+  /** With no origin to show, its disk would pass for a good one at a peer whose disk is empty. */
+  private boolean isStray() {
+    return ledger.origin() == 0 && (left.isForeign() || right.isForeign());
+  }
+
+  /** Before it takes anything from that peer. */
+  private void adoptOrigin(Replica peer) {
+    Standing theirs = peer.standing();
+    if (ledger.origin() == 0
+        && hasRoom
+        && theirs != null
+        && theirs.origin() != 0
+        && peer.agrees()
+        && !isStray()) {
+      ledger.recordOrigin(theirs.origin());
+    }
+  }
+
+  /** If no disk of the group has an origin, the store whose id sorts first gives them one. */
+  private void drawOrigin() {
+    if (ledger.origin() == 0 && hasRoom && leavesOriginToUs(left) && leavesOriginToUs(right)) {
+      ledger.recordOrigin(StoreGroups.hash("origin " + config.incarnation()));
+    }
+  }
+
+  private boolean leavesOriginToUs(Replica peer) {
+    Standing theirs = peer.standing();
+    return theirs != null && theirs.origin() == 0 && config.name().compareTo(peer.name()) < 0;
+  }
+
+  private List<ClockReading> peersClocks(long nowUs) {
+    return Stream.of(left, right)
+        .filter(peer -> peer.linked(nowUs))
+        .flatMap(peer -> Stream.ofNullable(peer.standing()))
+        .map(Standing::clock)
+        .filter(reading -> !reading.equals(ClockReading.NONE))
+        .toList();
+  }
+
+  /** It then falls silent, since its peers would hear two stores under one id. */
+  private boolean isReplaced() {
+    return caughtUp && !enrolment.holdsId();
+  }
+
+  private Optional<String> lostGroup() {
+    return config.lostGroup().filter(_ -> ledger.knownGroups().names().isEmpty());
+  }
+
   /** A full store that restarts a few megabytes behind may copy those, and so serve an export. */
   private boolean lacksLittle() {
-    long entries = Math.max(left.toCatchUp(), right.toCatchUp());
+    long entries = Math.max(left.toTakeOver(), right.toTakeOver());
     return !hasRoom && !caughtUp && entries > 0 && entries <= Replica.MAX_UNCONFIRMED;
   }
 
@@ -370,23 +468,18 @@ public final class TraceStore implements PeerMachine {
   }
 
   private boolean isCurrent() {
-    return caughtUp && exchange.unwrittenDeletes() == 0;
+    return caughtUp && !isReplaced() && exchange.unwrittenDeletes() == 0;
   }
 
-  private @Nullable String obstacle() {
+  private @Nullable String obstacle(long nowUs) {
+    if (isReplaced()) {
+      return REPLACED;
+    }
     if (!hasRoom) {
       return exchange.unwrittenDeletes() > 0 ? HOLDS_DELETED : "its disk is full";
     }
     if (!caughtUp) {
-      return Stream.of(left, right)
-          .filter(peer -> !peer.agrees())
-          .map(
-              peer ->
-                  peer.name()
-                      + " runs with a cluster file in which its group is not "
-                      + enrolment.group())
-          .findFirst()
-          .orElse(CATCHING_UP);
+      return disagreement().or(this::lostGroup).orElseGet(() -> catchingUp(nowUs));
     }
     if (!enrolment.done()) {
       return exchange
@@ -400,6 +493,30 @@ public final class TraceStore implements PeerMachine {
     return enrolment.stands()
         ? null
         : "its group " + enrolment.group() + " was replaced or forgotten";
+  }
+
+  private Optional<String> disagreement() {
+    return Stream.of(left, right)
+        .filter(peer -> !peer.agrees())
+        .findFirst()
+        .map(
+            peer ->
+                peer.isForeign()
+                    ? "its disk and that of %s are from before and after the group was rebuilt. Start the store that has the older one with an empty folder"
+                        .formatted(peer.name())
+                    : peer.name() + OTHER_GROUP + enrolment.group());
+  }
+
+  private String catchingUp(long nowUs) {
+    List<String> silent = silentPeers(nowUs);
+    return silent.isEmpty() || enrolment.stands()
+        ? CATCHING_UP
+        : "%s. It cannot prove that its disk is current, so it saves nothing until it hears from %s"
+            .formatted(CATCHING_UP, String.join(" and ", silent));
+  }
+
+  private List<String> silentPeers(long nowUs) {
+    return Stream.of(left, right).filter(peer -> !peer.linked(nowUs)).map(Replica::name).toList();
   }
 
   /** A store that is cut off from both peers could keep a deleted trace in its maps for ever. */

@@ -15,6 +15,7 @@ import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleReply;
 import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Stamp;
+import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * The bytes of a {@link TraceMessage}, big-endian. "..." repeats to the end of the message.
@@ -47,11 +49,12 @@ import java.util.function.Function;
  * 0x2b ShowGeneration  show 32 | generation u32
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
- * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64
+ * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
+ * standing: origin, disk, your disk, now ms and cutoff ms, each an i64 followed by -5 i64
  * </pre>
  *
  * <p>A store of version 0.2.0 sends no vote. It reads one as three streams with heads below zero,
- * which ask nothing of it. Version 0.3.0 neither sends nor reads the last pair.
+ * which ask nothing of it. Version 0.3.0 stops before the deletes, and 0.4.0 before the standing.
  */
 public final class TraceCodec {
   /** Enough for the fixed fields of any message. */
@@ -61,6 +64,7 @@ public final class TraceCodec {
   private static final long ABSTAINS = -2;
   private static final long LAST_TOMBSTONE = -3;
   private static final long DELETES = -4;
+  private static final long STANDING = -5;
 
   private TraceCodec() {}
 
@@ -216,6 +220,16 @@ public final class TraceCodec {
       pairs.add(Map.entry(vote.lastTombstone(), LAST_TOMBSTONE));
       if (vote.deletes() != null) {
         pairs.add(Map.entry(vote.deletes(), DELETES));
+        Standing standing = vote.standing();
+        if (standing != null) {
+          LongStream.of(
+                  standing.origin(),
+                  standing.disk(),
+                  standing.yourDisk(),
+                  standing.clock().nowMs(),
+                  standing.clock().cutoffMs())
+              .forEach(field -> pairs.add(Map.entry(field, STANDING)));
+        }
       }
     }
     return pairs;
@@ -235,13 +249,29 @@ public final class TraceCodec {
       if (head >= 0) {
         heads.put(stream, head);
       } else {
-        long lastTombstone = in.getLong();
-        in.getLong();
+        long lastTombstone = field(in);
+        Long deletes = in.hasRemaining() ? field(in) : null;
         vote =
-            new Vote(stream, head == VOTES, lastTombstone, in.hasRemaining() ? in.getLong() : null);
+            new Vote(
+                stream,
+                head == VOTES,
+                lastTombstone,
+                deletes,
+                in.hasRemaining() ? standing(in) : null);
       }
     }
     return new Status(sent, echo, wantsReply, linkedToThird, hasRoom, heads, vote);
+  }
+
+  private static Standing standing(ByteBuffer in) {
+    return new Standing(field(in), field(in), field(in), new ClockReading(field(in), field(in)));
+  }
+
+  /** The first of a pair. The second only keeps version 0.2.0 from taking it for a stream. */
+  private static long field(ByteBuffer in) {
+    long value = in.getLong();
+    in.getLong();
+    return value;
   }
 
   private static byte[] map(ByteBuffer in) {

@@ -54,8 +54,23 @@ public sealed interface TraceMessage {
    * @param counts whether the sender has every delete that succeeded before it started
    * @param lastTombstone its number in the sender's own stream, or 0
    * @param deletes the fingerprint of the sender's tombstones; null before version 0.4.0
+   * @param standing null up to version 0.4.0
    */
-  record Vote(long group, boolean counts, long lastTombstone, @Nullable Long deletes) {}
+  record Vote(
+      long group,
+      boolean counts,
+      long lastTombstone,
+      @Nullable Long deletes,
+      @Nullable Standing standing) {}
+
+  /**
+   * Whose disks a status is about, and what the sender's clock says.
+   *
+   * @param origin of the sender's disk, or 0 if it has none yet
+   * @param disk the sender's
+   * @param yourDisk the one that the sender lets vote under the receiver's id, or 0 for any
+   */
+  record Standing(long origin, long disk, long yourDisk, ClockReading clock) {}
 
   /** A moment in the life of one store: its start, and the commits since. */
   record Stamp(long incarnation, long commit) {

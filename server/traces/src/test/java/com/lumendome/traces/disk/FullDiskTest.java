@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.node.files.Folders;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -34,6 +36,25 @@ class FullDiskTest {
   @Test
   void theRoomForDeletesLeavesMostOfAnAlmostFullDiskFree(@TempDir Path mount) throws Exception {
     run(AlmostFull.class, mount);
+  }
+
+  @Test
+  void aDiskThatIsReadOnlyForAWhileIsNoBadInput(@TempDir Path mount) throws Exception {
+    run(ReadOnly.class, mount);
+  }
+
+  @Test
+  void aDiskThatHadNoInodeLeftTakesWritesOnceItHas(@TempDir Path mount) throws Exception {
+    run(NoInodes.class, mount);
+  }
+
+  private static void remount(String mount, String options) throws Exception {
+    assertThat(
+            new ProcessBuilder("mount", "-o", "remount," + options, mount)
+                .inheritIO()
+                .start()
+                .waitFor())
+        .isZero();
   }
 
   private static void run(Class<?> story, Path mount) throws Exception {
@@ -131,6 +152,53 @@ class FullDiskTest {
           Thread.sleep(1);
         }
         assertThat(Ledger.chunksIn(storage)).isEmpty();
+
+        Path room = disk.resolve("room-for-deletes");
+        for (int i = 0; i < 1_000 && (Files.notExists(room) || Files.size(room) < 12 << 20); i++) {
+          storage.hasRoom();
+          Thread.sleep(10);
+        }
+        assertThat(Files.size(room))
+            .as("the room for the next delete")
+            .isGreaterThanOrEqualTo(12 << 20);
+      }
+    }
+  }
+
+  static final class ReadOnly {
+    private ReadOnly() {}
+
+    public static void main(String[] args) throws Exception {
+      Path disk = Path.of(args[0], "disk");
+      new RocksStorage(disk, RESERVE_BYTES).close();
+      remount(args[0], "ro");
+      assertThatThrownBy(() -> new RocksStorage(disk, RESERVE_BYTES))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  static final class NoInodes {
+    private NoInodes() {}
+
+    public static void main(String[] args) throws Exception {
+      Path disk = Path.of(args[0], "disk");
+      new RocksStorage(disk, RESERVE_BYTES).close();
+      remount(args[0], "nr_inodes=100");
+      Path others = Files.createDirectory(Path.of(args[0], "others"));
+      assertThatThrownBy(
+              () -> {
+                for (int i = 0; i < 100; i++) {
+                  Files.createFile(others.resolve("file" + i));
+                }
+              })
+          .isInstanceOf(IOException.class);
+      try (RocksStorage storage = new RocksStorage(disk, RESERVE_BYTES)) {
+        assertThat(storage.hasRoom()).isFalse();
+        Folders.delete(others);
+        for (int i = 0; i < 200 && !storage.hasRoom(); i++) {
+          Thread.sleep(100);
+        }
+        assertThat(storage.hasRoom()).isTrue();
       }
     }
   }

@@ -7,6 +7,7 @@ import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.MapWindow;
+import com.lumendome.traces.wire.ShowDelete;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,15 @@ class LedgerTest {
     assertThat(lacking).containsExactly(DELETE_ANN);
     third.copy(new Position(1, 1), lacking.getFirst());
     assertThat(third.page(null, 1 << 20, false)).containsExactly(DELETE_ANN);
+  }
+
+  @Test
+  void aShowsDeleteThatIsRepeatedCountsNoLaterChunk() {
+    Tombstone first = new ShowDelete(SHOW, 1).tombstone();
+    ledger.add(first);
+    ledger.add(Chunks.of("ann", 0).inGeneration(1));
+    assertThat(ledger.chunksUnder(first)).isZero();
+    assertThat(ledger.chunksUnder(new ShowDelete(SHOW, 2).tombstone())).isOne();
   }
 
   @Test

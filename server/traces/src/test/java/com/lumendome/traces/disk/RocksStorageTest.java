@@ -13,8 +13,10 @@ import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.MapWindow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +87,7 @@ class RocksStorageTest {
     try (RocksStorage storage = new RocksStorage(temp, 0)) {
       long head = new Ledger(storage, 2, "").head(1);
       assertThat(head).isBetween(1L, 199L);
+      assertThat(storage.logDamage()).isPresent();
       assertThat(Ledger.chunksIn(storage)).hasSize((int) head);
     }
   }
@@ -109,6 +112,42 @@ class RocksStorageTest {
       assertThatThrownBy(() -> new Ledger(storage, 2, "").add(Chunks.of("bob", 0)))
           .isInstanceOf(Storage.WriteFailedException.class);
       assertThat(Ledger.chunksIn(storage)).hasSize(3);
+    }
+  }
+
+  @Test
+  void aLogThatACrashCutShortIsNoDamage() throws IOException {
+    fill(200);
+    try (Stream<Path> files = Files.list(temp);
+        FileChannel log =
+            FileChannel.open(
+                files.filter(path -> path.toString().endsWith(".log")).findFirst().orElseThrow(),
+                StandardOpenOption.WRITE)) {
+      log.truncate(log.size() - 10);
+    }
+    try (RocksStorage storage = new RocksStorage(temp, 0)) {
+      assertThat(Ledger.chunksIn(storage)).hasSize(199);
+      assertThat(storage.logDamage()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoreThatReopensWithLessThanItHadSyncedEndsForGood(boolean emptied) throws IOException {
+    fill(200);
+    try (RocksStorage storage = new RocksStorage(temp, NO_ROOM)) {
+      if (emptied) {
+        try (Stream<Path> files = Files.list(temp)) {
+          files.forEach(Folders::delete);
+        }
+      } else {
+        damage(".log");
+      }
+      assertThatThrownBy(() -> new Ledger(storage, 2, "").add(Chunks.of("bob", 0)))
+          .hasMessageContaining("lost what it had synced");
+      assertThatThrownBy(storage::hasRoom)
+          .as("though a caller has swallowed that")
+          .hasMessageContaining("lost what it had synced");
     }
   }
 

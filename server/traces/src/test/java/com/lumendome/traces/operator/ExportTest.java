@@ -19,11 +19,15 @@ import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +56,30 @@ class ExportTest {
             SHOW + ",ann,00000000000000ff,0," + Digest.of(first.bytes()) + "," + file,
             SHOW + ",ann,00000000000000ff,1," + Digest.of(afterSeek.bytes()) + "," + file);
     assertThat(out.resolve(Export.INCOMPLETE)).doesNotExist();
+  }
+
+  @Test
+  void everyFileIsSyncedBeforeTheExportCallsItselfWhole(@TempDir Path scratch) throws IOException {
+    put("ab", chunk(0, new Sample(0, Pose.FRONT)));
+    Path events = scratch.resolve("syncs.jfr");
+    try (Recording syncs = new Recording()) {
+      syncs.enable("jdk.FileForce").withoutThreshold();
+      syncs.start();
+      export();
+      syncs.dump(events);
+    }
+    List<Path> synced =
+        RecordingFile.readAllEvents(events).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getEndTime))
+            .map(event -> Path.of(event.getString("path")))
+            .filter(path -> path.startsWith(out) && !path.equals(out))
+            .toList();
+    assertThat(synced)
+        .startsWith(out.resolve(Export.INCOMPLETE))
+        .contains(
+            out.resolve(Export.LISTING),
+            out.resolve(SHOW.toString()),
+            out.resolve(SHOW + "/ann-00000000000000ff.csv"));
   }
 
   @Test

@@ -20,6 +20,14 @@ class TraceServerTest {
         .hasMessageContainingAll("t0 and t2", "a.example");
   }
 
+  @Test
+  void aHostIsTheSameHoweverItIsSpelled() {
+    assertThatThrownBy(() -> check("a.example", "A.Example", "c.example"))
+        .hasMessageContaining("t0 and t1");
+    assertThatThrownBy(() -> check("fd00::a", "fd00::b", "FD00:0::A"))
+        .hasMessageContaining("t0 and t2");
+  }
+
   private static void check(String... hosts) {
     TraceServer.checkApart(
         IntStream.range(0, hosts.length)

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three stores that keep traces for 30 days. Their wall clocks are set by hand. */
 class ExpiryTest {
@@ -62,6 +64,50 @@ class ExpiryTest {
     assertAllHold(old, young);
     day(30, KEEP, List.of("b", "c"));
     assertAllHold(young);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, -1_000})
+  void twoClocksThatSlipAtDifferentTimesDeleteNothing(int wrongDay) {
+    for (String store : List.of("a", "b")) {
+      assertThat(group.result(Chunks.of(store, 0))).isEqualTo(UploadResult.SAVED);
+      group.run(1);
+      day(wrongDay, KEEP, List.of(store));
+      day(10, KEEP, ALL);
+    }
+    assertAllHold(old, young, Chunks.of("a", 0), Chunks.of("b", 0));
+  }
+
+  @Test
+  void aSettingThatEveryStoreReadsHalfSavedDeletesNothing() {
+    day(20, Optional.of(Duration.ofDays(3)), ALL, 55);
+    day(20, Optional.of(Duration.ofDays(365)), ALL);
+    assertAllHold(old, young);
+  }
+
+  @Test
+  void aStoreThatMissedAnExpiryKeepsWhatWasRestoredSince() {
+    group.crash("c");
+    day(30, KEEP, List.of("a", "b"));
+    assertThat(group.result(old)).isEqualTo(UploadResult.SAVED);
+    group.restart("c");
+    group.run(10);
+    assertAllHold(old, young);
+  }
+
+  @Test
+  void aChunkThatIsRestoredBetweenItsExpiryAndItsErasureStays() {
+    ALL.forEach(store -> group.stores.get(store).expire(START.plus(KEEP.orElseThrow()), KEEP));
+    for (int tick = 0; tick < 5_000 && group.health("a").unpurgedDeletes() == 0; tick++) {
+      group.run(0.025);
+    }
+    assertThat(group.health("a").unpurgedDeletes()).isPositive();
+    assertAllHold(old, young);
+    assertThat(group.result(old)).isEqualTo(UploadResult.SAVED);
+    day(31, KEEP, ALL);
+    assertAllHold(old, young);
+    day(61, KEEP, ALL);
+    assertAllHold();
   }
 
   @Test
@@ -131,7 +177,7 @@ class ExpiryTest {
   }
 
   @Test
-  void aChunkInTwoStreamsGoesWithTheOlderAndBothStreamsCanStillBeCopied() {
+  void aChunkInTwoStreamsGoesWithTheNewerAndBothStreamsCanStillBeCopied() {
     Entry.Chunk twice = Chunks.of("bob", 0);
     group.cut.addAll(List.of("a>c", "b>c", "c>a", "c>b"));
     group.saveAt("a", twice);
@@ -141,7 +187,10 @@ class ExpiryTest {
     group.cut.clear();
     group.run(5);
 
-    day(41, KEEP, List.of("a", "b"));
+    day(12, KEEP, ALL);
+    day(41, KEEP, ALL);
+    assertAllHold(twice);
+    day(42, KEEP, List.of("a", "b"));
     group.restartWith("b", new MemoryStorage());
     group.run(10);
 
@@ -175,10 +224,15 @@ class ExpiryTest {
     assertThat(group.stores.get(store).learnAges(peers.getFirst(), peers.getLast(), KEEP)).isTrue();
   }
 
+  /** A store watches a cutoff for up to two minutes before it votes. */
   private void day(double day, Optional<Duration> keep, List<String> stores) {
+    day(day, keep, stores, 128);
+  }
+
+  private void day(double day, Optional<Duration> keep, List<String> stores, double seconds) {
     stores.forEach(
         store -> group.stores.get(store).expire(START.plusSeconds(Math.round(day * 86_400)), keep));
-    group.run(8);
+    group.run(seconds);
   }
 
   private void assertAllHold(Entry.Chunk... chunks) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class Group {
   final Set<String> cut = new HashSet<>();
 
   final Map<String, Long> bytesTo = new HashMap<>();
+  Optional<String> lostGroup = Optional.empty();
   TraceRelay relay;
   BiPredicate<String, byte[]> lose = (_, _) -> false;
   double lossShare;
@@ -52,6 +54,9 @@ final class Group {
       new PriorityQueue<>(Comparator.comparingLong(Packet::atUs).thenComparingLong(Packet::order));
   private final String mapViewerPrefix;
   private final Map<String, ProgressWitness> witnesses = new HashMap<>();
+
+  /** Where each store runs, if it was moved. Each place has a witness of its own. */
+  private final Map<String, String> places = new HashMap<>();
 
   /** The groups in each store's cluster file. */
   private final Map<String, List<List<String>>> files = new HashMap<>();
@@ -87,20 +92,31 @@ final class Group {
   void restart(String store, List<List<String>> groups) {
     crash(store);
     files.put(store, groups);
-    var config = new TraceStore.Config(store, groups, random.nextLong(), mapViewerPrefix);
-    ProgressWitness witness = witnesses.computeIfAbsent(store, _ -> new MemoryWitness());
+    String place = placeOf(store);
+    var config =
+        new TraceStore.Config(store, groups, random.nextLong(), mapViewerPrefix, place, lostGroup);
+    ProgressWitness witness = witnesses.computeIfAbsent(place, _ -> new MemoryWitness());
     stores.put(
         store, new TraceStore(config, disks.get(store), witness, peersOf(store), Runnable::run));
   }
 
   void reboot(String store) {
-    witnesses.remove(store);
+    witnesses.remove(placeOf(store));
     restart(store);
   }
 
   void restartWith(String store, MemoryStorage disk) {
     disks.put(store, disk);
     restart(store);
+  }
+
+  String placeOf(String store) {
+    return places.getOrDefault(store, store);
+  }
+
+  void move(String store, String place, MemoryStorage disk) {
+    places.put(store, place);
+    restartWith(store, disk);
   }
 
   CompletableFuture<UploadResult> upload(Entry.Chunk chunk) {

@@ -35,7 +35,8 @@ class TraceCodecTest {
             false,
             true,
             Map.of(-5L, 9L),
-            new TraceMessage.Vote(-5, true, 9, -8L)),
+            new TraceMessage.Vote(
+                -5, true, 9, -8L, new TraceMessage.Standing(1, -2, 3, new ClockReading(5, 4)))),
         new TraceMessage.Status(
             new Stamp(1, 2),
             Stamp.NONE,
@@ -43,7 +44,7 @@ class TraceCodecTest {
             true,
             false,
             Map.of(),
-            new TraceMessage.Vote(6, false, 0, null)),
+            new TraceMessage.Vote(6, false, 0, null, null)),
         new TraceMessage.MapQuery(window, -1),
         new TraceMessage.MapReply(window, 8, List.of(new byte[0], new byte[] {1, 2})),
         new TraceMessage.SampleQuery(window, 48),

@@ -1,0 +1,110 @@
+package com.lumendome.traces.store;
+
+import static com.lumendome.traces.UploadResult.REFUSED;
+import static com.lumendome.traces.UploadResult.RETRY;
+import static com.lumendome.traces.UploadResult.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.disk.Storage;
+import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ShowDelete;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store is more than its id: its peers know its disk, and where that disk comes from. */
+class DiskIdentityTest {
+  private static final Entry.Chunk ANN = Chunks.of("ann", 0);
+  private static final Entry.Chunk BOB = Chunks.of("bob", 0);
+  private static final Tombstone DELETE_ANN = new Tombstone(Tombstone.EVERY_SHOW, "ann");
+
+  private final Group group = new Group();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMoveThatIsUndoneSavesNothingUntilTheOldFolderHasCaughtUp(boolean copied) {
+    MemoryStorage oldFolder = group.disks.get("a");
+    group.move("a", "elsewhere", copied ? oldFolder.backup() : new MemoryStorage());
+    group.run(2);
+    group.crash("c");
+    assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
+    group.crash("b");
+    group.move("a", "a", oldFolder);
+    group.restart("c");
+    group.run(2);
+    assertThat(group.await(group.saveAt("a", ANN))).isEqualTo(RETRY);
+    assertThat(group.await(group.saveAt("c", ANN))).isEqualTo(RETRY);
+    assertThat(group.health("a").obstacle()).contains("saves nothing until it hears from b");
+
+    group.restart("b");
+    group.run(2);
+    assertThat(group.await(group.saveAt("a", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void theProcessThatAMoveLeftRunningSavesWithNobody() {
+    TraceStore oldProcess = group.stores.get("a");
+    group.move("a", "elsewhere", new MemoryStorage());
+    group.run(2);
+    assertThat(group.health("a").obstacle()).isNull();
+
+    group.stores.put("a", oldProcess);
+    group.crash("b");
+    assertThat(group.await(group.saveAt("c", ANN))).isEqualTo(RETRY);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(RETRY);
+    assertThat(group.health("a").obstacle()).contains("taken over its id");
+    assertThat(oldProcess.read(null, 1 << 20, false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDiskFromBeforeARebuildErasesNothing(boolean ofAnEarlierVersion) {
+    group.await(group.saveAt("a", new ShowDelete(Chunks.SHOW, 7).tombstone()));
+    group.run(1);
+    MemoryStorage oldDisk = group.disks.get("c").backup();
+    if (ofAnEarlierVersion) {
+      oldDisk.write(List.of(new Storage.Change(new byte[] {'o'}, null)));
+      oldDisk.sync();
+    }
+    rebuild();
+    assertThat(group.result(ANN)).isEqualTo(SAVED);
+    group.run(1);
+
+    group.restartWith("c", oldDisk);
+    group.run(5);
+    assertThat(group.held("a")).isEqualTo(group.held("b")).containsExactly(Chunks.id(ANN));
+    assertThat(group.health("c").obstacle()).contains("rebuilt", "empty folder");
+    assertThat(group.result(BOB)).isEqualTo(SAVED);
+
+    group.restartWith("a", new MemoryStorage());
+    group.run(5);
+    assertThat(group.held("b")).as("with an empty disk between them").hasSize(2);
+  }
+
+  @Test
+  void storesThatKnowNoGroupDoNotBeginWhileTheKeysNameAnother() {
+    group.lostGroup = Optional.of("x,y,z is missing");
+    group.reboot("a");
+    group.restartWith("b", new MemoryStorage());
+    group.run(2);
+    assertThat(group.await(group.saveAt("b", ANN))).isEqualTo(SAVED);
+
+    rebuild();
+    assertThat(group.result(BOB)).isEqualTo(RETRY);
+    assertThat(group.stores.get("a").read(null, 1 << 20, false)).isEmpty();
+    assertThat(group.health("a").obstacle()).isEqualTo("x,y,z is missing");
+  }
+
+  private void rebuild() {
+    Group.ONE.getFirst().forEach(group::crash);
+    group.run(1);
+    Group.ONE.getFirst().forEach(store -> group.disks.put(store, new MemoryStorage()));
+    group.regroup(Group.ONE);
+  }
+}
