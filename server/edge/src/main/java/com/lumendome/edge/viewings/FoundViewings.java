@@ -44,7 +44,7 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
             .map(NodePoll.Answer::failure)
             .filter(Objects::nonNull)
             .toList();
-    return new FoundViewings(Pieces.join(found.values()), failures);
+    return new FoundViewings(ViewingPieces.join(found.values()), failures);
   }
 
   public Stream<String> jsonLines() {

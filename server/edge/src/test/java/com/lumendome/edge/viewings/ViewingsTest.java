@@ -349,14 +349,14 @@ class ViewingsTest {
     third.received(bid(new Playhead(0, 5_400, 0, 12)));
     third.closed();
     lines.addAll(site.takeAll());
-    assertThat(Pieces.join(lines))
+    assertThat(ViewingPieces.join(lines))
         .extracting("playedMs", "pt")
         .containsExactly(tuple(5_400, 5_400));
 
     nowUs += 1_000_000;
     reporter("ann").closed();
     lines.addAll(site.takeAll());
-    assertThat(Pieces.join(lines)).as("with another player's").hasSize(2);
+    assertThat(ViewingPieces.join(lines)).as("with another player's").hasSize(2);
   }
 
   @Test

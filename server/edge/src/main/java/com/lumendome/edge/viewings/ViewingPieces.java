@@ -11,7 +11,7 @@ import java.util.List;
  * Joins to its viewing each {@link ViewingRecord#piece}. Only a report names a viewing, so a site
  * cannot tell whose a connection was that ended before one.
  */
-final class Pieces {
+final class ViewingPieces {
   /** A viewing's start is reckoned from a report, which may have been held up on its way. */
   private static final long SLACK_MS = 2_000;
 
@@ -21,7 +21,7 @@ final class Pieces {
   private static final Comparator<ViewingRecord> BY_START =
       Comparator.comparingLong(ViewingRecord::started);
 
-  private Pieces() {}
+  private ViewingPieces() {}
 
   /** In the order of their starts. A piece that fits no viewing is one itself. */
   static List<ViewingRecord> join(Collection<ViewingRecord> records) {
