@@ -116,6 +116,11 @@ public final class SeatKeeper implements PeerMachine {
     return groups.stream().mapToInt(GroupClient::size).sum();
   }
 
+  /** Whether no viewer at all can be seated. */
+  public boolean firstGroupIsUnreachable(long nowUs) {
+    return groups.getFirst().unreachable(nowUs);
+  }
+
   /** The members of each group of which no majority has answered for a lease. */
   public List<List<String>> unreachableGroups(long nowUs) {
     return IntStream.range(0, groups.size())

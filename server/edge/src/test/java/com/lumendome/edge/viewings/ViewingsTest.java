@@ -29,11 +29,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -371,6 +373,19 @@ class ViewingsTest {
     assertThat(site.totals().playedSeconds() + next.totals().playedSeconds())
         .as("seconds played")
         .isEqualTo(11);
+  }
+
+  @Test
+  void anIdIsFoundInEitherCaseAndANameHoweverItIsComposed() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    site.refused("zoë", new Digest(0xabc, 0, 0, 0), "no room");
+    archive.finish(now());
+    String id = new Digest(0xabc, 0, 0, 0).toString().toUpperCase(Locale.ROOT);
+
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    archive.find(new ViewingQuery("", id, 0, Long.MAX_VALUE), out);
+    assertThat(out.toString(StandardCharsets.UTF_8)).as("by id").hasLineCount(1);
+    assertThat(find(archive, Normalizer.normalize("zoë", Normalizer.Form.NFD))).hasLineCount(1);
   }
 
   @Test

@@ -64,6 +64,10 @@ public final class Site implements PeerMachine {
   private final SiteMeter meter = new SiteMeter();
   private boolean draining;
   private boolean cutOff;
+
+  /** An empty site has no session that would show it to be cut off. */
+  private boolean reachesRegistrars = true;
+
   private boolean warming;
   private long behindUs;
   private long clearedAtUs;
@@ -99,7 +103,12 @@ public final class Site implements PeerMachine {
             admission,
             capacity,
             ports,
-            () -> !draining && !cutOff && !warming && budget.untilUs() > grantsFromUs);
+            () ->
+                !draining
+                    && !cutOff
+                    && reachesRegistrars
+                    && !warming
+                    && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
     arrivals =
         new Arrivals(
@@ -289,6 +298,7 @@ public final class Site implements PeerMachine {
     agenda.visited().forEach(session -> roster.review(session, nowUs));
     agenda.forgetVisits();
     cutOff = counts.mostlyCutOff();
+    reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
     seats.tick(nowUs);
     relay.tick(nowUs);
     if (watch.tick(nowUs)) {

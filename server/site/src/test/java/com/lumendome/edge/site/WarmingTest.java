@@ -31,6 +31,19 @@ class WarmingTest {
     assertThat(guestsOffered()).isPositive();
   }
 
+  @Test
+  void anEmptySiteTakesNoGuestsWhileItCouldSeatNone() {
+    rig.site.steer(
+        new SteeringConfig(SteeringMode.PRICE, OptionalInt.empty(), new Reach(Map.of())));
+    rig.registrarUp = false;
+    rig.run(4_000);
+    assertThat(guestsOffered()).isZero();
+
+    rig.registrarUp = true;
+    rig.run(500);
+    assertThat(guestsOffered()).isPositive();
+  }
+
   private int guestsOffered() {
     rig.site.receive("s2", Inquiries.ask(), rig.nowUs);
     return Inquiries.guests(rig.toNeighbors.getLast());
