@@ -4,10 +4,12 @@
 
 **How it showed.** `viewings --show ID` printed no records and exited with 0, though `ticket` took the same text.
 
-**Cause.** Ids were compared by case. Names were compared by code point too, though a delete takes two spellings of "zoë" for one viewer.
+**Cause.** Ids were compared by case.
 
-**Fix.** Ids match in either case, and names in either composition.
+**Fix.** They match in either case.
 
-**Cost.** A query by id, or by a name that is not ASCII, parses every line.
+**Rejected.** A first version also matched names by their Unicode normal form. Such names are different viewers, so it would have shown one the other's records.
 
-**Test.** `ViewingsTest.anIdIsFoundInEitherCaseAndANameHoweverItIsComposed`.
+**Cost.** None.
+
+**Test.** `ViewingsTest.aShowsIdIsFoundInUpperCaseToo`.

@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.site.Site;
+import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.TicketKeys;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -27,8 +27,7 @@ final class SiteHealth implements AutoCloseable {
   private final Node node;
   private final SharedAccess access;
   private final long judgedFromUs;
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("health").factory());
+  private final ScheduledExecutorService timer = Background.timer("health");
 
   // The timer's.
   private final Map<String, Integer> badLooks = new HashMap<>();
@@ -48,7 +47,7 @@ final class SiteHealth implements AutoCloseable {
                     nowUs ->
                         new Contact(
                             site.unreachableRegistrars(nowUs), site.neighborIsCutOff(), nowUs))
-                .thenAcceptAsync(this::look, timer),
+                .thenAccept(contact -> timer.execute(() -> look(contact))),
         1,
         1,
         TimeUnit.SECONDS);

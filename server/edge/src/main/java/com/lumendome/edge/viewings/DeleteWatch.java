@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,7 +70,7 @@ final class DeleteWatch {
             hear(store, offsetsMs);
             heard++;
           }
-        } catch (CompletionException | BadInputException e) {
+        } catch (CompletionException | CancellationException | BadInputException e) {
           tagsByStore.remove(store);
           silent.add(store + ": " + Causes.describe(e));
         }

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.node.Background;
 import com.lumendome.node.Causes;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
@@ -10,10 +11,10 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.SharedAccess;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -41,11 +42,8 @@ public final class ViewingDesk implements AutoCloseable {
   private final DeleteWatch deletes;
   private final Viewings viewings;
   private final ViewingArchive archive;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("viewings").daemon().factory());
-  private final ScheduledExecutorService asking =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("deletes").factory());
+  private final ScheduledExecutorService thread = Background.timer("viewings");
+  private final ScheduledExecutorService asking = Background.timer("deletes");
 
   /** When it last had every delete, or else when it started. */
   private volatile long informedUs = MachineLoop.nowUs();
@@ -139,7 +137,7 @@ public final class ViewingDesk implements AutoCloseable {
     try {
       work.run();
       node.parts().works(PART);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | UncheckedIOException e) {
       node.parts().fails(PART, Causes.describe(e));
     }
   }

@@ -6,7 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Request;
-import java.text.Normalizer;
+import java.util.Locale;
 import java.util.function.Predicate;
 
 /**
@@ -40,23 +40,17 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
   }
 
   boolean matches(ViewingRecord record) {
-    return (viewer.isEmpty() || composed(viewer).equals(composed(record.viewer())))
+    return (viewer.isEmpty() || viewer.equals(record.viewer()))
         && (show.isEmpty() || show.equalsIgnoreCase(record.cid()) || show.equals(record.title()))
         && record.ts() >= sinceMs
         && record.started() <= untilMs;
   }
 
-  /** Rules most lines out without parsing them. */
+  /** Rules most lines out without parsing them. An id may have been given in upper case. */
   Predicate<String> mayMatch() {
-    String named = viewer.isEmpty() ? show.replaceFirst("^\\p{XDigit}{64}$", "") : viewer;
-    // A line may spell an id in another case, and a name with other code points.
-    boolean exact = named.matches("\\p{ASCII}+");
-    String quoted = exact ? new String(Json.write(named), UTF_8) : "";
-    return line -> line.contains(quoted);
-  }
-
-  /** Names that look alike are one viewer's, as they are for a revocation or a delete. */
-  private static String composed(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFC);
+    String named = viewer.isEmpty() ? show : viewer;
+    String quoted = named.isEmpty() ? "" : new String(Json.write(named), UTF_8);
+    String asId = quoted.toLowerCase(Locale.ROOT);
+    return line -> line.contains(quoted) || line.contains(asId);
   }
 }

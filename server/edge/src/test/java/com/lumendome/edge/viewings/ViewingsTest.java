@@ -29,7 +29,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -376,7 +375,7 @@ class ViewingsTest {
   }
 
   @Test
-  void anIdIsFoundInEitherCaseAndANameHoweverItIsComposed() throws IOException {
+  void aShowsIdIsFoundInUpperCaseToo() throws IOException {
     ViewingArchive archive = archive(1 << 20);
     site.refused("zoë", new Digest(0xabc, 0, 0, 0), "no room");
     archive.finish(now());
@@ -385,7 +384,6 @@ class ViewingsTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     archive.find(new ViewingQuery("", id, 0, Long.MAX_VALUE), out);
     assertThat(out.toString(StandardCharsets.UTF_8)).as("by id").hasLineCount(1);
-    assertThat(find(archive, Normalizer.normalize("zoë", Normalizer.Form.NFD))).hasLineCount(1);
   }
 
   @Test

@@ -1,0 +1,38 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.web.Dashboard;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The browser player's reports, to a site that the test plays. */
+class BrowserReportsIT {
+  @Test
+  void aSiteThatKeepsThePlayerWaitingGetsAReportWhenItAsks(@TempDir Path folder)
+      throws IOException {
+    String script =
+        """
+        const { Reporter } = await import('./experience.js');
+        const playhead = { playedMs: 0, stalls: 0, startedLate: true, stalledMs: 1400, state: 'loading' };
+        const player = { playhead, buffer: { levels: () => undefined }, failover: { moves: -1 }, trace: { viewing: new Uint8Array(8) } };
+        const reporter = new Reporter(player, 0);
+        const sentAtMs = [];
+        for (const nowMs of [2000, 2100, 4000]) {
+          reporter.take({ send: () => sentAtMs.push(nowMs) }, { type: 'report-taken', number: 0 });
+          reporter.tick({ yaw: 0, pitch: 0 }, nowMs);
+        }
+        return sentAtMs;
+        """;
+    try (Browser browser = new Browser();
+        ScriptedSites sites = new ScriptedSites(folder, 1, "s");
+        Dashboard dashboard = Dashboard.start(sites.clusterFile)) {
+      browser.open(dashboard.link().resolve("/viewer/"));
+      assertThat(browser.driver.executeScript("return (async () => {" + script + "})()"))
+          .isEqualTo(List.of(2_000L, 4_000L));
+    }
+  }
+}
