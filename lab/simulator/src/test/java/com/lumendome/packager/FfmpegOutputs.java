@@ -7,6 +7,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
@@ -25,11 +26,13 @@ public final class FfmpegOutputs {
       throw new BadInputException("not JSON", e);
     }
     // A file's tags must not be able to add an option or a filter.
-    assertThat(SourceSound.of(stream).downmix()).matches("[a-z0-9_=|*.+-]+");
-    SourcePicture picture = SourcePicture.of(stream);
+    SourcePicture.SphereTurn turn = SourcePicture.SphereTurn.of(stream);
+    assertThat(SourceSound.of(List.of(stream), Mp4Tags.NONE, turn).downmix())
+        .matches("[a-z0-9_=:|*.+-]+");
+    SourcePicture picture = SourcePicture.of(stream, stream);
     int width = LadderCalibration.forSource(picture.detail()).widths().getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);
-    assertThat(picture.filters(width)).matches("[a-z0-9_=:,.+-]+");
+    assertThat(picture.deinterlace() + picture.filters(width)).matches("[a-z0-9_=:,.+-]+");
   }
 
   public static void packets(byte[] input) {

@@ -6,12 +6,15 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One run of ffmpeg or ffprobe. No shell is involved. Closing it ends the process. */
 final class Ffmpeg implements AutoCloseable {
@@ -21,6 +24,13 @@ final class Ffmpeg implements AutoCloseable {
    * ffmpeg exits with 255 after SIGINT or SIGTERM, and Java reports 128 and the signal's number.
    */
   private static final List<Integer> STOPPED_STATUSES = List.of(255, 128 + 2, 128 + 9, 128 + 15);
+
+  /** ffmpeg takes a read or a write that fails for the end of its work, and exits with 0. */
+  private static final Pattern SYSTEM_ERROR =
+      Pattern.compile(
+          ": (Input/output error|No space left on device|Disk quota exceeded|Stale file handle"
+              + "|Transport endpoint is not connected|Connection timed out|Host is down"
+              + "|Cannot allocate memory)$");
 
   /** The program ran, and gave up. The message is its own. */
   static final class Failure extends IOException {
@@ -36,6 +46,8 @@ final class Ffmpeg implements AutoCloseable {
 
   /** Belongs to the error reader until that ends. */
   private final Deque<String> lastErrors = new ArrayDeque<>();
+
+  private @Nullable String systemError;
 
   /** The arguments of one run. */
   static final class Command {
@@ -70,9 +82,17 @@ final class Ffmpeg implements AutoCloseable {
       return new Ffmpeg(new ProcessBuilder(words).directory(folder.toFile()).start());
     }
 
-    /** Returns the standard output. */
-    String run(Path folder) throws IOException {
+    /** For work on our own files, where any error means that the result is not whole. */
+    void run(Path folder) throws IOException {
       try (Ffmpeg run = start(folder)) {
+        run.output().transferTo(OutputStream.nullOutputStream());
+        run.finishCleanly();
+      }
+    }
+
+    /** Returns the standard output, whatever damage the program met in the user's file. */
+    String ask() throws IOException {
+      try (Ffmpeg run = start(Path.of("."))) {
         String output = new String(run.output().readAllBytes(), UTF_8);
         run.finish();
         return output;
@@ -97,6 +117,18 @@ final class Ffmpeg implements AutoCloseable {
     return process.getInputStream();
   }
 
+  OutputStream input() {
+    return process.getOutputStream();
+  }
+
+  /** Waits for the end, and fails after any error. */
+  void finishCleanly() throws IOException {
+    String errors = finish();
+    if (!errors.isEmpty()) {
+      throw new Failure(errors);
+    }
+  }
+
   /** Waits for the end, and returns the last errors that the program went on from, if any. */
   String finish() throws IOException {
     try {
@@ -105,6 +137,9 @@ final class Ffmpeg implements AutoCloseable {
       String errors = String.join("; ", lastErrors);
       if (STOPPED_STATUSES.contains(status)) {
         throw new InterruptedIOException("ffmpeg was stopped; publish again to resume");
+      }
+      if (systemError != null) {
+        throw new IOException("ffmpeg could not read or write a file: " + systemError);
       }
       if (status != 0) {
         throw new Failure(errors.isEmpty() ? "ffmpeg ended with status " + status : errors);
@@ -120,6 +155,9 @@ final class Ffmpeg implements AutoCloseable {
     try (BufferedReader errors = process.errorReader(UTF_8)) {
       for (String line = errors.readLine(); line != null; line = errors.readLine()) {
         lastErrors.add(line.replaceAll("\\[[^]]* @ 0x\\w+] ", "").strip());
+        if (SYSTEM_ERROR.matcher(lastErrors.getLast()).find()) {
+          systemError = lastErrors.getLast();
+        }
         if (lastErrors.size() > LINES_KEPT) {
           lastErrors.remove();
         }

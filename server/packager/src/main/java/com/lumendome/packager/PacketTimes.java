@@ -3,6 +3,8 @@ package com.lumendome.packager;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
@@ -14,9 +16,19 @@ import java.util.stream.Stream;
  *
  * @param frameRate the show's: the usual rate, rounded, and divided until it is within the limit
  * @param pictureSeconds from the first frame to the end of the last
- * @param endSeconds the timestamp at which the longest stream ends
  */
-record PacketTimes(int frameRate, double pictureSeconds, double endSeconds) {
+record PacketTimes(int frameRate, double pictureSeconds, Map<Integer, Extent> streams) {
+  /**
+   * What a file holds of one stream.
+   *
+   * @param heldSeconds the sum of its packets' lengths
+   */
+  record Extent(double endSeconds, double heldSeconds) {
+    Extent plus(Extent other) {
+      return new Extent(Math.max(endSeconds, other.endSeconds), heldSeconds + other.heldSeconds);
+    }
+  }
+
   /** The options that make ffprobe print what {@link #read} takes. */
   static final String LISTING =
       "-show_entries packet=stream_index,pts_time,dts_time,duration_time,flags -of csv=p=0";
@@ -34,14 +46,15 @@ record PacketTimes(int frameRate, double pictureSeconds, double endSeconds) {
 
   static PacketTimes read(Stream<String> listing, int pictureStream, boolean transportStream) {
     DoubleStream.Builder frames = DoubleStream.builder();
-    double endSeconds = 0;
+    Map<Integer, Extent> streams = new HashMap<>();
     for (var lines = listing.iterator(); lines.hasNext(); ) {
       Matcher packet = PACKET.matcher(lines.next());
       if (packet.lookingAt() && (packet.group(2) != null || packet.group(3) != null)) {
         double time = Double.parseDouble(packet.group(packet.group(2) != null ? 2 : 3));
         double length = packet.group(4) == null ? 0 : Double.parseDouble(packet.group(4));
-        endSeconds = Math.max(endSeconds, time + length);
-        if (Integer.parseInt(packet.group(1)) == pictureStream) {
+        int stream = Integer.parseInt(packet.group(1));
+        streams.merge(stream, new Extent(time + length, length), Extent::plus);
+        if (stream == pictureStream) {
           frames.add(time);
         }
       }
@@ -69,7 +82,11 @@ record PacketTimes(int frameRate, double pictureSeconds, double endSeconds) {
     return new PacketTimes(
         Math.clamp(Math.round(rate / divisor), 1, VideoFormat.MAX_FRAME_RATE),
         Arrays.stream(intervals).sum() + usual,
-        endSeconds);
+        streams);
+  }
+
+  Extent extent(int stream) {
+    return streams.getOrDefault(stream, new Extent(0, 0));
   }
 
   /** About how many segments the show will have. */

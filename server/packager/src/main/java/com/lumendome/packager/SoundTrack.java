@@ -1,10 +1,12 @@
 package com.lumendome.packager;
 
 import static com.lumendome.media.VideoFormat.SOUND_PACKETS_A_SEGMENT;
+import static java.util.stream.Collectors.joining;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,8 +17,10 @@ import java.util.List;
 /**
  * A show's sound as one Opus stream, so that segments join with no click. Its rate is constant, so
  * the file is packets of one size, end to end.
+ *
+ * @param errors the last damage that the decoder hid, or nothing
  */
-record SoundTrack(Path file) {
+record SoundTrack(Path file, String errors) {
   /** 96 kbps, which is 8% of a base layer. */
   private static final int PACKET_BYTES = 240;
 
@@ -28,33 +32,65 @@ record SoundTrack(Path file) {
   /** A full-band stereo frame of 20 ms whose silence flag is set (RFC 6716, 3.1 and 4.3). */
   private static final byte[] SILENCE = {(byte) 0xFC, (byte) 0xFF, (byte) 0xFE};
 
+  /**
+   * Decoder and encoder are two programs. ffmpeg sets its filters up again when the channels change
+   * in mid-stream, and those that keep the time must not start again.
+   */
   static SoundTrack encode(SourceVideo video, SourceSound sound, int maxSeconds, Path work)
       throws IOException {
-    // Resampling by the timestamps fills a late start and any gaps, so the sound stays in step.
-    String filters =
-        "%s,aresample=%s:async=1:min_hard_comp=0.02:first_pts=0,atrim=start_sample=%s,apad=pad_dur=0.1"
-            .formatted(sound.downmix(), VideoFormat.SAMPLE_RATE, ENCODER_DELAY_SAMPLES);
-    SoundTrack track = new SoundTrack(work.resolve("sound"));
-    try (Ffmpeg encoder =
-        Ffmpeg.ffmpeg()
-            .options("-t %d", maxSeconds + 1)
-            .input(video.file())
-            .options("-map 0:%d -af %s", sound.stream(), filters)
-            .options(
-                "-c:a libopus -vbr off -frame_duration 20 -b:a %d",
-                8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT)
-            .options("-f data pipe:1")
-            .options(SourceDecoder.KEEP_IN_STEP, video.picture().stream())
-            .start(work)) {
-      Files.copy(encoder.output(), track.file());
-      encoder.finish();
+    Path file = work.resolve("sound");
+    String errors;
+    try (Ffmpeg decoder = decoder(video, sound, maxSeconds).start(work);
+        Ffmpeg encoder = encoder(file).start(work)) {
+      try (OutputStream samples = encoder.input()) {
+        decoder.output().transferTo(samples);
+      } catch (IOException encoderHasEnded) {
+        encoder.finishCleanly();
+        throw encoderHasEnded;
+      }
+      errors = finish(decoder);
+      encoder.finishCleanly();
+    }
+    long bytes = Files.size(file);
+    if (bytes % PACKET_BYTES != 0) {
+      throw new IOException("ffmpeg's Opus packets are not of one size");
+    }
+    if (!errors.isEmpty()) {
+      SourceVideo.requireLength(
+          Math.min(maxSeconds, video.times().extent(sound.streams().getFirst()).heldSeconds()),
+          (double) bytes / PACKET_BYTES / SOUND_PACKETS_A_SEGMENT);
+    }
+    return new SoundTrack(file, errors);
+  }
+
+  private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {
+    String inputs = sound.streams().stream().map("[0:%s]"::formatted).collect(joining());
+    return Ffmpeg.ffmpeg()
+        .options("-t %d", maxSeconds + 1)
+        .input(video.file())
+        .options("-filter_complex %s%s[sound] -map [sound]", inputs, sound.downmix())
+        .options("-c:a pcm_f32le -f nut pipe:1")
+        .options(SourceDecoder.KEEP_IN_STEP, video.picture().stream());
+  }
+
+  /** Resampling by the timestamps fills a late start and any gaps, so the sound stays in step. */
+  private static Ffmpeg.Command encoder(Path file) {
+    return Ffmpeg.ffmpeg()
+        .options("-copyts -f nut -i pipe:0")
+        .options(
+            "-af aresample=%d:async=1:min_hard_comp=0.02:first_pts=0,atrim=start_sample=%d,apad=pad_dur=0.1",
+            VideoFormat.SAMPLE_RATE, ENCODER_DELAY_SAMPLES)
+        .options(
+            "-c:a libopus -vbr off -frame_duration 20 -b:a %d -map 0 -f data %s",
+            8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
+  }
+
+  private static String finish(Ffmpeg decoder) throws IOException {
+    try {
+      return decoder.finish();
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException("its sound cannot be decoded: " + e.getMessage(), e);
     }
-    if (Files.size(track.file()) % PACKET_BYTES != 0) {
-      throw new IOException("ffmpeg's Opus packets are not of one size");
-    }
-    return track;
   }
 
   /** The packets of one segment, which are silent once the source's sound has ended. */

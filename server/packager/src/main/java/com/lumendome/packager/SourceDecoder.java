@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -34,11 +35,17 @@ final class SourceDecoder implements AutoCloseable {
   /** The latest frame, row by row. */
   private final byte[][] strips;
 
+  /** How much of the picture a run that meets errors must give all the same. */
+  private final double owedSeconds;
+
+  private long frames;
   private boolean ended;
   private String errors = "";
 
-  private SourceDecoder(SourceVideo video, int width, Path work, Ffmpeg.Command command)
+  private SourceDecoder(
+      SourceVideo video, int width, Path work, double owedSeconds, Ffmpeg.Command command)
       throws IOException {
+    this.owedSeconds = owedSeconds;
     this.video = video;
     this.width = width;
     this.work = work;
@@ -48,9 +55,18 @@ final class SourceDecoder implements AutoCloseable {
 
   /** The first frame is repeated back to the start of the sound. */
   static SourceDecoder whole(SourceVideo video, int width, Path work) throws IOException {
-    Ffmpeg.Command command = decode(Ffmpeg.ffmpeg(), video, width, ":start_time=0", "");
-    video.sound().ifPresent(sound -> command.options(KEEP_IN_STEP, sound.stream()));
-    return new SourceDecoder(video, width, work, command);
+    // With no times in the file, ffmpeg dates a frame by when it leaves the decoder, which is late.
+    String retime =
+        video.startSeconds().isPresent()
+            ? String.format(
+                Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", video.startSeconds().getAsDouble())
+            : "";
+    String rate = retime + "fps=" + video.frameRate() + ":start_time=0";
+    Ffmpeg.Command command = decode(Ffmpeg.ffmpeg(), video, width, rate, "");
+    video
+        .sound()
+        .ifPresent(sound -> sound.streams().forEach(it -> command.options(KEEP_IN_STEP, it)));
+    return new SourceDecoder(video, width, work, video.times().pictureSeconds(), command);
   }
 
   /** At most one second, from about that time. */
@@ -61,24 +77,25 @@ final class SourceDecoder implements AutoCloseable {
         video,
         width,
         work,
-        decode(seek, video, width, "", "-frames:v " + ROWS * video.frameRate() + " "));
+        0,
+        decode(
+            seek,
+            video,
+            width,
+            "fps=" + video.frameRate(),
+            "-frames:v " + ROWS * video.frameRate() + " "));
   }
 
   private static Ffmpeg.Command decode(
-      Ffmpeg.Command command, SourceVideo video, int width, String start, String limit) {
+      Ffmpeg.Command command, SourceVideo video, int width, String rate, String limit) {
     SourcePicture picture = video.picture();
     // Setting the filters up again at a change of size would start their clock again.
     return command
         .options("-filter_threads %d -reinit_filter 0", FILTER_THREADS)
         .input(video.file())
         .options(
-            "-map 0:%d -vf %sfps=%d%s,%s,untile=1x%d",
-            picture.stream(),
-            picture.interlaced() ? "yadif," : "",
-            video.frameRate(),
-            start,
-            picture.filters(width),
-            ROWS)
+            "-map 0:%d -vf %s%s,%s,untile=1x%d",
+            picture.stream(), picture.deinterlace(), rate, picture.filters(width), ROWS)
         .options("%s-fps_mode passthrough -f rawvideo pipe:1", limit);
   }
 
@@ -129,6 +146,7 @@ final class SourceDecoder implements AutoCloseable {
         }
       }
     }
+    frames += ended ? 0 : 1;
     return !ended;
   }
 
@@ -137,6 +155,9 @@ final class SourceDecoder implements AutoCloseable {
       errors = ffmpeg.finish();
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException("its picture cannot be decoded: " + e.getMessage(), e);
+    }
+    if (!errors.isEmpty() && frames > 0) {
+      SourceVideo.requireLength(owedSeconds, (double) frames / video.frameRate());
     }
   }
 

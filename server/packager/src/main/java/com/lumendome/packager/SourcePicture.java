@@ -3,8 +3,12 @@ package com.lumendome.packager;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -12,13 +16,14 @@ import tools.jackson.databind.node.MissingNode;
  * A file's video stream, and how to make one eye's sphere in BT.709 of it.
  *
  * @param detail the sphere's width in pixels, by the axis that has more of them
+ * @param deinterlace filters that end with a comma, or none
  * @param matrix as ffmpeg's scale filter names it
  */
 record SourcePicture(
     int stream,
     int detail,
     Eye eye,
-    boolean interlaced,
+    String deinterlace,
     String matrix,
     Optional<ToneMap> toneMap,
     SphereTurn turn) {
@@ -66,13 +71,43 @@ record SourcePicture(
               .formatted(back(yaw), back(pitch), back(roll));
     }
 
+    /** How much of the source's left, up and front each point to the left after the turn. */
+    double[] leftward() {
+      double sinYaw = StrictMath.sin(Math.toRadians(yaw));
+      double cosYaw = StrictMath.cos(Math.toRadians(yaw));
+      double sinPitch = StrictMath.sin(Math.toRadians(pitch));
+      double sinRoll = StrictMath.sin(Math.toRadians(roll));
+      double cosRoll = StrictMath.cos(Math.toRadians(roll));
+      return new double[] {
+        sinYaw * sinPitch * sinRoll + cosYaw * cosRoll,
+        sinYaw * sinPitch * cosRoll - cosYaw * sinRoll,
+        -sinYaw * StrictMath.cos(Math.toRadians(pitch))
+      };
+    }
+
     private static int back(int degrees) {
       return 180 - Math.floorMod(degrees + 180L, 360);
     }
   }
 
-  /** Reads one of ffprobe's streams, and refuses what is not a whole equirectangular sphere. */
-  static SourcePicture of(JsonNode stream) {
+  /** Refuses a picture whose first kind of spherical tag, which is XML, gives it less. */
+  static void requireWholeSphere(String tags) {
+    for (String side : List.of("Width", "Height")) {
+      double part = xmlNumber(tags, "CroppedAreaImage" + side + "Pixels");
+      double whole = xmlNumber(tags, "FullPano" + side + "Pixels");
+      if (part < whole * (1 - SHAPE_TOLERANCE)) {
+        throw new BadInputException(
+            "its tag says that it covers %.0f%% of the sphere's %s, not a whole sphere"
+                .formatted(100 * part / whole, side.toLowerCase(Locale.ROOT)));
+      }
+    }
+  }
+
+  /**
+   * Reads one of ffprobe's streams and a key frame of it, and refuses what is not a whole
+   * equirectangular sphere.
+   */
+  static SourcePicture of(JsonNode stream, JsonNode frame) {
     JsonNode mapping = sideData(stream, "Spherical Mapping");
     String projection = mapping.path("projection").asString("");
     if (!projection.isEmpty() && !projection.equals("equirectangular")) {
@@ -83,7 +118,8 @@ record SourcePicture(
     boolean turned = sideData(stream, "Display Matrix").path("rotation").asInt(0) % 180 != 0;
     int width = stream.path(turned ? "height" : "width").asInt(0);
     int height = stream.path(turned ? "width" : "height").asInt(0);
-    Eye eye = eye(sideData(stream, "Stereo 3D"));
+    JsonNode stereo = sideData(stream, "Stereo 3D");
+    Eye eye = stereo.isMissingNode() ? packedEye(frame) : eye(stereo);
     double shape = (double) width / height;
     // Two eyes may be squeezed into 2:1, but side by side that is also the shape of half a sphere.
     boolean squeezed = eye.rows == 2 || !projection.isEmpty();
@@ -106,7 +142,11 @@ record SourcePicture(
         stream.path("index").asInt(0),
         Math.max(width / eye.columns, 2 * (height / eye.rows)),
         eye,
-        Set.of("tt", "bb", "tb", "bt").contains(stream.path("field_order").asString("")),
+        // The deinterlacer cannot follow a change of size, so the fields are scaled back first.
+        Set.of("tt", "bb", "tb", "bt").contains(stream.path("field_order").asString(""))
+            ? "scale=%s:%s:interl=1:flags=bicubic+accurate_rnd+bitexact,yadif,"
+                .formatted(width, height)
+            : "",
         matrix(stream.path("color_space").asString("")),
         ToneMap.of(
             stream.path("color_transfer").asString(""),
@@ -157,12 +197,35 @@ record SourcePicture(
       case "", "2D", "unspecified" -> Eye.WHOLE;
       case "top and bottom" -> rightFirst ? Eye.BOTTOM : Eye.TOP;
       case "side by side" -> rightFirst ? Eye.RIGHT : Eye.LEFT;
-      default ->
-          throw new BadInputException(
-              "its stereo layout is '"
-                  + stereo.path("type").asString("")
-                  + "'; only top and bottom or side by side will do");
+      default -> throw unknownLayout(stereo.path("type").asString(""));
     };
+  }
+
+  /** The codec's own message on frame packing, which ffprobe spells out only for H.264. */
+  private static Eye packedEye(JsonNode frame) {
+    if (sideData(frame, "Stereo 3D").isMissingNode()) {
+      return Eye.WHOLE;
+    }
+    String layout = frame.path("tags").path("stereo_mode").asString("not in its container");
+    return switch (layout) {
+      case "mono" -> Eye.WHOLE;
+      case "top_bottom" -> Eye.TOP;
+      case "bottom_top" -> Eye.BOTTOM;
+      case "left_right" -> Eye.LEFT;
+      case "right_left" -> Eye.RIGHT;
+      default -> throw unknownLayout(layout);
+    };
+  }
+
+  private static BadInputException unknownLayout(String layout) {
+    return new BadInputException(
+        "its stereo layout is '" + layout + "'; only top and bottom or side by side will do");
+  }
+
+  /** Not a number if the element is missing. */
+  private static double xmlNumber(String tags, String element) {
+    Matcher number = Pattern.compile(":" + element + ">\\s*([0-9]{1,9})").matcher(tags);
+    return number.find() ? Double.parseDouble(number.group(1)) : Double.NaN;
   }
 
   /** Players take an untagged picture of these sizes for BT.709, and ffmpeg would not. */

@@ -1,40 +1,58 @@
 package com.lumendome.packager;
 
+import com.lumendome.packager.SourcePicture.SphereTurn;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A file's sound stream.
+ * A file's sound.
  *
- * @param downmix the filter that makes it stereo
+ * @param streams one, or the left and the right channel
+ * @param downmix the filter that makes them stereo, within full scale
  */
-record SourceSound(int stream, String downmix) {
+record SourceSound(List<Integer> streams, String downmix) {
   /** Ambisonics of the first three orders, and of the second and third with a head-locked pair. */
   private static final Set<Integer> AMBISONIC_COUNTS = Set.of(4, 9, 16, 11, 18);
 
   /** Up to this many untagged channels, ffmpeg guesses the speakers. */
   private static final int MOST_GUESSED = 8;
 
-  /** Reads one of ffprobe's streams. */
-  static SourceSound of(JsonNode stream) {
-    int channels = stream.path("channels").asInt(0);
-    String layout = stream.path("channel_layout").asString("");
+  /** Reads ffprobe's streams. Ambisonic sound is turned along with the picture. */
+  static SourceSound of(List<JsonNode> streams, Mp4Tags tags, SphereTurn turn) {
+    List<Integer> indexes = streams.stream().map(Tracks::index).toList();
+    if (streams.size() == 2) {
+      return new SourceSound(indexes, "join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR");
+    }
+    int channels = streams.getFirst().path("channels").asInt(0);
+    String layout = streams.getFirst().path("channel_layout").asString("");
     // Cameras often leave the tag out, and AAC calls any four channels "4.0".
     boolean untagged = Set.of("", "unknown", "4.0").contains(layout);
-    String downmix = "aformat=channel_layouts=stereo";
-    if (untagged
-        ? AMBISONIC_COUNTS.contains(channels)
-        : layout.startsWith("ambisonic") && channels >= 4) {
-      // Two cardioids that face left and right, from AmbiX's W and Y.
-      boolean pair = Math.sqrt(channels - 2) % 1 == 0;
-      downmix =
-          "pan=stereo|c0=0.5*c0+0.5*c1"
-              + (pair ? "+c" + (channels - 2) : "")
-              + "|c1=0.5*c0-0.5*c1"
-              + (pair ? "+c" + (channels - 1) : "");
-    } else if (untagged && channels > MOST_GUESSED) {
-      downmix = "pan=stereo|c0=c0|c1=c1";
+    boolean ambisonic =
+        (untagged && AMBISONIC_COUNTS.contains(channels))
+            || (channels >= 4 && (layout.startsWith("ambisonic") || tags.isAmbisonic(channels)));
+    if (ambisonic) {
+      return new SourceSound(
+          indexes, "pan=stereo|" + cardioid(0, channels, turn) + "|" + cardioid(1, channels, turn));
     }
-    return new SourceSound(stream.path("index").asInt(0), downmix);
+    return new SourceSound(
+        indexes,
+        untagged && channels > MOST_GUESSED
+            ? "pan=stereo|c0=c0|c1=c1"
+            : "aresample=ochl=stereo:rematrix_maxval=1");
+  }
+
+  /** One that faces left or right, from AmbiX's W, Y, Z and X, with any head-locked channel. */
+  private static String cardioid(int ear, int channels, SphereTurn turn) {
+    boolean pair = Math.sqrt(channels - 2) % 1 == 0;
+    double gain = pair ? 0.25 : 0.5;
+    StringBuilder sum = new StringBuilder("c" + ear + "=" + gain + "*c0");
+    double[] leftward = turn.leftward();
+    for (int axis = 0; axis < leftward.length; axis++) {
+      double weight = (ear == 0 ? gain : -gain) * leftward[axis];
+      sum.append(String.format(Locale.ROOT, "%+.4f*c%d", weight, axis + 1));
+    }
+    return sum + (pair ? "+0.5*c" + (channels - 2 + ear) : "");
   }
 }

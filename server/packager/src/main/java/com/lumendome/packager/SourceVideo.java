@@ -11,29 +11,48 @@ import java.io.InputStreamReader;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * A video file that is fit to publish.
  *
- * @param seconds about how long it is
+ * @param startSeconds when the first frame is due, if the container gives frames no times
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
  */
 record SourceVideo(
-    Path file,
+    FileStamp stamp,
     SourcePicture picture,
     Optional<SourceSound> sound,
-    int frameRate,
-    int seconds,
+    PacketTimes times,
+    OptionalDouble startSeconds,
     String ffmpegVersion) {
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
   private static final double END_TOLERANCE_S = 1.5;
 
-  private static final Path ANY_FOLDER = Path.of(".");
+  /** A message on frame packing comes with each key frame. */
+  private static final String FIRST_KEY_FRAMES =
+      "-skip_frame nokey -read_intervals %%+5 -select_streams %d -show_frames -of json";
+
+  Path file() {
+    return stamp.file();
+  }
+
+  int frameRate() {
+    return times.frameRate();
+  }
+
+  /** About how long it is. */
+  int seconds() {
+    return (int) times.segments();
+  }
 
   /** Looks at the file, and refuses it with its name and the cause. */
   static SourceVideo probe(Path file) throws IOException {
@@ -57,47 +76,87 @@ record SourceVideo(
   }
 
   private static SourceVideo read(Path file, String ffmpegVersion) throws IOException {
+    FileStamp stamp = FileStamp.of(file);
     JsonNode facts =
-        new ObjectMapper()
-            .readTree(
-                Ffmpeg.ffprobe()
-                    .options("-show_streams -show_format -of json")
-                    .input(file)
-                    .run(ANY_FOLDER));
-    SourcePicture picture =
-        streams(facts, "video")
-            .filter(stream -> stream.path("disposition").path("attached_pic").asInt(0) == 0)
-            .max(
-                Comparator.comparingLong(
-                    s -> s.path("width").asLong(0) * s.path("height").asLong(0)))
-            .map(SourcePicture::of)
-            .orElseThrow(() -> new BadInputException("it has no picture"));
-    Optional<SourceSound> sound =
-        streams(facts, "audio")
-            .filter(stream -> stream.path("channels").asInt(0) > 0)
-            .max(Comparator.comparingInt(s -> s.path("disposition").path("default").asInt(0)))
-            .map(SourceSound::of);
-    boolean transportStream =
-        facts.path("format").path("format_name").asString("").equals("mpegts");
+        json(Ffmpeg.ffprobe().options("-show_streams -show_programs -show_format -of json"), file);
+    Tracks tracks = Tracks.choose(facts);
+    JsonNode stream = tracks.picture();
+    SourcePicture.requireWholeSphere(
+        tags(file, tracks, stream).bytes() + stream.path("tags").toString());
+    SourcePicture picture = SourcePicture.of(stream, firstKeyFrame(file, stream));
+    Optional<SourceSound> sound = Optional.empty();
+    if (!tracks.sound().isEmpty()) {
+      Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
+      sound = Optional.of(SourceSound.of(tracks.sound(), tags, picture.turn()));
+    }
+    boolean transportStream = tracks.container().equals("mpegts");
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
     double statedSeconds = transportStream ? 0 : facts.path("format").path("duration").asDouble(0);
     checkLength(statedSeconds);
     PacketTimes times;
     try (Ffmpeg probe =
-        Ffmpeg.ffprobe().options(PacketTimes.LISTING).input(file).start(ANY_FOLDER)) {
+        Ffmpeg.ffprobe().options(PacketTimes.LISTING).input(file).start(Path.of("."))) {
       Stream<String> lines =
           new BufferedReader(new InputStreamReader(probe.output(), UTF_8)).lines();
       times = PacketTimes.read(lines, picture.stream(), transportStream);
-      // A last frame may be held for long, so only a file that ends badly counts as cut short.
-      if (!probe.finish().isEmpty() && times.endSeconds() < statedSeconds - END_TOLERANCE_S) {
-        throw new BadInputException(
-            "it is cut short: it should last %.1f s, and ends at %.1f s"
-                .formatted(statedSeconds, times.endSeconds()));
-      }
+      requireStatedLength(tracks, times, statedSeconds, !probe.finish().isEmpty());
     }
     checkLength((double) times.segments());
-    return new SourceVideo(
-        file, picture, sound, times.frameRate(), (int) times.segments(), ffmpegVersion);
+    OptionalDouble startSeconds =
+        tracks.container().equals("avi")
+            ? OptionalDouble.of(
+                stream.path("start_time").asDouble(0)
+                    - facts.path("format").path("start_time").asDouble(0))
+            : OptionalDouble.empty();
+    return new SourceVideo(stamp, picture, sound, times, startSeconds, ffmpegVersion);
+  }
+
+  /**
+   * Only picture and sound count, since one packet of timecode or captions may span the whole. A
+   * last frame may be held for long, so MP4 and MKV are cut short only if they also end badly.
+   */
+  private static void requireStatedLength(
+      Tracks tracks, PacketTimes times, double statedSeconds, boolean endsBadly) {
+    List<JsonNode> used =
+        Stream.concat(Stream.of(tracks.picture()), tracks.sound().stream()).toList();
+    ToDoubleFunction<JsonNode> end = stream -> times.extent(Tracks.index(stream)).endSeconds();
+    double lastEnd = used.stream().mapToDouble(end).max().orElseThrow();
+    if (tracks.container().equals("avi")) {
+      // ffprobe scales an AVI's length to the bytes that are left, but not its count of frames.
+      String[] tick = tracks.picture().path("time_base").asString("0/1").split("/", -1);
+      double frameSeconds = Double.parseDouble(tick[0]) / Double.parseDouble(tick[1]);
+      requireLength(tracks.picture().path("nb_frames").asDouble(0) * frameSeconds, lastEnd);
+    } else if (endsBadly || tracks.container().equals("mxf")) {
+      requireLength(statedSeconds, lastEnd);
+      if (tracks.container().equals("mov")) {
+        used.forEach(it -> requireLength(it.path("duration").asDouble(0), end.applyAsDouble(it)));
+      }
+    }
+  }
+
+  static void requireLength(double statedSeconds, double endSeconds) {
+    if (endSeconds < statedSeconds - END_TOLERANCE_S) {
+      throw new BadInputException(
+          "it is cut short: it should last %.1f s, and ends at %.1f s"
+              .formatted(statedSeconds, endSeconds));
+    }
+  }
+
+  private static Mp4Tags tags(Path file, Tracks tracks, JsonNode stream) throws IOException {
+    return tracks.container().equals("mov") ? Mp4Tags.of(file, Tracks.index(stream)) : Mp4Tags.NONE;
+  }
+
+  /** Only these codecs can say by themselves that a frame holds two eyes. */
+  private static JsonNode firstKeyFrame(Path file, JsonNode stream) throws IOException {
+    return Set.of("h264", "hevc").contains(stream.path("codec_name").asString(""))
+        ? json(Ffmpeg.ffprobe().options(FIRST_KEY_FRAMES, Tracks.index(stream)), file)
+            .path("frames")
+            .path(0)
+        : MissingNode.getInstance();
+  }
+
+  private static JsonNode json(Ffmpeg.Command probe, Path file) throws IOException {
+    return new ObjectMapper().readTree(probe.input(file).ask());
   }
 
   static void checkLength(double seconds) {
@@ -107,18 +166,11 @@ record SourceVideo(
     }
   }
 
-  private static Stream<JsonNode> streams(JsonNode facts, String type) {
-    return facts
-        .path("streams")
-        .valueStream()
-        .filter(s -> s.path("codec_type").asString("").equals(type));
-  }
-
   private static String checkFfmpeg() throws InterruptedIOException {
     String version;
     try {
-      version = Ffmpeg.ffmpeg().add("-version").run(ANY_FOLDER);
-      Ffmpeg.ffprobe().add("-version").run(ANY_FOLDER);
+      version = Ffmpeg.ffmpeg().add("-version").ask();
+      Ffmpeg.ffprobe().add("-version").ask();
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {

@@ -7,6 +7,7 @@ import static com.lumendome.media.Grid.TOP_LEVEL;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.files.Folders;
 import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One pass from a video to a draft's segments.
@@ -70,17 +72,18 @@ record VideoEncoding(
             : Optional.empty();
     int segments = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, width(), work)) {
-      while (segments < maxSeconds
-          && (draft.needs(segments) ? begin(decoder, segments, sharp, sound) : decoder.skip())) {
+      while (segments < maxSeconds && take(decoder, segments, sharp, sound)) {
         SourceVideo.checkLength(++segments);
         draft.progress().accept(segments - pool.underWay());
       }
       if (segments == 0) {
         throw new BadInputException("none of its frames can be decoded: " + decoder.errors());
       }
-      if (!decoder.errors().isEmpty()) {
-        damage.accept(decoder.errors());
-      }
+      Stream.concat(Stream.of(decoder.errors()), sound.map(SoundTrack::errors).stream())
+          .filter(errors -> !errors.isEmpty())
+          .findFirst()
+          .ifPresent(damage);
+      video.stamp().requireUnchanged();
     }
     while (pool.underWay() > 0) {
       pool.awaitAtMost(pool.underWay() - 1);
@@ -137,10 +140,24 @@ record VideoEncoding(
   }
 
   /** False at the end of the video. */
-  private boolean begin(
+  private boolean take(
       SourceDecoder decoder, int segment, List<Rendition> sharp, Optional<SoundTrack> sound)
       throws IOException {
-    Optional<RawSecond> second = decoder.next();
+    if (!draft.needs(segment)) {
+      return decoder.skip();
+    }
+    Optional<RawSecond> second;
+    try {
+      second = decoder.next();
+    } catch (IOException | BadInputException e) {
+      // A read that failed may have cut the frames just before, which a resumed publish would keep.
+      if (segment > 0 && draft.needs(segment - 1)) {
+        pool.awaitAtMost(0);
+        Folders.delete(draft.folder().segment(segment - 1));
+      }
+      throw e;
+    }
+    video.stamp().requireUnchanged();
     if (second.isPresent()) {
       List<ByteBuffer> packets = sound.isPresent() ? sound.get().packets(segment) : List.of();
       // A resumed publish looks for whole segments up to the first that has no folder.

@@ -36,7 +36,7 @@ public final class VideoShow implements ShowMaker {
   /**
    * Raise it with any change to the bytes that a video gives, or old and new segments would mix.
    */
-  private static final int ENCODING_VERSION = 2;
+  private static final int ENCODING_VERSION = 3;
 
   private final String title;
   private final SourceVideo video;
@@ -90,6 +90,7 @@ public final class VideoShow implements ShowMaker {
     try (InputStream file = Files.newInputStream(video.file())) {
       file.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), sha));
     }
+    video.stamp().requireUnchanged();
     return Digest.read(ByteBuffer.wrap(sha.digest()));
   }
 

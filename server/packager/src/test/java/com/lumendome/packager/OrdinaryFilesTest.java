@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +26,7 @@ class OrdinaryFilesTest {
   private static final int WIDTH = 384;
   private static final int SIDE = WIDTH / 12;
   private static final String PICTURE = TestFilms.picture("384x192", "30");
+  private static final String BLUE = "-f lavfi -i color=blue:r=30:d=1.5:s=";
   private static final String PLAIN = H264 + " -pix_fmt yuv420p";
   private static final String HEVC_10 =
       "-c:v libx265 -preset ultrafast -x265-params log-level=none:qp=8 -pix_fmt yuv420p10le";
@@ -109,6 +112,59 @@ class OrdinaryFilesTest {
             SOUND,
             "-vf pad=2*iw:ih:iw:0:blue -metadata:s:v stereo_mode=right_left",
             PLAIN),
+        film(
+            "b-frames.avi",
+            30,
+            PICTURE,
+            SOUND,
+            "-bf 3 -c:a pcm_s16le",
+            PLAIN.replace("ultra", "very")),
+        film(
+            "packed-in-the-codec.mkv",
+            30,
+            PICTURE,
+            SOUND,
+            "-vf pad=2*iw:ih:0:0:blue -x264-params frame-packing=3",
+            PLAIN),
+        film(
+            "first-is-disabled.mp4",
+            30,
+            BLUE + "384x192",
+            PICTURE,
+            SOUND,
+            "-map 0 -map 1 -map 2 -disposition:v:0 0 -disposition:v:1 default",
+            PLAIN),
+        film(
+            "two-programs.ts",
+            30,
+            BLUE + "192x96",
+            TestFilms.sound("0|TONE", "stereo"),
+            PICTURE,
+            SOUND,
+            "-map 0 -map 1 -map 2 -map 3 -program st=0:st=1 -program st=2:st=3",
+            PLAIN),
+        film(
+            "two-tracks.mxf",
+            30,
+            PICTURE,
+            TestFilms.sound("TONE", "mono"),
+            TestFilms.sound("0", "mono"),
+            "-map 0 -map 1 -map 2 -ar 48000 -c:v mpeg2video -q:v 1"),
+        film(
+            "right-track-first.mov",
+            30,
+            PICTURE,
+            TestFilms.sound("0", "FR"),
+            TestFilms.sound("TONE", "FL"),
+            "-map 0 -map 1 -map 2 -c:a pcm_s16le",
+            PLAIN),
+        film(
+            "display-p3.mp4",
+            30,
+            PICTURE.replace("0xC08040", "0xB78350"),
+            SOUND,
+            "-vf setparams=color_primaries=smpte432",
+            PLAIN),
         film("wide-pixels.mp4", 30, PICTURE, SOUND, "-vf scale=288:192", PLAIN),
         film(
             "full-range-601.mov",
@@ -149,8 +205,54 @@ class OrdinaryFilesTest {
   @ParameterizedTest
   @MethodSource("films")
   void givesTheRightPictureAndSoundAtTheRightTime(Film film) throws IOException {
-    SourceVideo video =
-        SourceVideo.probe(TestFilms.make(folder.resolve(film.name()), film.options()));
+    check(film, TestFilms.make(folder.resolve(film.name()), film.options()));
+  }
+
+  @Test
+  void soundStaysInStepWhenItsChannelsChange() throws IOException {
+    Path sound =
+        TestFilms.join(
+            folder.resolve("sound.ac3"),
+            TestFilms.make(folder.resolve("a.ac3"), "-f lavfi -i anullsrc=r=48000 -t 0.512"),
+            TestFilms.make(
+                folder.resolve("b.ac3"),
+                TestFilms.sound("TONE|0|0|0|0|0", "5.1").replace("t,1", "t,0.488"),
+                "-ar 48000 -t 1"));
+    givesTheRightPictureAndSoundAtTheRightTime(
+        film("film.ts", 30, PICTURE, "-i " + sound.getFileName(), "-c:a copy", PLAIN));
+  }
+
+  @Test
+  void anInterlacedPictureMayChangeItsSize() throws IOException {
+    String fields = "-flags +ildct+ilme -vf setfield=tff " + PLAIN;
+    Path first = TestFilms.make(folder.resolve("a.ts"), PICTURE, "-t 0.5 -s 384x192", fields);
+    Path rest =
+        TestFilms.make(
+            folder.resolve("b.ts"), PICTURE, "-ss 0.5 -output_ts_offset 0.5 -s 192x96", fields);
+    check(
+        new Film("film.ts", 30, 1, Double.NaN, ""),
+        TestFilms.join(folder.resolve("film.ts"), first, rest));
+  }
+
+  @Test
+  void sixChannelsThatATagCallsAmbisonicAreNotSurround() throws IOException {
+    Film film =
+        film(
+            "film.mp4",
+            30,
+            PICTURE,
+            TestFilms.sound("TONE|TONE|0|0|0|0", "5.1"),
+            "-b:a 768k",
+            PLAIN);
+    Path file = TestFilms.make(folder.resolve(film.name()), film.options());
+    ByteBuffer tag =
+        ByteBuffer.allocate(36).putShort((short) 0x80).putInt(1).putShort((short) 0).putInt(6);
+    IntStream.range(0, 6).forEach(tag::putInt);
+    check(film, TestFilms.addToLastTrack(file, "SA3D", tag.array()));
+  }
+
+  private void check(Film film, Path file) throws IOException {
+    SourceVideo video = SourceVideo.probe(file);
     assertThat(video.frameRate()).isEqualTo(film.frameRate());
     assertThat(video.seconds()).isEqualTo(2);
     assertThat(LadderCalibration.forSource(video.picture().detail()).widths()).containsOnly(WIDTH);

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.node.MissingNode;
 
 /** Tags that ffmpeg's command line cannot write, and sizes that are too large for a quick test. */
 class SourcePictureTest {
@@ -80,6 +81,7 @@ class SourcePictureTest {
   private static SourcePicture picture(int width, int height, String sideData) {
     String json =
         "{'width': " + width + ", 'height': " + height + ", 'side_data_list': [" + sideData + "]}";
-    return SourcePicture.of(new ObjectMapper().readTree(json.replace('\'', '"')));
+    return SourcePicture.of(
+        new ObjectMapper().readTree(json.replace('\'', '"')), MissingNode.getInstance());
   }
 }

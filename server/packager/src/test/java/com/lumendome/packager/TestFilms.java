@@ -1,6 +1,7 @@
 package com.lumendome.packager;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -42,11 +44,30 @@ final class TestFilms {
 
   /** Runs ffmpeg with options that are separated by spaces, and then the file. */
   static Path make(Path file, String... options) throws IOException {
-    Ffmpeg.ffmpeg()
-        .options("%s", String.join(" ", options))
-        .add("file:" + file)
-        .run(file.resolveSibling("."));
+    Ffmpeg.Command command = Ffmpeg.ffmpeg().options("%s", String.join(" ", options));
+    try (Ffmpeg run = command.add("file:" + file).start(file.resolveSibling("."))) {
+      run.finish();
+    }
     return file;
+  }
+
+  static Path join(Path file, Path first, Path second) throws IOException {
+    return Files.write(
+        Files.copy(first, file), Files.readAllBytes(second), StandardOpenOption.APPEND);
+  }
+
+  /** Adds a box to an MP4 that ffmpeg wrote, whose tracks come last. */
+  static Path addToLastTrack(Path file, String type, byte[] body) throws IOException {
+    byte[] old = Files.readAllBytes(file);
+    String text = new String(old, ISO_8859_1);
+    int movie = text.lastIndexOf("moov") - 4;
+    int track = text.lastIndexOf("trak") - 4;
+    int end = track + ByteBuffer.wrap(old).getInt(track);
+    int size = 8 + body.length;
+    ByteBuffer bytes = ByteBuffer.allocate(old.length + size).put(old, 0, end);
+    bytes.putInt(size).put(type.getBytes(US_ASCII)).put(body).put(old, end, old.length - end);
+    bytes.putInt(movie, bytes.getInt(movie) + size).putInt(track, end - track + size);
+    return Files.write(file, bytes.array());
   }
 
   /** The luma of every frame, end to end. */

@@ -1,0 +1,106 @@
+package com.lumendome.packager;
+
+import com.lumendome.media.BadInputException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The streams of a file that make its show, as ffprobe describes them.
+ *
+ * @param container ffprobe's first name for the file's format
+ * @param sound none, one, or the left and the right channel
+ */
+record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
+  static Tracks choose(JsonNode facts) {
+    String container = facts.path("format").path("format_name").asString("").replaceAll(",.*", "");
+    JsonNode picture = picture(facts);
+    List<JsonNode> sounds =
+        streams(facts, "audio")
+            .filter(stream -> stream.path("channels").asInt(0) > 0)
+            .filter(stream -> shareAProgram(facts, picture, stream))
+            .toList();
+    Optional<JsonNode> first = sounds.stream().max(Comparator.comparing(Tracks::isDefault));
+    // Only these containers are used to store each channel as a track.
+    boolean split = Set.of("mov", "mxf").contains(container);
+    return new Tracks(
+        container,
+        picture,
+        first.map(it -> split ? withItsPartner(it, sounds) : List.of(it)).orElse(List.of()));
+  }
+
+  static int index(JsonNode stream) {
+    return stream.path("index").asInt(0);
+  }
+
+  /** The largest, unless players would show another of its shape. A preview has another shape. */
+  private static JsonNode picture(JsonNode facts) {
+    List<JsonNode> pictures =
+        streams(facts, "video")
+            .filter(stream -> stream.path("disposition").path("attached_pic").asInt(0) == 0)
+            .sorted(Comparator.comparingLong(stream -> -width(stream) * height(stream)))
+            .toList();
+    if (pictures.isEmpty()) {
+      throw new BadInputException("it has no picture");
+    }
+    JsonNode largest = pictures.getFirst();
+    return pictures.stream()
+        .filter(it -> isDefault(it) && width(it) * height(largest) == width(largest) * height(it))
+        .findFirst()
+        .orElse(largest);
+  }
+
+  /** Single channels in one language are parts of one mix, and not a choice of mixes. */
+  private static List<JsonNode> withItsPartner(JsonNode first, List<JsonNode> sounds) {
+    List<JsonNode> parts =
+        sounds.stream()
+            .filter(it -> it.path("channels").asInt(0) == 1 && language(it).equals(language(first)))
+            .toList();
+    if (!parts.contains(first)) {
+      return List.of(first);
+    }
+    if (parts.size() > 2) {
+      throw new BadInputException(
+          "its sound is %d tracks of one channel each; export it with them as one track"
+              .formatted(parts.size()));
+    }
+    boolean rightFirst = parts.getFirst().path("channel_layout").asString("").contains("FR");
+    return rightFirst ? parts.reversed() : parts;
+  }
+
+  private static boolean shareAProgram(JsonNode facts, JsonNode picture, JsonNode sound) {
+    List<JsonNode> programs =
+        facts.path("programs").valueStream().filter(it -> holds(it, picture)).toList();
+    return programs.isEmpty() || programs.stream().anyMatch(it -> holds(it, sound));
+  }
+
+  private static boolean holds(JsonNode program, JsonNode stream) {
+    return program.path("streams").valueStream().anyMatch(it -> index(it) == index(stream));
+  }
+
+  private static Stream<JsonNode> streams(JsonNode facts, String type) {
+    return facts
+        .path("streams")
+        .valueStream()
+        .filter(stream -> stream.path("codec_type").asString("").equals(type));
+  }
+
+  private static boolean isDefault(JsonNode stream) {
+    return stream.path("disposition").path("default").asInt(0) != 0;
+  }
+
+  private static String language(JsonNode stream) {
+    return stream.path("tags").path("language").asString("");
+  }
+
+  private static long width(JsonNode stream) {
+    return stream.path("width").asInt(0);
+  }
+
+  private static long height(JsonNode stream) {
+    return stream.path("height").asInt(0);
+  }
+}

@@ -1,0 +1,164 @@
+package com.lumendome.packager;
+
+import static com.lumendome.packager.TestFilms.H264;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.origin.Publisher;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files and faults that must never give a show that differs from its film. */
+class WrongFilmsTest {
+  private static final String PICTURE = "-f lavfi -i testsrc2=s=384x192:r=30:d=6";
+  private static final String SOUND = "-f lavfi -i sine=r=48000:d=6";
+  private static final String STREAMED = H264 + " -c:a pcm_s16le -movflags faststart";
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void needsFfmpeg() {
+    TestFilms.assumeFfmpeg();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "timecode.mp4, -timecode 01:00:00:00 -movflags faststart -preset ultrafast",
+    "caption.mkv, -i caption.srt -preset ultrafast -c:a aac",
+    "film.avi, -c:v mpeg4 -c:a pcm_s16le",
+    "film.mxf, -c:v mpeg2video -c:a pcm_s16le"
+  })
+  void aFileThatIsCutShortIsRefused(String name, String options) throws IOException {
+    Files.writeString(folder.resolve("caption.srt"), "1\n00:00:00,000 --> 00:00:06,000\nLive\n");
+    Path film = TestFilms.make(folder.resolve(name), PICTURE, SOUND, options);
+    assertThat(SourceVideo.probe(film).seconds()).isEqualTo(6);
+
+    halve(film);
+    assertRefused(() -> SourceVideo.probe(film), "it is cut short");
+  }
+
+  @Test
+  void aPictureThatCannotBeReadToItsEndIsNoShorterShow() throws IOException {
+    SourceVideo video = halvedAfterItsProbe();
+    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+      assertRefused(
+          () -> {
+            while (decoder.skip()) {
+              // To the end.
+            }
+          },
+          "it should last 6.0 s");
+    }
+  }
+
+  @Test
+  void soundThatCannotBeReadToItsEndIsNotFilledWithSilence() throws IOException {
+    SourceVideo video = halvedAfterItsProbe();
+    assertRefused(
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 100, folder),
+        "it should last 6.0 s");
+  }
+
+  @Test
+  void aWriteThatFailsAsFfmpegEndsIsAFailure() {
+    assertThatIOException()
+        .isThrownBy(
+            () -> Ffmpeg.ffmpeg().options(PICTURE + " -frames 1 -f h264 /dev/full").run(folder))
+        .withMessageContaining("No space left on device");
+  }
+
+  @Test
+  void aFilmThatIsReplacedMeanwhileIsNotPublished() throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, "-t 1", H264);
+    Path other = TestFilms.make(folder.resolve("other.mp4"), PICTURE, "-t 1 -vf hflip", H264);
+    VideoShow show = new VideoShow("encore", film, _ -> {});
+    Files.move(other, film, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatIOException()
+        .isThrownBy(() -> new Publisher(folder.resolve("shows")).publish(show, _ -> {}))
+        .withMessageContaining("changed while it was being published");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"384, true", "192, false"})
+  void aTagMustGiveThePictureTheWholeSphere(int covered, boolean whole) throws IOException {
+    String xml =
+        "<GSpherical:CroppedAreaImageWidthPixels>%d</GSpherical:CroppedAreaImageWidthPixels>"
+                .formatted(covered)
+            + "<GSpherical:FullPanoWidthPixels>384</GSpherical:FullPanoWidthPixels>";
+    byte[] tag =
+        ByteBuffer.allocate(16 + xml.length())
+            .put(HexFormat.of().parseHex("ffcc8263f8554a938814587a02521fdd"))
+            .put(xml.getBytes(UTF_8))
+            .array();
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, "-t 1", H264);
+    TestFilms.addToLastTrack(film, "uuid", tag);
+
+    if (whole) {
+      assertThat(SourceVideo.probe(film).seconds()).isOne();
+    } else {
+      assertRefused(() -> SourceVideo.probe(film), "50% of the sphere's width");
+    }
+  }
+
+  @Test
+  void moreThanTwoSingleChannelsAreRefused() throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mov"),
+            PICTURE,
+            SOUND,
+            "-t 1 -map 0 -map 1 -map 1 -map 1",
+            STREAMED);
+    assertRefused(() -> SourceVideo.probe(film), "3 tracks of one channel each");
+  }
+
+  @Test
+  void loudSurroundStaysWithinFullScale() throws IOException {
+    String sound = TestFilms.sound("TONE|TONE|TONE|0|TONE|TONE", "5.1");
+    SourceVideo video =
+        SourceVideo.probe(
+            TestFilms.make(folder.resolve("film.mov"), PICTURE, sound, "-t 1.5", H264));
+    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 2, folder);
+    List<ByteBuffer> packets =
+        Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
+    FloatBuffer samples = TestFilms.samples(folder, packets);
+
+    assertThat(IntStream.range(0, samples.limit()).mapToDouble(samples::get).max().orElseThrow())
+        .isBetween(0.4, 0.7);
+  }
+
+  private SourceVideo halvedAfterItsProbe() throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.mov"), PICTURE, SOUND, STREAMED);
+    SourceVideo video = SourceVideo.probe(film);
+    halve(film);
+    return video;
+  }
+
+  private static void halve(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+  }
+
+  private static void assertRefused(ThrowingCallable action, String cause) {
+    assertThatThrownBy(action).isInstanceOf(BadInputException.class).hasMessageContaining(cause);
+  }
+}
