@@ -4,6 +4,7 @@ import { chunks, SOUND_CONFIG, SOUND_PACKETS } from './format.js';
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Playhead } from '../playhead.js' */
 /** @import { VideoFormat } from './format.js' */
+/** @import { Outcome } from './sound-worker.js' */
 
 const { sampleRate, numberOfChannels } = SOUND_CONFIG;
 
@@ -18,11 +19,13 @@ export class Sound {
   #context = new AudioContext({ sampleRate, latencyHint: 'playback' });
   #gain = new GainNode(this.#context);
 
-  /** By segment. @type {Map<number, {sound: AudioBuffer, filled: number, source?: AudioBufferSourceNode}>} */
+  /** By segment. @type {Map<number, {sound?: AudioBuffer, source?: AudioBufferSourceNode}>} */
   #segments = new Map();
+  #worker = new Worker(new URL('sound-worker.js', import.meta.url), { type: 'module' });
 
-  /** @type {AudioDecoder | undefined} */
-  #decoder;
+  /** Each run of segments has a decoder of its own. */
+  #run = 0;
+  #hasDecoder = false;
 
   /** The segment that the decoder needs next. */
   #next = 0;
@@ -40,6 +43,7 @@ export class Sound {
     this.#frameRate = frameRate;
     this.#buffer = buffer;
     this.#gain.connect(this.#context.destination);
+    this.#worker.addEventListener('message', ({ data }) => this.#take(data));
   }
 
   /** A browser keeps a page silent until the viewer has touched it. */
@@ -70,7 +74,7 @@ export class Sound {
       this.#originS = Math.round(originS * sampleRate) / sampleRate; // Segments then join with no click.
     }
     for (const [number, entry] of this.#segments) {
-      if (entry.source || entry.filled < entry.sound.length) continue;
+      if (entry.source || !entry.sound) continue;
       const startS = this.#originS + (number * SEGMENT_MS) / 1000;
       const lateS = Math.max(0, this.#context.currentTime + START_LEAD_S - startS);
       entry.source = new AudioBufferSourceNode(this.#context, { buffer: entry.sound });
@@ -89,15 +93,15 @@ export class Sound {
 
   /** The show is one stream, so only a seek begins a new decoder. @param {number} segment */
   #decodeFrom(segment) {
-    if (this.#decoder?.state !== 'configured' || (segment !== this.#next && !this.#segments.has(segment))) this.#restart(segment);
-    for (const [number, { filled, sound }] of this.#segments) {
-      if (number < segment && filled === sound.length) this.#segments.delete(number);
+    if (!this.#hasDecoder || (segment !== this.#next && !this.#segments.has(segment))) this.#restart(segment);
+    for (const number of this.#segments.keys()) {
+      if (number < segment) this.#segments.delete(number);
     }
     for (let bytes = this.#buffer.base(this.#next); bytes && this.#next <= segment + 1; bytes = this.#buffer.base(++this.#next)) {
-      this.#segments.set(this.#next, { sound: new AudioBuffer({ sampleRate, numberOfChannels, length: (sampleRate * SEGMENT_MS) / 1000 }), filled: 0 });
-      for (const [packet, data] of chunks(bytes, this.#frameRate + SOUND_PACKETS).slice(this.#frameRate).entries()) {
-        this.#decoder?.decode(new EncodedAudioChunk({ type: 'key', timestamp: 1000 * SEGMENT_MS * (this.#next + packet / SOUND_PACKETS), data }));
-      }
+      this.#segments.set(this.#next, {});
+      // A view would take the whole base layer with it.
+      const packets = chunks(bytes, this.#frameRate + SOUND_PACKETS).slice(this.#frameRate).map(packet => packet.slice());
+      this.#worker.postMessage({ run: this.#run, segment: this.#next, packets });
     }
   }
 
@@ -106,28 +110,21 @@ export class Sound {
     this.stop();
     this.#segments.clear();
     this.#next = segment;
-    if (this.#decoder?.state === 'configured') this.#decoder.close();
-    this.#decoder = new AudioDecoder({ output: packet => this.#keep(packet), error: error => this.#fail(error) });
-    this.#decoder.configure(SOUND_CONFIG);
+    this.#run++;
+    this.#hasDecoder = true;
   }
 
-  /** @param {unknown} error */
-  #fail(error) {
-    console.warn(error);
-    [this.#failedIn] = this.#segments.keys();
-  }
-
-  /** Packets come out in order, each of the same length. @param {AudioData} packet */
-  #keep(packet) {
-    const entry = [...this.#segments.values()].find(({ filled, sound }) => filled < sound.length);
-    if (entry) {
-      const samples = new Float32Array(packet.numberOfFrames);
-      for (let planeIndex = 0; planeIndex < numberOfChannels; planeIndex++) {
-        packet.copyTo(samples, { planeIndex, format: 'f32-planar' });
-        entry.sound.copyToChannel(samples, planeIndex, entry.filled);
-      }
-      entry.filled += samples.length;
+  /** @param {Outcome} outcome */
+  #take({ run, segment, channels, error }) {
+    if (run !== this.#run) return;
+    const entry = this.#segments.get(segment);
+    if (!channels) {
+      console.warn(error);
+      [this.#failedIn] = this.#segments.keys();
+      this.#hasDecoder = false;
+    } else if (entry) {
+      entry.sound = new AudioBuffer({ sampleRate, numberOfChannels, length: channels[0].length });
+      for (const [channel, samples] of channels.entries()) entry.sound.copyToChannel(samples, channel);
     }
-    packet.close();
   }
 }

@@ -162,6 +162,23 @@ class BrowserVideoIT {
   }
 
   @Test
+  void aPageThatDrawsSlowlyHasItsSound() throws Exception {
+    play("dee");
+    browser.find("#allow-sound").click();
+    browser.driver.executeScript(
+        """
+        window.heard = [];
+        (function drawSlowly() {
+          requestAnimationFrame(drawSlowly);
+          for (const untilMs = performance.now() + 60; performance.now() < untilMs;);
+          if (document.body.dataset.state === 'playing') heard.push(loudness() > 0.1);
+        })();
+        """);
+    // The first fifty frames may have sound that was decoded before.
+    browser.awaitTrue("heard.length >= 100 && heard.slice(-50).filter(Boolean).length >= 45");
+  }
+
+  @Test
   void aHeadsetShowsEachEyeWhatTheHeadFacesAndItsTriggerPauses() throws Exception {
     assumeTrue(Files.exists(EMULATOR), "needs `npm ci` in client/browser");
     String headset =
