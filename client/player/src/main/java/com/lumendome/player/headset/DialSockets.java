@@ -22,6 +22,11 @@ final class DialSockets extends SocketFactory {
     undeliveredBytes.set(0);
   }
 
+  /** The answer was a proxy's demand for a password, after which it may hang up. */
+  void challenged() {
+    answered = false;
+  }
+
   @Override
   public Socket createSocket() throws IOException {
     // A site that is too busy for a handshake hangs up, and must not be called again at once.

@@ -4,19 +4,25 @@ import static java.util.stream.Collectors.toList;
 
 import com.lumendome.player.Dialer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import okhttp3.Authenticator;
+import okhttp3.ConnectionPool;
 import okhttp3.ConnectionSpec;
 import okhttp3.CookieJar;
 import okhttp3.Dispatcher;
@@ -32,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The default transport. While no TCP connection has been made, it starts another attempt every 250
  * ms, going round all the addresses of the site's name, as in RFC 8305. The first to connect wins.
+ * A frozen site still takes connections, so each dial of a name begins at its next address.
  */
 public final class OkHttpTransport implements Transport {
   /** Time for a last message to leave. A site that is silent will never answer the close. */
@@ -40,6 +47,9 @@ public final class OkHttpTransport implements Transport {
   private static final int NORMAL_CLOSURE = 1000;
 
   private final OkHttpClient client;
+
+  /** How often each host and port has been dialed. */
+  private final Map<String, Integer> dials = new ConcurrentHashMap<>();
 
   /**
    * Uses the trust, proxies and name lookup of an application's own client. Its interceptors,
@@ -57,6 +67,8 @@ public final class OkHttpTransport implements Transport {
             .dispatcher(threads)
             .eventListener(EventListener.NONE)
             .cache(null)
+            // A socket that a proxy has answered with an error belongs to that dial alone.
+            .connectionPool(new ConnectionPool(0, 1, TimeUnit.SECONDS))
             .cookieJar(CookieJar.NO_COOKIES)
             .authenticator(Authenticator.NONE)
             .proxySelector(new Rounds(base.proxySelector()))
@@ -86,12 +98,26 @@ public final class OkHttpTransport implements Transport {
   @Override
   public Socket open(String url, Listener listener) {
     DialSockets sockets = new DialSockets();
+    Request request = new Request.Builder().url(url).build();
+    int earlier =
+        dials.merge(request.url().host() + ":" + request.url().port(), 1, Integer::sum) - 1;
     WebSocket socket =
         client
             .newBuilder()
             .socketFactory(sockets)
+            .dns(
+                host -> {
+                  List<InetAddress> addresses = new ArrayList<>(client.dns().lookup(host));
+                  Collections.rotate(addresses, -earlier);
+                  return addresses;
+                })
+            .proxyAuthenticator(
+                (route, challenge) -> {
+                  sockets.challenged();
+                  return client.proxyAuthenticator().authenticate(route, challenge);
+                })
             .build()
-            .newWebSocket(new Request.Builder().url(url).build(), new Relay(listener, sockets));
+            .newWebSocket(request, new Relay(listener, sockets));
     return new Socket() {
       private boolean sent;
 

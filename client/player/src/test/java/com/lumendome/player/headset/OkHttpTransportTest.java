@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -51,6 +52,63 @@ class OkHttpTransportTest implements Transport.Listener {
     try (Socket socket = winner()) {
       upgrade(socket).write(new byte[] {(byte) 0x82, 3, 1, 2, 3});
       assertThat(heard.poll(60, SECONDS)).isEqualTo("3 bytes");
+    }
+  }
+
+  @Test
+  void aNameIsNotDialedTwiceAtAnAddressThatTakesConnectionsAndSaysNothing() throws Exception {
+    try (ServerSocket frozen =
+        new ServerSocket(site.getLocalPort(), 8, InetAddress.getByName("127.0.0.2"))) {
+      List<InetAddress> addresses = List.of(frozen.getInetAddress(), site.getInetAddress());
+      Transport transport =
+          new OkHttpTransport(new OkHttpClient.Builder().dns(_ -> addresses).build());
+      Transport.Socket first = transport.open("ws://localhost" + port, this);
+      transport.open("ws://localhost" + port, this);
+      try (Socket socket = winner()) {
+        upgrade(socket).write(new byte[] {(byte) 0x82, 1, 1});
+        assertThat(heard.poll(60, SECONDS)).isEqualTo("1 bytes");
+      } finally {
+        first.close();
+      }
+    }
+  }
+
+  @Test
+  void aSocketThatHasHadAnErrorPageIsNotKeptForTheNextDial() throws Exception {
+    OkHttpTransport.trusting(null).open("ws://127.0.0.1" + port, this);
+    try (Socket socket = winner()) {
+      readKey(socket);
+      String answer = "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n";
+      socket.getOutputStream().write(answer.getBytes(US_ASCII));
+      socket.setSoTimeout(60_000);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aProxyThatHangsUpAfterAskingForAPasswordIsCalledAgain() throws Exception {
+    OkHttpClient proxied =
+        new OkHttpClient.Builder()
+            .proxy(new Proxy(Proxy.Type.HTTP, site.getLocalSocketAddress()))
+            .proxyAuthenticator(
+                (_, challenge) ->
+                    "Basic".equals(challenge.header("Proxy-Authenticate"))
+                        ? challenge
+                            .request()
+                            .newBuilder()
+                            .header("Proxy-Authorization", "secret")
+                            .build()
+                        : null)
+            .build();
+    new OkHttpTransport(proxied).open("wss://127.0.0.1:1", this);
+    try (Socket socket = winner()) {
+      assertThat(readHead(socket)).noneMatch(line -> line.contains("secret"));
+      String answer =
+          "HTTP/1.1 407 Who\r\nProxy-Authenticate: Basic\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+      socket.getOutputStream().write(answer.getBytes(US_ASCII));
+    }
+    try (Socket socket = winner()) {
+      assertThat(readHead(socket)).contains("Proxy-Authorization: secret");
     }
   }
 
@@ -155,10 +213,15 @@ class OkHttpTransportTest implements Transport.Listener {
     return socket.getOutputStream();
   }
 
-  private static String readKey(Socket socket) throws IOException {
+  private static List<String> readHead(Socket socket) throws IOException {
     return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
         .lines()
         .takeWhile(line -> !line.isEmpty())
+        .toList();
+  }
+
+  private static String readKey(Socket socket) throws IOException {
+    return readHead(socket).stream()
         .filter(line -> line.startsWith("Sec-WebSocket-Key: "))
         .map(line -> line.split(" ", 2)[1])
         .toList()
