@@ -1,6 +1,7 @@
 package com.lumendome.player.headset;
 
 import static com.lumendome.media.Numbers.clamp;
+import static com.lumendome.player.headset.Arguments.given;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
@@ -77,7 +78,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     this.transport = transport;
     lens = viewing.lens;
     listener = viewing.listener;
-    listenerThread = viewing.listenerThread != null ? viewing.listenerThread : ownListenerThread();
+    listenerThread = offThread(viewing.listenerThread);
     PlayerConfig config =
         new PlayerConfig(
             viewing.ticket,
@@ -114,7 +115,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** The same for a head that leans this far to its right. */
   public void look(Pose pose, double rollDeg) {
-    if (newLook.getAndSet(new Look(pose, lens.rolled(rollDeg))) == null) {
+    if (newLook.getAndSet(new Look(given(pose, "a pose"), lens.rolled(rollDeg))) == null) {
       // At once, since a pose that waited for the next cycle would distort the head's speed.
       thread.execute(this::cycle);
     }
@@ -122,7 +123,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** The same, from a head tracker's quaternion. */
   public void look(Quaternion orientation) {
-    look(orientation.pose(), orientation.rollDeg());
+    look(given(orientation, "a quaternion").pose(), orientation.rollDeg());
   }
 
   /** Changes what {@link Viewing#fieldOfView} has set, from the next {@link #look} on. */
@@ -151,7 +152,7 @@ public final class HeadsetPlayer implements AutoCloseable {
    * @throws PlayerException if it is malformed
    */
   public void replaceTicket(String ticket) {
-    String trimmed = ticket.trim();
+    String trimmed = given(ticket, "a ticket").trim();
     if (!TicketText.sameViewing(trimmed, ticket())) {
       throw new BadInputException("the new ticket is for another viewer or show");
     }
@@ -208,7 +209,8 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** Plays from this position as soon as it has arrived. A position past the end ends the show. */
   public void seek(Duration position) {
-    if (position.isNegative() || position.getSeconds() > Playhead.MAX_POSITION_MS / 1_000 - 1) {
+    if (given(position, "a position").isNegative()
+        || position.getSeconds() > Playhead.MAX_POSITION_MS / 1_000 - 1) {
       throw new BadInputException("no show has a position of " + position.getSeconds() + " s");
     }
     seeksAsked.incrementAndGet();
@@ -289,10 +291,21 @@ public final class HeadsetPlayer implements AutoCloseable {
     }
   }
 
-  /** Its thread ends by itself when idle, so the last calls are made however the player stops. */
-  private static Executor ownListenerThread() {
-    return new ThreadPoolExecutor(
-        0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Daemons.named("lumen-listener"));
+  /**
+   * An executor may run its tasks at once, and a listener that waits, as in {@link #close}, must
+   * not hold up the player's thread. This one ends by itself when idle, so the last calls are made
+   * however the player stops.
+   */
+  private static Executor offThread(Executor applications) {
+    Executor own =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Daemons.named("lumen-listener"));
+    return call -> own.execute(() -> applications.execute(call));
   }
 
   private void post(LongConsumer action) {

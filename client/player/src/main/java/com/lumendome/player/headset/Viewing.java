@@ -1,5 +1,7 @@
 package com.lumendome.player.headset;
 
+import static com.lumendome.player.headset.Arguments.given;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
@@ -36,16 +38,15 @@ public final class Viewing {
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   HeadsetListener listener = new HeadsetListener() {};
-  @Nullable Executor listenerThread;
+  Executor listenerThread = Runnable::run;
   private @Nullable X509TrustManager authorities;
   private @Nullable Transport transport;
 
   /** Takes the viewer's home site, as {@code wss://host:port}, then any others to try. */
   public Viewing(String ticket, String... sites) {
-    this.ticket = ticket.trim();
-    this.sites = List.of(sites);
-    for (String site : sites) {
-      if (!isAddress(site)) {
+    this.ticket = given(ticket, "a ticket").trim();
+    for (String site : given(sites, "a site")) {
+      if (!isAddress(given(site, "a site's address"))) {
         throw new BadInputException("a site's address looks like wss://host:port, not " + site);
       }
       if (!isPrivate(site)) {
@@ -53,6 +54,7 @@ public final class Viewing {
             site + " would carry the ticket in the clear: use wss://, or ws:// on loopback");
       }
     }
+    this.sites = List.of(sites);
   }
 
   static boolean isAddress(String site) {
@@ -77,8 +79,8 @@ public final class Viewing {
    * negative delay is that of a latecomer, who starts as much later in the show.
    */
   public Viewing startAt(Duration startPosition, Duration startDelay) {
-    position = startPosition;
-    delay = startDelay;
+    position = given(startPosition, "a position");
+    delay = given(startDelay, "a delay");
     return this;
   }
 
@@ -102,11 +104,14 @@ public final class Viewing {
 
   /** Trusts the authorities in a PEM file, such as a cluster's own, in place of the system's. */
   public Viewing trust(Path pemFile) {
-    try (InputStream pem = Files.newInputStream(pemFile)) {
+    try (InputStream pem = Files.newInputStream(given(pemFile, "a file"))) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
       for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
         store.setCertificateEntry("authority" + store.size(), each);
+      }
+      if (store.size() == 0) {
+        throw new BadInputException(pemFile + ": holds no certificate");
       }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(store);
@@ -119,21 +124,19 @@ public final class Viewing {
 
   /** Connects through this, which then decides whom to trust. OkHttp is not needed with it. */
   public Viewing transport(Transport own) {
-    transport = own;
+    transport = given(own, "a transport");
     return this;
   }
 
   /** Tells the listener of changes, on a thread that the player keeps for it. */
   public Viewing listener(HeadsetListener toTell) {
-    listener = toTell;
-    listenerThread = null;
-    return this;
+    return listener(toTell, Runnable::run);
   }
 
   /** The same on an executor that runs its tasks in order, such as Android's main one. */
   public Viewing listener(HeadsetListener toTell, Executor executor) {
-    listener = toTell;
-    listenerThread = executor;
+    listener = given(toTell, "a listener");
+    listenerThread = given(executor, "an executor");
     return this;
   }
 
