@@ -85,6 +85,10 @@ final class GroupClient {
     }
   }
 
+  int members() {
+    return members.size();
+  }
+
   int size() {
     return seats.size();
   }
@@ -165,7 +169,7 @@ final class GroupClient {
   private void send(List<Seat> batch, long nowUs) {
     long number = nextNumber++;
     sent.put(number, new Sent(nowUs, batch));
-    sendToAll(SeatRequest.encode(fingerprint, incarnation, number, batch));
+    sendToAll(SeatRequest.encode(fingerprint, incarnation, number, batch, nowUs));
   }
 
   private void sendToAll(byte[] message) {
@@ -192,24 +196,32 @@ final class GroupClient {
     for (int claim = 0; claim < request.seats().size(); claim++) {
       Seat seat = request.seats().get(claim);
       if (next < refusals.size() && refusals.get(next).claim() == claim) {
-        refused(seat, refusals.get(next++), request.atUs(), nowUs);
+        refused(seat, member, refusals.get(next++), request.atUs(), nowUs);
       } else {
         seat.yeses.yes(member, yesUntilUs, nowUs);
+        seat.notOutranked(member);
       }
     }
   }
 
-  private void refused(Seat seat, SeatReply.Refusal refusal, long sentUs, long nowUs) {
+  private void refused(Seat seat, int member, SeatReply.Refusal refusal, long sentUs, long nowUs) {
     if (!seat.renewing()) {
       return;
     }
+    if (refusal instanceof SeatReply.Superseded(int _, long counter) && counter > 0) {
+      seat.supersede(counter, nowUs + 2 * map.renewalUs());
+      // A registrar remembers a claim for a lease, and a backlog of them takes a moment to arrive.
+      seat.outranked(member, sentUs - map.leaseUs() - map.renewalUs(), nowUs);
+      return;
+    }
+    seat.notOutranked(member);
     switch (refusal) {
       case SeatReply.Wait _ when nowUs - seat.claimedAtUs < EAGER_US -> askAt(seat, nowUs);
       // Timed from the send, because the retry takes as long to get there as the request did.
       case SeatReply.Wait wait ->
           askAt(seat, sentUs + Math.min(wait.leftUs(), map.leaseUs()) + RETRY_SLACK_US);
-      case SeatReply.Superseded superseded ->
-          seat.supersede(superseded.counter(), nowUs + 2 * map.renewalUs());
+      // Nobody watches on either connection, so the next renewal is soon enough.
+      case SeatReply.Superseded _ -> {}
     }
   }
 

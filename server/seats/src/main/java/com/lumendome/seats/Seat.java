@@ -1,5 +1,7 @@
 package com.lumendome.seats;
 
+import java.util.Arrays;
+
 /**
  * One connection's claim to a viewer's seat: the site's exclusive right to issue grants to that
  * viewer. Use it on the thread that drives its {@link SeatKeeper}.
@@ -25,6 +27,12 @@ public final class Seat {
   private boolean renewing = true;
   private long winner = -1;
   private long winnerForgottenUs = NEVER;
+  private long rankedUntilUs = NEVER;
+
+  /** Since when each registrar has named a newer connection in all its answers. */
+  private final long[] outrankedSinceUs;
+
+  private boolean outlasted;
 
   Seat(
       long key,
@@ -41,6 +49,8 @@ public final class Seat {
     this.group = group;
     this.firstGroup = firstGroup;
     this.grantsFromUs = grantsFromUs;
+    outrankedSinceUs = new long[group.members()];
+    Arrays.fill(outrankedSinceUs, NEVER);
   }
 
   /** Whether no other site can hold this viewer's seat at any time in the span. */
@@ -58,6 +68,26 @@ public final class Seat {
    */
   public long supersededBy() {
     return winner;
+  }
+
+  /**
+   * Whether that connection has renewed its claim since it won. Until then, the claim may be one
+   * that was held up on its way, of a player that is gone.
+   */
+  public boolean isOutlasted() {
+    return outlasted;
+  }
+
+  /**
+   * Says until when the viewer is known to be watching. From then on the claim carries the counter
+   * 0, so it keeps or wins the seat only while no watched connection wants it.
+   */
+  public void watchedUntil(long untilUs) {
+    rankedUntilUs = untilUs;
+  }
+
+  long rank(long nowUs) {
+    return nowUs < rankedUntilUs ? counter : 0;
   }
 
   /** Whether the registrars that this seat needs have given no majority of answers for a lease. */
@@ -80,6 +110,17 @@ public final class Seat {
   void supersede(long winningCounter, long forgottenUs) {
     winner = winningCounter;
     winnerForgottenUs = forgottenUs;
+    outlasted &= winningCounter >= 0;
+  }
+
+  /** Takes a refusal that proves a renewal if the registrar's first came before {@code sinceUs}. */
+  void outranked(int member, long sinceUs, long nowUs) {
+    outlasted |= outrankedSinceUs[member] < sinceUs;
+    outrankedSinceUs[member] = Math.min(outrankedSinceUs[member], nowUs);
+  }
+
+  void notOutranked(int member) {
+    outrankedSinceUs[member] = NEVER;
   }
 
   void forgetOldWinner(long nowUs) {

@@ -21,11 +21,11 @@ record SeatRequest(ByteBuffer bytes) {
   private static final int HEADER_BYTES = 26;
   private static final int CLAIM_BYTES = 24;
 
-  static byte[] encode(long map, long incarnation, long number, List<Seat> seats) {
+  static byte[] encode(long map, long incarnation, long number, List<Seat> seats, long nowUs) {
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + seats.size() * CLAIM_BYTES);
     out.putShort(TAG).putLong(map).putLong(incarnation).putLong(number);
     for (Seat seat : seats) {
-      out.putLong(seat.key).putLong(seat.counter).putLong(seat.nonce);
+      out.putLong(seat.key).putLong(seat.rank(nowUs)).putLong(seat.nonce);
     }
     return out.array();
   }

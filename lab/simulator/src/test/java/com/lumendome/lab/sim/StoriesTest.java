@@ -17,7 +17,9 @@ import com.lumendome.lab.scenario.Fault.Wipe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,7 +62,14 @@ class StoriesTest {
     playWithNoStall(new Story(13).viewers(10, "A").unsteered().then(new Pause(us(7), "A", us(4))));
 
     assertThat(sitesOf(folder, "a0")).containsExactly("A", "B");
-    List<Long> grantedAtUs = grantedTicksUs("A");
+    List<String> stillAway = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      if (!sitesOf(folder, "a" + i).equals(List.of("A", "B", "A"))) {
+        stillAway.add("a" + i);
+      }
+    }
+    assertThat(stillAway).hasSizeGreaterThanOrEqualTo(8);
+    List<Long> grantedAtUs = grantedTicksUs("A", stillAway::contains);
     assertThat(grantedAtUs.getLast() - grantedAtUs.getFirst()).isBetween(us(5), us(7));
   }
 
@@ -230,6 +239,10 @@ class StoriesTest {
 
   /** When each tick with a grant began, on the site's clock. */
   private List<Long> grantedTicksUs(String site) throws IOException {
+    return grantedTicksUs(site, _ -> true);
+  }
+
+  private List<Long> grantedTicksUs(String site, Predicate<String> viewers) throws IOException {
     Path log;
     try (Stream<Path> files = Files.list(folder.resolve("record"))) {
       log =
@@ -239,6 +252,7 @@ class StoriesTest {
               .orElseThrow();
     }
     return Files.readAllLines(log).stream()
+        .filter(line -> !line.startsWith("grant") || viewers.test(line.split(" ", -1)[2]))
         .gather(Gatherers.windowSliding(2))
         .filter(pair -> pair.getFirst().startsWith("tick") && pair.getLast().startsWith("grant"))
         .map(pair -> Long.parseLong(pair.getFirst().split(" ", -1)[1]))

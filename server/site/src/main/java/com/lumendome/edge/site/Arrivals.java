@@ -54,9 +54,9 @@ final class Arrivals {
     Hello hello = session.hello;
     Session other = roster.of(session.viewer);
     if (other != null && other.outranks(hello, nowUs)) {
-      roster.dismiss(session, Roster.superseded(other.hello.counter()));
+      roster.dismiss(session, Roster.displaced(other.hello.counter(), other.isWatched(nowUs)));
     } else if (other != null) {
-      roster.dismiss(other, Roster.superseded(hello.counter()));
+      roster.dismiss(other, Roster.displaced(hello.counter(), !hello.playhead().paused()));
       session.admit(other.place());
       session.reside(other.residence());
       roster.add(session);
@@ -85,7 +85,7 @@ final class Arrivals {
 
   /** Turns a session back into a standby, on the same connection. */
   void rest(Session session, long nowUs) {
-    roster.release(session);
+    roster.rest(session);
     Set<Ability> abilities =
         session.hedges ? Set.of(Ability.STANDBY, Ability.HEDGE) : Set.of(Ability.STANDBY);
     standbys.add(session.followedBy(session.hello.with(abilities), nowUs), nowUs);

@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.auction.Allocator;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,9 +80,10 @@ final class Roster {
     if (!session.open()) {
       return;
     }
-    if (session.seat() != null && session.seat().supersededBy() >= 0) {
-      handOverIfSent(session);
-      dismiss(session, superseded(session.seat().supersededBy()));
+    Seat seat = session.seat();
+    if (seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session))) {
+      handOver(session);
+      dismiss(session, displaced(seat.supersededBy(), seat.isOutlasted()));
     } else if (session.clock.silentUs(nowUs) > IDLE_US) {
       dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
     } else if (session.stream() != null && session.stream().show.gone()) {
@@ -99,9 +101,17 @@ final class Roster {
         .forEach(Session::askToLeave);
   }
 
-  /** Ends a session that its viewer has given up. */
+  /** Ends a session whose connection has ended. */
   void release(Session session) {
-    handOverIfSent(session);
+    if (isSent(session)) {
+      handOver(session);
+    }
+    end(session);
+  }
+
+  /** Ends a session that its viewer has given up, to bid elsewhere. */
+  void rest(Session session) {
+    handOver(session);
     end(session);
   }
 
@@ -143,18 +153,23 @@ final class Roster {
     return Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show);
   }
 
-  static Goodbye superseded(long counter) {
-    return new Goodbye(Reason.SUPERSEDED, counter, "this viewer has a newer connection");
+  /** A player stops when it is superseded, so that is said only of a winner that is watched. */
+  static Goodbye displaced(long winningCounter, boolean watched) {
+    return watched
+        ? new Goodbye(Reason.SUPERSEDED, winningCounter, "this viewer has a newer connection")
+        : Goodbye.of(Reason.IDLE, "this viewer has another connection");
+  }
+
+  private static boolean isSent(Session session) {
+    return session.askedToLeave() || session.residence().isMoving();
   }
 
   /**
-   * A viewer that leaves as it was asked to need not wait for its seat to lapse. The tick's margin
-   * after its last grant lets a viewer's record show that two sites' grants were apart.
+   * A viewer that goes to another site need not wait for its seat to lapse. The tick's margin after
+   * its last grant lets a viewer's record show that two sites' grants were apart.
    */
-  private void handOverIfSent(Session session) {
-    if (session.open()
-        && session.seat() != null
-        && (session.askedToLeave() || session.residence().isMoving())) {
+  private void handOver(Session session) {
+    if (session.open() && session.seat() != null) {
       seats.handOver(session.seat(), budget.untilUs() + Site.TICK_US / 2);
     }
   }

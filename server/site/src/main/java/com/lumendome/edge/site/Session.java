@@ -24,6 +24,12 @@ public final class Session {
   /** Two bids are missing after this, so the session may be one that its player has lost. */
   private static final long LIVE_US = 1_000_000;
 
+  /**
+   * What comes after such a silence may have waited on its way, from a player that has died since.
+   * A backlog arrives within this time, and a living player's next bid after it.
+   */
+  private static final long BACKLOG_US = 400_000;
+
   /** What all sessions of a site have in common. */
   record Shared(
       LinkBudget budget,
@@ -85,6 +91,11 @@ public final class Session {
   private final Agenda.Entry entry;
   private long bidAtUs;
 
+  /** When its last long silence ended. */
+  private long backAtUs = Long.MIN_VALUE / 2;
+
+  private long watchedUntilUs;
+
   Session(
       String viewer,
       Digest show,
@@ -110,6 +121,7 @@ public final class Session {
     this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
     this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
+    this.watchedUntilUs = playhead.paused() ? nowUs : nowUs + LIVE_US;
     clock.report(playhead, hello.link(), nowUs);
     // A hello does not say what has been received, so it shows no queue.
     LinkReport report = hello.link();
@@ -198,13 +210,17 @@ public final class Session {
       stream.follow(playhead, latest);
     }
     playhead = latest;
+    backAtUs = clock.silentUs(nowUs) >= LIVE_US ? nowUs : backAtUs;
+    watchedUntilUs = latest.paused() || nowUs - backAtUs < BACKLOG_US ? nowUs : nowUs + LIVE_US;
+    if (seat != null) {
+      seat.watchedUntil(watchedUntilUs);
+    }
     clock.report(playhead, report, nowUs);
     path.report(report, nowUs);
   }
 
   void take(Bid latest, long nowUs) {
-    // A paused player buys nothing, and must not take the seat from one that plays.
-    if (seat == null && !latest.playhead().paused()) {
+    if (seat == null && !(latest.playhead().paused() && latest.windows().isEmpty())) {
       seat = site.seats().claim(viewer, hello.counter(), hello.nonce(), nowUs);
     }
     follow(latest.playhead(), latest.link(), nowUs);
@@ -357,10 +373,16 @@ public final class Session {
     return bid == null ? Pose.FRONT : bid.pose();
   }
 
-  /** A session that is playing is never displaced by a player that is paused. */
+  /** Whether its player has shown that it is alive and playing now. */
+  boolean isWatched(long nowUs) {
+    return nowUs < watchedUntilUs;
+  }
+
+  /** One that plays beats one that is paused or silent. Counters decide only between equals. */
   boolean outranks(Hello other, long nowUs) {
-    if (other.playhead().paused() && !playhead.paused() && clock.silentUs(nowUs) < LIVE_US) {
-      return true;
+    boolean plays = !playhead.paused() && clock.silentUs(nowUs) < LIVE_US;
+    if (plays == other.playhead().paused()) {
+      return plays;
     }
     return hello.counter() != other.counter()
         ? hello.counter() > other.counter()

@@ -19,6 +19,7 @@ import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.Window;
 import com.lumendome.seats.Registrar;
+import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.TraceCodec;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +62,7 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   final List<Tick> ticks = new ArrayList<>();
   final List<byte[]> toNeighbors = new ArrayList<>();
   Set<Ability> abilities = Set.of();
+  boolean startsPaused;
   boolean registrarUp = true;
   boolean storesUp = true;
   int uploadsHeard;
@@ -69,6 +72,8 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   private final List<Viewer> viewers = new ArrayList<>();
   private final ArrayDeque<byte[]> requests = new ArrayDeque<>();
   private final List<Digest> uploads = new ArrayList<>();
+  private final Map<String, SeatKeeper> otherSites = new TreeMap<>();
+  private final SeatMap map = new SeatMap(List.of(List.of("r1")), SeatMap.MAX_LEASE_US);
   private final Registrar registrar;
 
   record Tick(long fromUs, long untilUs, long bytes) {}
@@ -79,7 +84,7 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     boolean closed;
     boolean reading = true;
     boolean bidding = true;
-    boolean paused;
+    boolean paused = startsPaused;
     boolean wantsSharp = true;
     int bytesPerSecond = 10_000_000;
     int epoch;
@@ -170,7 +175,6 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   /** A larger site has as much link for each viewer. */
   SiteRig(Allocator allocator, int capacity) {
-    SeatMap map = new SeatMap(List.of(List.of("r1")), SeatMap.MAX_LEASE_US);
     SiteConfig config =
         new SiteConfig(
             "s1",
@@ -199,7 +203,18 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
             allocator);
     Site started = new Site(config, ports, nowUs);
     site = started;
-    registrar = new Registrar(map, (_, reply) -> started.receive("r1", reply, nowUs), 0);
+    registrar =
+        new Registrar(
+            map,
+            (to, reply) -> (to.equals("s1") ? started : keeperOf(to)).receive("r1", reply, nowUs),
+            0);
+  }
+
+  /** Another site's side of the seats, with the same registrar. */
+  SeatKeeper keeperOf(String id) {
+    return otherSites.computeIfAbsent(
+        id,
+        _ -> new SeatKeeper(id, 2, map, (_, request) -> registrar.receive(id, request, nowUs), 0));
   }
 
   Viewer join(String name, Hello.Need need) {
@@ -219,6 +234,7 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
       }
       nowUs += Site.TICK_US;
       site.tick(nowUs);
+      otherSites.values().forEach(keeper -> keeper.tick(nowUs));
       registrar.tick(nowUs);
       if (storesUp) {
         site.receive(
