@@ -13,7 +13,7 @@ import { Player } from './player.js';
 import { Scene } from './scene.js';
 import { Stadium } from './stadium.js';
 
-/** @import { Viewing } from './memory.js' */
+/** @import { Progress, Viewing } from './memory.js' */
 
 const TICK_MS = 20;
 const PAGE_MS = 100;
@@ -22,29 +22,29 @@ const REMEMBER_MS = 1000;
 /** A shorter wait gets only the spinner. */
 const EXPLAIN_WAIT_MS = 2500;
 
-/** Saves the viewing as it stands, if it has changed. @type {(evenIfUnchanged?: boolean) => void} */
+/** Saves what has changed of the viewing. */
 let save = () => {};
 
 async function start() {
   const viewing = recall();
   if (!isSecureContext) throw new ViewerError('insecure', 'Checking tiles needs a page from HTTPS or loopback.');
-  remember(viewing);
+  const note = remember(viewing);
   history.replaceState(history.state, '', location.pathname + location.search); // The ticket should not be shared by accident.
   fill({ viewer: viewing.viewer });
   const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector('canvas'));
   const stadium = new Stadium();
   const scene = new Scene(canvas, stadium);
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing.opensAtMs);
-  play(viewing, scene, stadium, new Look(canvas, viewing.gaze));
+  play(viewing, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
-/** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look */
-function play(viewing, scene, stadium, look) {
+/** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
+function play(viewing, scene, stadium, look, note) {
   const player = new Player(viewing, performance.now());
   const { playhead, receiver } = player;
   const controls = new Controls(player, look);
   const display = new Display({ player, scene, stadium, look, controls, loudness: viewing.loudness });
-  let [movingAtMs, saved] = [performance.now(), ''];
+  let movingAtMs = performance.now();
 
   function tick() {
     const nowMs = performance.now();
@@ -71,12 +71,10 @@ function play(viewing, scene, stadium, look) {
     if (display.playback) fill({ medium: display.playback.description });
   }
 
-  // Only a change is saved, so that a tab that has stopped does not undo the place of the one that plays.
-  save = evenIfUnchanged => {
+  // A tab that has stopped must not undo the place or the pass of the one that plays.
+  save = () => {
     const progress = { ...player.progress, gaze: look.gaze, loudness: display.playback?.volume?.loudness ?? viewing.loudness };
-    if (!receiver.title || (JSON.stringify(progress) === saved && !evenIfUnchanged)) return;
-    saved = JSON.stringify(progress);
-    remember({ ...viewing, ...progress });
+    if (receiver.title) note(player.failure ? { unsaved: progress.unsaved } : progress);
   };
 
   // This is also the last event of a page that is closed, reloaded or left.
@@ -95,7 +93,7 @@ function play(viewing, scene, stadium, look) {
 
 // A link that is opened in this tab changes only the fragment.
 addEventListener('hashchange', () => {
-  save(!document.body.matches('[data-state=stopped]'));
+  save();
   location.reload();
 });
 start().catch(error => {

@@ -8,7 +8,8 @@ import { degreesBetween } from './sphere.js';
 /** @import { Predictor } from './predict/predictor.js' */
 /** @import { Pose } from './sphere.js' */
 
-const [LEAST_GAP_MS, MOST_GAP_MS] = [20, 500];
+const LEAST_GAP_MS = 20;
+export const MOST_GAP_MS = 500;
 const DEPARTURE_DEG = 15;
 
 /** Bids twice a second, when the head does not do as foretold, and at once when something has changed that the site should know. */

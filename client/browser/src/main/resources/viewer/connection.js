@@ -1,8 +1,9 @@
+import { MOST_GAP_MS } from './bidder.js';
 import { encodeBid } from './encode.js';
 import { Burst } from './meter.js';
 
 /** @import { Bytes } from './bytes.js' */
-/** @import { Message } from './decode.js' */
+/** @import { Message, SiteMessage } from './decode.js' */
 /** @import { Bid, PlayheadReport } from './encode.js' */
 /** @import { MediaChecker } from './media.js' */
 /** @import { LinkMeter } from './meter.js' */
@@ -44,6 +45,9 @@ export class Connection {
   /** Whether it has answered that ask with base layer, or the player could use none. */
   delivered = false;
 
+  /** Whether that ask took the place of the connection that played at the same site. */
+  rejoins = false;
+
   /** When it last came a step nearer to the base layer that the player needs next, and when it last sent a piece of that. */
   progressAtMs = 0;
   fedAtMs = -Infinity;
@@ -65,6 +69,9 @@ export class Connection {
   socket;
   #closer = new AbortController();
   #bids = 0;
+
+  /** Whether its last beat showed that the player's bids no longer reach it. */
+  #deaf = false;
 
   /** @type {number[]} by bid number, in a ring */
   #sentAtMs = [];
@@ -125,9 +132,19 @@ export class Connection {
     this.hello = hello;
     this.told = { ...hello.playhead, atMs: nowMs };
     this.helloAtMs = this.progressAtMs = nowMs;
-    this.delivered = this.leaving = false;
+    this.delivered = this.leaving = this.#deaf = false;
     this.badTiles = 0;
     this.cutOffSinceMs = Infinity;
+  }
+
+  /** A site that does not hear will soon stop sending base layer, so it counts as silent. @param {SiteMessage} message @param {number} nowMs */
+  heard(message, nowMs) {
+    if (message.type === 'beat') {
+      const { echo, timeUs, echoTimeUs } = message;
+      const missed = echo > 0 && echo < this.#bids && (this.#bids - echo > BIDS_REMEMBERED || nowMs - this.#sentAtMs[(echo + 1) % BIDS_REMEMBERED] >= MOST_GAP_MS);
+      this.#deaf = missed && !this.isStrained && Number(timeUs - echoTimeUs) / 1000 >= 2 * MOST_GAP_MS;
+    }
+    if (!this.#deaf || this.state !== 'asked') this.heardAtMs = nowMs;
   }
 
   /** @param {Bid} bid @param {LinkMeter} meter @param {number} nowMs */

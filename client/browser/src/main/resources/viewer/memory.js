@@ -1,58 +1,87 @@
-// What the browser remembers of each ticket: its pass, the sites heard of, unsaved trace chunks, the viewer's place, and the volume.
-// The tab's history entry has a copy, which serves a reload even where storage is blocked.
+// What the browser remembers of each ticket: its pass, the sites heard of, the viewer's place, and the volume.
+// All tabs share it, so each writes only what it has changed itself.
+// The tab's history entry has a copy, with the unsaved trace, which serves a reload even where storage is blocked.
 
 import { ViewerError } from './error.js';
 import { readLink } from './invitation.js';
+import { stored, tryStoring } from './storage.js';
+import { dropOthersChunks, keepChunks, keptChunks } from './unsaved.js';
 
 /** @import { Invitation } from './invitation.js' */
 /** @import { Pose } from './sphere.js' */
 /** @import { Loudness } from './video/volume.js' */
 /** @typedef {{pass: string, heardOf: string[], unsaved: string[], positionMs: number, gaze: Pose, loudness: Loudness}} Progress */
-/** @typedef {Invitation & Progress & {savedAtMs: number}} Viewing */
+/** @typedef {Invitation & Progress & {savedAtMs: number, placedAtMs: number}} Viewing */
 
 const PREFIX = 'lumen-viewing ';
 const VIEWINGS_KEPT = 20;
 
 /** The viewing that the address asks for. With no link, that is this tab's, or else the browser's latest. @returns {Viewing} */
 export function recall() {
-  /** @type {Viewing[]} */
-  const known = [...stored(), ...(history.state ? [history.state] : [])].sort(newestFirst);
-  const link = location.hash ? readLink(location.hash) : (history.state ?? known.at(0));
+  const all = known();
+  const link = location.hash ? readLink(location.hash) : (history.state ?? all.at(0));
   if (!link) throw new ViewerError('no-link', 'The address has no link in it, and this browser remembers none.');
-  // A pass belongs to its ticket, and a place to the viewer and the show.
-  const same = known.find(({ ticket }) => ticket === link.ticket);
-  const place = known.find(({ viewer, show }) => viewer === link.viewer && show === link.show);
+  // A pass belongs to its ticket, and a place and a trace to the viewer and the show.
+  const same = all.find(({ ticket }) => ticket === link.ticket);
+  const hers = all.filter(({ viewer, show }) => viewer === link.viewer && show === link.show);
+  const place = hers.sort((a, b) => b.placedAtMs - a.placedAtMs).at(0);
   return {
     ...link,
     pass: same?.pass ?? link.ticket,
     heardOf: same?.heardOf ?? [],
-    unsaved: same?.unsaved ?? [],
+    unsaved: [...new Set([...keptChunks(link), ...hers.flatMap(({ unsaved }) => unsaved)])],
     positionMs: place?.positionMs ?? 0,
     gaze: place?.gaze ?? { yaw: 0, pitch: 0 },
-    loudness: known.at(0)?.loudness ?? { volume: 1, muted: false },
+    placedAtMs: place?.placedAtMs ?? 0,
+    loudness: all.at(0)?.loudness ?? { volume: 1, muted: false },
   };
 }
 
-/** @param {Viewing} viewing */
+/** Notes a viewing that begins, and returns what notes its progress. @param {Viewing} viewing */
 export function remember(viewing) {
-  const saved = { ...viewing, savedAtMs: Date.now() };
+  // Release 0.4.0 kept the chunks inside each ticket's entry.
+  for (const earlier of viewings().filter(({ unsaved }) => unsaved.length > 0)) {
+    tryStoring(() => {
+      keepChunks(earlier, [], earlier.unsaved);
+      store(earlier);
+    });
+  }
+  write(viewing, viewing);
+  let last = viewing;
+  return (/** @type {Partial<Progress>} */ progress) => {
+    const now = { ...last, ...progress };
+    const changed = Object.keys(progress).filter(key => JSON.stringify(Reflect.get(now, key)) !== JSON.stringify(Reflect.get(last, key)));
+    tryStoring(() => keepChunks(now, last.unsaved, now.unsaved));
+    last = now;
+    const moved = changed.includes('positionMs') || changed.includes('gaze');
+    const place = moved ? { positionMs: now.positionMs, gaze: now.gaze, placedAtMs: nextStampMs() } : {};
+    // A link that is opened in this tab begins an empty history entry.
+    if (changed.length > 0 || !history.state) write(now, { ...Object.fromEntries(changed.map(key => [key, Reflect.get(now, key)])), ...place });
+  };
+}
+
+/** @param {Viewing} viewing @param {Partial<Viewing>} changes */
+function write(viewing, changes) {
+  const before = known().find(({ ticket }) => ticket === viewing.ticket);
+  const saved = { ...viewing, ...before, ...changes, unsaved: viewing.unsaved, savedAtMs: nextStampMs() };
   history.replaceState(saved, '');
-  try {
-    localStorage.setItem(PREFIX + saved.ticket, JSON.stringify(saved));
-    for (const { ticket } of stored().sort(newestFirst).slice(VIEWINGS_KEPT)) localStorage.removeItem(PREFIX + ticket);
-  } catch {
-    // Storage is blocked or full.
-  }
+  tryStoring(() => {
+    store(saved);
+    const dropped = viewings().slice(VIEWINGS_KEPT);
+    for (const { ticket } of dropped) localStorage.removeItem(PREFIX + ticket);
+    if (dropped.length > 0) dropOthersChunks(viewings());
+  });
 }
 
-/** @returns {Viewing[]} */
-function stored() {
-  try {
-    return Object.entries(localStorage).flatMap(([key, value]) => (key.startsWith(PREFIX) ? [JSON.parse(value)] : []));
-  } catch {
-    return []; // Storage is blocked.
-  }
-}
+/** @param {Viewing} viewing */
+const store = viewing => localStorage.setItem(PREFIX + viewing.ticket, JSON.stringify({ ...viewing, unsaved: [] }));
 
-/** @param {Viewing} a @param {Viewing} b */
-const newestFirst = (a, b) => b.savedAtMs - a.savedAtMs;
+/** It rises even if the clock is set back. */
+const nextStampMs = () => Math.max(Date.now(), ...known().map(({ savedAtMs }) => savedAtMs + 1));
+
+const viewings = () => newestFirst(stored(PREFIX).map(([, text]) => JSON.parse(text)));
+
+const known = () => newestFirst([...viewings(), ...(history.state ? [history.state] : [])]);
+
+/** @param {Viewing[]} all */
+const newestFirst = all => all.map(it => ({ ...it, placedAtMs: it.placedAtMs ?? it.savedAtMs })).sort((a, b) => b.savedAtMs - a.savedAtMs);

@@ -18,7 +18,6 @@ const UNTIMED_RATE = 250e6;
 /** What one connection has brought since its last beat. */
 export class Burst {
   bytes = 0;
-  rate = 0;
 
   /** @param {number} atMs */
   constructor(atMs) {
@@ -26,16 +25,37 @@ export class Burst {
   }
 }
 
+/** The rates of the last few bursts. */
+class Rates {
+  /** The upper quartile: others' bursts stretch many samples, and a busy page shrinks few. */
+  rate = 0;
+
+  /** @type {Map<Burst, number>} */
+  #latest = new Map();
+
+  /** @param {Burst} burst @param {number} rate */
+  put(burst, rate) {
+    this.#latest = new Map([...this.#latest.set(burst, Math.min(rate, UNTIMED_RATE))].slice(-BURSTS_KEPT));
+    this.rate = [...this.#latest.values()].sort((a, b) => a - b)[Math.ceil(0.75 * this.#latest.size) - 1];
+  }
+}
+
 /** Measures the viewer's own link. A burst leaves its site in one write, so the time from its beat to its last piece is the link's. */
 export class LinkMeter {
-  /** Bytes a second; 0 until a burst has come. */
-  rate = 0;
   roundTripMs = 0;
-  #everTimed = false;
   #sampledAtMs = 0;
+  #reported = new Rates();
+  #timed = new Rates();
 
-  /** The latest that have a rate. @type {Burst[]} */
-  #bursts = [];
+  /** The bytes a second that the site is told, which may be a guess; 0 until a burst has come. */
+  get rate() {
+    return this.#reported.rate;
+  }
+
+  /** What the link has shown, with no guess in it; 0 until a burst has been timed. */
+  get timedRate() {
+    return this.#timed.rate;
+  }
 
   /** It follows a fall at once and a rise slowly, since most rises are passing queues. @param {number} roundTripMs */
   roundTrip(roundTripMs) {
@@ -49,10 +69,11 @@ export class LinkMeter {
     if (!media) return;
     const timedBytes = burst.bytes - (tls ? TLS_RECORD_BYTES : 0);
     if (!tls || timedBytes >= LEAST_TIMED_BYTES) {
-      if (!this.#everTimed) this.#bursts = [];
-      this.#everTimed = true;
-      this.#sample(burst, (1000 * timedBytes) / Math.max(SHORTEST_BURST_MS, nowMs - burst.atMs), nowMs);
-    } else if (!this.#everTimed) {
+      const rate = (1000 * timedBytes) / Math.max(SHORTEST_BURST_MS, nowMs - burst.atMs);
+      if (!this.timedRate) this.#reported = new Rates();
+      this.#timed.put(burst, rate);
+      this.#sample(burst, rate, nowMs);
+    } else if (!this.timedRate) {
       this.#sample(burst, UNTIMED_RATE, nowMs);
     } else if (nowMs - this.#sampledAtMs >= PROBE_MS) {
       this.#sample(burst, 2 * this.rate, nowMs);
@@ -64,11 +85,9 @@ export class LinkMeter {
     return { rate: this.rate, roundTripMs: this.roundTripMs, received };
   }
 
-  /** The upper quartile: others' bursts stretch many samples, and a busy page shrinks few. @param {Burst} burst @param {number} rate @param {number} nowMs */
+  /** @param {Burst} burst @param {number} rate @param {number} nowMs */
   #sample(burst, rate, nowMs) {
-    burst.rate = Math.min(rate, UNTIMED_RATE);
     this.#sampledAtMs = nowMs;
-    if (!this.#bursts.includes(burst)) this.#bursts = [...this.#bursts, burst].slice(-BURSTS_KEPT);
-    this.rate = this.#bursts.map(it => it.rate).sort((a, b) => a - b)[Math.ceil(0.75 * this.#bursts.length) - 1];
+    this.#reported.put(burst, rate);
   }
 }

@@ -38,6 +38,7 @@ export class Player {
   #dialer = new Dialer();
   #tickedAtMs;
   #skipped = false;
+  #rested = false;
 
   /** As it was when the last frame was drawn. @type {Pose} */
   #gaze;
@@ -98,8 +99,15 @@ export class Player {
   /** @param {number} nowMs */
   tick(nowMs) {
     const { playhead, trace, failover } = this;
-    if (this.failure) return failover.connections.close(...failover.connections.all);
+    if (this.failure) {
+      playhead.stopped = true;
+      trace.cut();
+      return failover.connections.close(...failover.connections.all);
+    }
     playhead.advance(nowMs);
+    // The viewer has pressed play or come back here, which makes this the newest player.
+    if (this.#rested && !playhead.resting) failover.established = false;
+    this.#rested = playhead.resting;
     if (playhead.state === 'playing') trace.record(playhead.positionMs, this.#gaze);
     else trace.cut();
 
@@ -131,7 +139,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, 'report'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, 'report', 'wait'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

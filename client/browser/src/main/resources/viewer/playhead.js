@@ -12,6 +12,9 @@ export class Playhead {
 
   /** Whether the picture is out of sight, which pauses play too. */
   unseen = false;
+
+  /** Whether play has ended for good, wherever it was. */
+  stopped = false;
   stalls = 0;
   playedMs = 0;
 
@@ -42,7 +45,7 @@ export class Playhead {
 
   get state() {
     if (this.positionMs >= this.durationMs) return 'ended';
-    if (this.paused || this.unseen) return 'paused';
+    if (this.paused || this.unseen || this.stopped) return 'paused';
     if (!this.#hasMoved) return 'loading';
     return this.#stalled ? 'stalled' : 'playing';
   }

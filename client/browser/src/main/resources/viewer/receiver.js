@@ -35,10 +35,11 @@ export class Receiver {
 
   /** Returns whether the message may call for a decision at once. @param {Connection} from @param {Bytes} bytes @param {number} nowMs */
   take(from, bytes, nowMs) {
-    from.heardAtMs = nowMs;
     from.received += bytes.length;
     try {
-      return this.#dispatch(from, decode(bytes), bytes.length, nowMs);
+      const message = decode(bytes);
+      from.heard(message, nowMs);
+      return this.#dispatch(from, message, bytes.length, nowMs);
     } catch (error) {
       this.#distrust(from, error);
       return true;
@@ -109,7 +110,7 @@ export class Receiver {
       case 'beat': {
         const roundTripMs = from.beat(message, nowMs);
         if (playing && roundTripMs !== undefined) meter.roundTrip(roundTripMs);
-        failover.everSeated ||= playing && message.standing === 'seated';
+        failover.established ||= playing && message.standing !== 'waiting';
         return;
       }
       case 'head':

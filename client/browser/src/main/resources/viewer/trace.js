@@ -13,8 +13,8 @@ const RESEND_MS = 2000;
 /** Keeps a site that answers "retry" at once from being asked a hundred times a second. */
 const RETRY_MS = 250;
 
-/** Over two hours of play. Past it, new chunks are counted as lost. */
-const MAX_WAITING = 4096;
+/** Over two hours of play, or one of seeks and pauses, which cut chunks short. Past it, new chunks are counted as lost. */
+const MAX_WAITING_BYTES = 1_500_000;
 
 /** Records where the viewer looks, and uploads each chunk until a receipt settles it. */
 export class Trace {
@@ -23,6 +23,7 @@ export class Trace {
   lost = 0;
   viewing = randomBytes(8);
   #number = 0;
+  #waitingBytes = 0;
   #sampledMs = -Infinity;
 
   /** @type {import('./encode.js').Sample[]} */
@@ -33,7 +34,7 @@ export class Trace {
 
   /** @param {string[]} unsaved what an earlier sitting left */
   constructor(unsaved) {
-    for (const chunk of unsaved) this.#queue(fromBase64Url(chunk));
+    for (const chunk of unsaved) this.#queue(fromBase64Url(chunk), Infinity);
   }
 
   /** The chunks that have no receipt yet, for a later sitting to upload. */
@@ -50,7 +51,7 @@ export class Trace {
 
   /** Makes a chunk of what has been recorded. */
   cut() {
-    if (this.#samples.length > 0) this.#queue(encodeChunk(this.viewing, this.#number++, this.#samples.splice(0)));
+    if (this.#samples.length > 0) this.#queue(encodeChunk(this.viewing, this.#number++, this.#samples.splice(0)), MAX_WAITING_BYTES);
   }
 
   /** @param {Connection} connection @param {number} nowMs */
@@ -68,22 +69,23 @@ export class Trace {
     const at = this.#waiting.findIndex(entry => entry.key === hex(key));
     if (at < 0) return;
     if (outcome === 'saved' || outcome === 'refused') {
-      this.#waiting.splice(at, 1);
+      this.#waitingBytes -= this.#waiting.splice(at, 1)[0].chunk.length;
       this[outcome === 'saved' ? 'saved' : 'lost']++;
     } else {
       this.#waiting[at].dueMs = nowMs + RETRY_MS;
     }
   }
 
-  /** @param {Bytes} chunk */
-  async #queue(chunk) {
+  /** @param {Bytes} chunk @param {number} mostBytes */
+  async #queue(chunk, mostBytes) {
     this.made++;
-    if (this.#waiting.length >= MAX_WAITING) {
+    if (this.#waitingBytes >= mostBytes) {
       this.lost++;
       return;
     }
     const entry = { chunk, key: '', dueMs: 0 };
     this.#waiting.push(entry);
+    this.#waitingBytes += chunk.length;
     entry.key = hex(await sha256(chunk));
   }
 }

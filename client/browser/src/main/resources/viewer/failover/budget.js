@@ -3,32 +3,31 @@
 /** A site and four neighbors. */
 const BURST = 5;
 const REFILL_MS = 1000;
-
-/** Sites that keep refusing can keep the budget from filling. A burdened one then gets a free dial this often. */
-const TURN_MS = 10_000;
 const MOST_WAIT_MS = 80_000;
 
 /** @param {number} least @param {number} most */
 export const between = (least, most) => least + Math.random() * (most - least);
 
-/** Bounds new connections, and asks of sites that have come to nothing. A site that was burdened in vain is dialed again only from a full budget. */
+/** Bounds new connections, and asks of sites that have come to nothing. A site that has lately been burdened in vain is dialed again only from a full budget. */
 export class DialBudget {
   #fullAtMs = -Infinity;
-  #turnAtMs = -Infinity;
+
+  /** A loan must not add to a burst. */
+  #lendsFromMs = -Infinity;
 
   /** @param {boolean} burdened @param {number} nowMs */
   allows(burdened, nowMs) {
-    return burdened ? Math.min(this.#fullAtMs, this.#turnAtMs) <= nowMs : this.#fullAtMs <= nowMs + (BURST - 1) * REFILL_MS;
+    return this.#fullAtMs <= nowMs + (burdened ? 0 : (BURST - 1) * REFILL_MS);
+  }
+
+  /** Sites that keep refusing can use up all that comes in, so a silent site whose last dial has run out may borrow one. @param {number} nowMs */
+  lends(nowMs) {
+    return nowMs >= this.#lendsFromMs && this.allows(false, nowMs + 0.8 * REFILL_MS);
   }
 
   /** @param {boolean} burdened @param {number} nowMs */
   spend(burdened, nowMs) {
-    if (this.#fullAtMs <= nowMs) {
-      this.#turnAtMs = nowMs + TURN_MS;
-    } else if (burdened) {
-      this.#turnAtMs = nowMs + TURN_MS + between(-REFILL_MS, REFILL_MS);
-      return;
-    }
+    if (this.#fullAtMs <= nowMs) this.#lendsFromMs = nowMs + REFILL_MS;
     const owedMs = Math.max(0, this.#fullAtMs - nowMs) + (burdened ? BURST - 2 : 1) * REFILL_MS;
     const waits = burdened || owedMs > (BURST - 1) * REFILL_MS;
     this.#fullAtMs = nowMs + owedMs + (waits ? between(-REFILL_MS / 5, REFILL_MS / 5) : 0);

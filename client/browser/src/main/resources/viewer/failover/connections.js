@@ -53,6 +53,7 @@ export class Connections {
 
   /** A site keeps only a viewer's newest session. @param {Connection} standby @param {Plea} plea @param {number} nowMs */
   ask(standby, plea, nowMs) {
+    standby.rejoins = this.isTwin(standby);
     this.close(...this.all.filter(it => it.asks && (it.site === standby.site || it.address === standby.address)));
     standby.greeted(this.#hello(standby.address, plea, false), nowMs);
     standby.state = 'asked';
@@ -81,7 +82,6 @@ export class Connections {
   /** One that has crossed an ask changes nothing. @param {Connection} connection @param {Message<'ready'>} ready */
   ready(connection, { hears }) {
     if (connection.asks) return;
-    if (connection.state === 'dialing') this.counters.unused(connection.hello.counter);
     connection.state = 'standby';
     connection.site = hears.at(0) ?? connection.site;
     connection.lost = [...connection.hears, ...connection.lost].filter(site => !hears.includes(site)).slice(0, 255);
@@ -120,6 +120,6 @@ export class Connections {
   #hello(address, { need, invited }, standby) {
     const steer = address === this.#home;
     const can = Object.entries({ hedge: true, steer, invited, roam: steer || invited, standby });
-    return this.#opener.hello(this.counters.next(address), need, can.flatMap(([word, named]) => (named ? [word] : [])));
+    return this.#opener.hello(this.counters.next(), need, can.flatMap(([word, named]) => (named ? [word] : [])));
   }
 }

@@ -1,26 +1,18 @@
-/** Far more than a site or a registrar can still know of. */
-const REMEMBERED = 64;
+/** Two players share a mark once in 16 million, and then take turns until one is closed. */
+const MARKS = 2 ** 24;
 
-/** A hello that has claimed the seat is known to the registrars, and so to every site. */
-const EVERYWHERE = '';
-
-/** Numbers the player's hellos, and tells its own from those of another player of the viewer. */
+/** Numbers the player's hellos, and tells its own from another player's. The high bits count, and the low ones are the sitting's mark. */
 export class Counters {
-  /** The address at which each recent counter may be known. @type {Map<number, string>} */
-  #knownAt = new Map();
-  #last = 0;
+  #mark = Math.floor(Math.random() * MARKS);
+  #count = 0;
   #claimed = 0;
 
-  /** @param {string} address */
-  next(address) {
-    this.#knownAt = new Map([...this.#knownAt].slice(-REMEMBERED)).set(++this.#last, address);
-    return this.#last;
+  next() {
+    return ++this.#count * MARKS + this.#mark;
   }
 
   /** @param {number} counter */
   claimed(counter) {
-    this.#knownAt.delete(counter);
-    this.#knownAt.set(counter, EVERYWHERE);
     this.#claimed = Math.max(this.#claimed, counter);
   }
 
@@ -29,24 +21,13 @@ export class Counters {
     return counter < this.#claimed;
   }
 
-  /** The site has ignored this counter, so it cannot win there. @param {number} counter */
-  unused(counter) {
-    this.#knownAt.delete(counter);
-  }
-
   /** Later hellos outrank this counter. @param {number} counter */
   pass(counter) {
-    this.#last = Math.max(this.#last, Math.min(counter, 2 ** 52));
+    this.#count = Math.max(this.#count, Math.floor(Math.min(counter, 2 ** 52) / MARKS));
   }
 
-  /**
-   * Whether the counter that beat a connection can only be a newer player's. A lower one wins only over a paused player.
-   * A site that has not said who it is may be any of the player's, behind another address.
-   * @param {number} winning @param {import('../connection.js').Connection} loser
-   */
-  isSuccessor(winning, loser) {
-    const where = this.#knownAt.get(winning);
-    const own = where !== undefined && (where === EVERYWHERE || where === loser.address || !loser.site);
-    return winning === loser.hello.counter || (winning > loser.hello.counter && !own);
+  /** @param {number} counter */
+  isOwn(counter) {
+    return counter >= MARKS && counter % MARKS === this.#mark;
   }
 }

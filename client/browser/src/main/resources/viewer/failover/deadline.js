@@ -46,7 +46,7 @@ export class Deadline {
 
   /** Whether a second copy of a segment costs the link less time than asking a site anew would. */
   get linkCarriesTwo() {
-    return this.#meter.rate > 0 && this.#linkMs(this.#partial.segmentBytes) <= expectedMs('ASKED', this.roundTripMs, 0);
+    return this.#meter.timedRate > 0 && this.#linkMs(this.#partial.segmentBytes) <= expectedMs('ASKED', this.roundTripMs, 0);
   }
 
   /** @param {number} inHandMs how long play can go on without more base layer @param {number} nowMs */
@@ -93,6 +93,6 @@ export class Deadline {
 
   /** @param {number} bytes */
   #linkMs(bytes) {
-    return this.#meter.rate ? (1000 * bytes) / this.#meter.rate : 0;
+    return this.#meter.timedRate ? (1000 * bytes) / this.#meter.timedRate : 0;
   }
 }

@@ -18,7 +18,9 @@ import { StandbyKeeper } from './standby.js';
 /** Keeps the player served. The search gets base layer from any site that can deliver it in time, and the policy chooses where to bid. */
 export class Failover {
   moves = -1;
-  everSeated = false;
+
+  /** Whether a site has had its seat, or could not ask for it, since it began or was last told to play. */
+  established = false;
 
   /** @type {ViewerError | undefined} why play must stop for good */
   verdict;
@@ -126,7 +128,6 @@ export class Failover {
 
   /** @param {Connection} connection @param {Message<'goodbye'>} goodbye @param {number} nowMs */
   goodbye(connection, { reason, counter, cause }, nowMs) {
-    const { counters } = this.connections;
     if (reason === 'full') {
       // The site is well, so it may be asked as a last resort at once, unless this was that.
       if (connection.hello.need === Need.lastResort) this.sites.holdOff(connection.address, nowMs);
@@ -143,13 +144,27 @@ export class Failover {
       // The sites' clock decides when a ticket opens, and it may be behind the one that the page counted down on.
       if (objection.kind !== 'not-open') this.#objections.add(connection.address, objection, nowMs);
       this.failed(connection, nowMs);
-    } else if (reason === 'superseded' && !connection.isSpare && counters.isSuccessor(counter, connection)) {
-      // A player that has just started passes its predecessor. One that was playing gives way.
-      if (this.everSeated) this.verdict = new ViewerError('watching-elsewhere', "A newer player has this viewer's seat.");
-      counters.pass(counter);
-      this.connections.close(connection);
+    } else if (reason === 'superseded' && !connection.isSpare && !this.connections.counters.isOwn(counter)) {
+      this.#meetRival(connection, counter, nowMs);
     } else {
       this.#drop(connection, nowMs);
+    }
+  }
+
+  /**
+   * A player that has just started passes its predecessor. An established one gives way, unless it still bids at another site,
+   * which will say so if the other player lasts.
+   * @param {Connection} loser @param {number} winningCounter @param {number} nowMs
+   */
+  #meetRival(loser, winningCounter, nowMs) {
+    if (this.established && (this.playing ?? loser) === loser) {
+      this.verdict = new ViewerError('watching-elsewhere', "A newer player has this viewer's seat.");
+      this.connections.close(loser);
+    } else if (!this.established && winningCounter >= loser.hello.counter) {
+      this.connections.counters.pass(winningCounter);
+      this.connections.close(loser);
+    } else {
+      this.#drop(loser, nowMs);
     }
   }
 
@@ -169,7 +184,9 @@ export class Failover {
     const first = !playing && other === connections.all.find(it => it.asks);
     // A second welcome from the playing site means that it has ended the first connection.
     const wanted = connections.isTwin(other) || (other.delivered ? this.#policy.prefers(other) : first);
-    if (wanted && !outranked) {
+    // The site that has played is given its time to deliver on a fresh connection.
+    const rejoining = !other.rejoins && connections.all.some(it => it.rejoins && it.asks && !this.#deadline.isOverdue(it) && !(it.delivered && it === playing));
+    if (wanted && !outranked && !rejoining) {
       this.#play(other, nowMs);
     } else if (other.delivered && other.leaving && this.#policy.motive === 'drained') {
       this.sites.failed(other.address, nowMs);

@@ -1,6 +1,6 @@
 import { Need } from '../encode.js';
 import { expectedMs, HORIZON_MS, nextStep, PATIENCE_MS } from './hedge.js';
-import { RETRY_MS } from './sites.js';
+import { DEAD_MS, RETRY_MS } from './sites.js';
 
 /** @import { Connection } from '../connection.js' */
 /** @import { DialBudget } from './budget.js' */
@@ -38,6 +38,7 @@ export class BaseSearch {
     const { playing } = connections;
     if (playing?.delivered) this.#servedAtMs = playing.heardAtMs;
     this.#displaced ||= playing !== undefined;
+    this.#rejoin(nowMs);
     if (policy.motive === 'none' && deadline.slackMs > HORIZON_MS) {
       this.#sinceMs = Infinity;
       if (deadline.isSafe && !policy.isInTrouble) this.#parts.sites.atEase();
@@ -59,6 +60,19 @@ export class BaseSearch {
   /** A site has broken a connection, or has let it run out of time. */
   displaced() {
     this.#displaced = true;
+  }
+
+  /**
+   * After a dropout, TCP may leave the old connection silent for seconds more. A fresh one that the site has answered takes its place,
+   * even if another site feeds the player meanwhile.
+   * @param {number} nowMs
+   */
+  #rejoin(nowMs) {
+    const { connections, policy, deadline } = this.#parts;
+    const { playing } = connections;
+    if (!playing || !deadline.isSilent(playing) || policy.motive === 'lost') return;
+    const twin = connections.all.find(it => it.state === 'standby' && connections.isTwin(it) && it.heardAtMs >= playing.silentFromMs);
+    if (twin) connections.ask(twin, { need: Need.displaced, invited: false }, nowMs);
   }
 
   /** @param {number} nowMs */
@@ -86,7 +100,7 @@ export class BaseSearch {
   #turnTo({ address, connection }, plea, nowMs) {
     const { connections, sites, deadline, budget } = this.#parts;
     if (!connection) {
-      budget.spend(this.#isBurdened(address), nowMs);
+      budget.spend(this.#isBurdened(address) && budget.allows(true, nowMs), nowMs);
       sites.dialed(address, nowMs);
       connections.dial(address, plea);
       return;
@@ -113,11 +127,12 @@ export class BaseSearch {
     const usable = open.filter(it => it.asks || (mayTry && (!playing || !connections.isTwin(it) || deadline.isSilent(playing))));
     const described = usable.map(connection => ({ ...this.#describe(connection, motive, nowMs), poor, address, connection }));
 
-    const writtenOff = open.every(it => it.state !== 'standby' && nowMs - deadline.lateMs - Math.max(it.heardAtMs, it.helloAtMs) >= RETRY_MS);
+    const writtenOff = open.every(it => this.#isWrittenOff(it, nowMs));
     const burdened = this.#isBurdened(address);
     // A move that can wait is worth one handshake.
     const tried = motive === 'errand' && open.some(it => !it.isSpare);
-    if (!welcome || !writtenOff || tried || !budget.allows(burdened, nowMs)) return described;
+    const affordable = burdened && this.#isLapsed(address, nowMs) ? budget.allows(false, nowMs) || budget.lends(nowMs) : budget.allows(burdened, nowMs);
+    if (!welcome || !writtenOff || tried || !affordable) return described;
     return [...described, { stage: 'CLOSED', waitedMs: 0, says: 'NONE', poor: poor || burdened, address }];
   }
 
@@ -146,6 +161,18 @@ export class BaseSearch {
     const overdue = pingedAtMs > heardAtMs && nowMs - this.#sinceMs >= expectedMs('PINGED', deadline.roundTripMs, deadline.lateMs);
     const inDoubt = policy.motive === 'in-doubt' && deadline.slackMs > HORIZON_MS;
     return state === 'standby' && heardAtMs < this.#sinceMs && (inDoubt || overdue);
+  }
+
+  /** Whether a fresh connection to its site might do better. @param {Connection} it @param {number} nowMs */
+  #isWrittenOff(it, nowMs) {
+    const longAgoMs = nowMs - this.#parts.deadline.lateMs - RETRY_MS;
+    const awaited = it.state !== 'standby' || (this.#isUnproven(it, nowMs) && this.#sinceMs <= longAgoMs);
+    return awaited && Math.max(it.heardAtMs, it.helloAtMs) <= longAgoMs;
+  }
+
+  /** Whether no dial can still be waiting there, to be answered when the site comes back. @param {string} address @param {number} nowMs */
+  #isLapsed(address, nowMs) {
+    return nowMs - this.#parts.sites.dialedAtMs(address) >= DEAD_MS;
   }
 
   /** @param {string} address */

@@ -120,7 +120,7 @@ export class KnownSites {
 
   /** Its draw, divided by its room, orders the sites as draws in proportion to their room would. @param {string} address */
   #site(address) {
-    const site = this.#sites.get(address) ?? { draw: -Math.log(1 - Math.random()), room: 1, dialedAtMs: -1, failedAtMs: -Infinity, refusedAtMs: -Infinity, retryAtMs: 0, ...AT_EASE };
+    const site = this.#sites.get(address) ?? { draw: -Math.log(1 - Math.random()), room: 1, dialedAtMs: Number.MIN_SAFE_INTEGER, failedAtMs: -Infinity, refusedAtMs: -Infinity, retryAtMs: 0, ...AT_EASE };
     this.#sites.set(address, site);
     return site;
   }

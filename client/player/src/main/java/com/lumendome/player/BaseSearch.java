@@ -55,6 +55,7 @@ final class BaseSearch {
     SiteConnection playing = connections.playing();
     servedAtUs = playing != null && playing.delivered ? playing.heardAtUs : servedAtUs;
     displaced |= playing != null;
+    rejoin(nowUs);
     if (policy.motive() == Motive.NONE && deadline.slackUs() > Hedge.HORIZON_US) {
       sinceUs = NEVER;
       if (deadline.isSafe() && !policy.isInTrouble()) {
@@ -86,6 +87,26 @@ final class BaseSearch {
     displaced = true;
   }
 
+  /**
+   * After a dropout, TCP may leave the old connection silent for seconds more. A fresh one that the
+   * site has answered takes its place, even if another site feeds the player meanwhile.
+   */
+  private void rejoin(long nowUs) {
+    SiteConnection playing = connections.playing();
+    if (playing == null || !deadline.isSilent(playing) || policy.motive() == Motive.LOST) {
+      return;
+    }
+    SiteConnection twin =
+        connections.first(
+            it ->
+                it.state == State.STANDBY
+                    && connections.isTwin(it)
+                    && it.heardAtUs >= playing.silentFromUs());
+    if (twin != null) {
+      connections.ask(twin, new Plea(Need.DISPLACED, false), nowUs);
+    }
+  }
+
   private Step takeStep(long nowUs) {
     Motive motive = policy.motive();
     long slackUs = deadline.slackUs();
@@ -115,7 +136,7 @@ final class BaseSearch {
 
   private void turnTo(Candidate site, Plea plea, long nowUs) {
     if (site.connection == null) {
-      budget.spend(isBurdened(site.address), nowUs);
+      budget.spend(isBurdened(site.address) && budget.allows(true, nowUs), nowUs);
       book.dialed(site.address, nowUs);
       connections.dial(site.address, plea, nowUs);
       return;
@@ -145,7 +166,7 @@ final class BaseSearch {
       boolean welcome = policy.wouldTry(address, motive, nowUs) && !book.isHeldOff(address, nowUs);
       boolean poor = motive != Motive.ERRAND && book.isPoor(address, nowUs);
       boolean mayTry = welcome && (!book.wasTriedInVain(address) || budget.allows(false, nowUs));
-      boolean mayDial = welcome && budget.allows(isBurdened(address), nowUs);
+      boolean mayDial = welcome && canPayFor(address, nowUs);
       for (SiteConnection it : connections.all()) {
         if (it.address.equals(address)) {
           // A move that can wait is worth one handshake.
@@ -211,7 +232,23 @@ final class BaseSearch {
   /** Whether a fresh connection to its site might do better. */
   private boolean isWrittenOff(SiteConnection it, long nowUs) {
     long quietUs = nowUs - deadline.lateUs() - Math.max(it.heardAtUs, it.helloAtUs);
-    return it.state != State.STANDBY && quietUs >= KnownSites.RETRY_US;
+    boolean awaited =
+        it.state != State.STANDBY
+            || (isUnproven(it, nowUs)
+                && nowUs - deadline.lateUs() - sinceUs >= KnownSites.RETRY_US);
+    return awaited && quietUs >= KnownSites.RETRY_US;
+  }
+
+  private boolean canPayFor(String address, long nowUs) {
+    if (isBurdened(address) && isLapsed(address, nowUs)) {
+      return budget.allows(false, nowUs) || budget.lends(nowUs);
+    }
+    return budget.allows(isBurdened(address), nowUs);
+  }
+
+  /** Whether no dial can still be waiting there, to be answered when the site comes back. */
+  private boolean isLapsed(String address, long nowUs) {
+    return nowUs - book.dialedAtUs(address) >= Failover.DEAD_US;
   }
 
   private boolean isBurdened(String address) {

@@ -18,7 +18,7 @@ final class Bidding {
   /** Keeps an honest player far below a site's limit on messages. */
   private static final long MIN_GAP_US = 20_000;
 
-  private static final long MAX_GAP_US = 500_000;
+  static final long MAX_GAP_US = 500_000;
 
   /** The site paces itself by the link report, so a change by this factor is sent at once. */
   private static final double LINK_CHANGE = 2;

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class Connections {
   /** Makes connections, with the player's present state in their hellos. */
   interface Opener {
+    /** A random number that is the same for the player's whole life. */
+    long sitting();
+
     Hello hello(long counter, Need need, long nowUs);
 
     Dialer.Connection dial(String address, Hello hello);
@@ -40,7 +43,7 @@ final class Connections {
 
   private final Opener opener;
   private final String home;
-  private final Counters counters = new Counters();
+  private final Counters counters;
 
   /** The oldest first. A change replaces the list, so one may be closed during a walk. */
   private List<SiteConnection> all = List.of();
@@ -50,6 +53,7 @@ final class Connections {
   Connections(Opener opener, String home) {
     this.home = home;
     this.opener = opener;
+    counters = new Counters(opener::sitting);
   }
 
   @Nullable SiteConnection playing() {
@@ -101,6 +105,7 @@ final class Connections {
 
   /** Asks a standby for base layer. A site keeps only a viewer's newest session. */
   void ask(SiteConnection standby, Plea plea, long nowUs) {
+    standby.rejoins = isTwin(standby);
     for (SiteConnection other : all) {
       if (other.asks()
           && (other.site.equals(standby.site) || other.address.equals(standby.address))) {
@@ -130,9 +135,6 @@ final class Connections {
   void ready(SiteConnection connection, Ready ready) {
     if (connection.asks()) {
       return;
-    }
-    if (connection.state == State.DIALING) {
-      counters.unused(connection.hello.counter());
     }
     connection.state = State.STANDBY;
     connection.site = ready.hears().isEmpty() ? connection.site : ready.hears().get(0);
@@ -198,6 +200,6 @@ final class Connections {
     if (standby) {
       abilities.add(Ability.STANDBY);
     }
-    return opener.hello(counters.next(address), plea.need(), nowUs).with(abilities);
+    return opener.hello(counters.next(), plea.need(), nowUs).with(abilities);
   }
 }

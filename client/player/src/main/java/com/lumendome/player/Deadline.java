@@ -86,7 +86,7 @@ final class Deadline {
 
   /** Whether a second copy of a segment costs the link less time than asking a site anew would. */
   boolean linkCarriesTwo() {
-    return meter.bytesPerSecond() > 0
+    return meter.timedBytesPerSecond() > 0
         && linkUs(partial.segmentBytes()) <= Hedge.expectedUs(Stage.ASKED, roundTripUs(), 0);
   }
 
@@ -108,7 +108,7 @@ final class Deadline {
   }
 
   private long linkUs(long bytes) {
-    int bytesPerSecond = meter.bytesPerSecond();
+    int bytesPerSecond = meter.timedBytesPerSecond();
     return bytesPerSecond == 0 ? 0 : bytes * 1_000_000 / bytesPerSecond;
   }
 }

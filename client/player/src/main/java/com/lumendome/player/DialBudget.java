@@ -3,9 +3,9 @@ package com.lumendome.player;
 /**
  * Bounds a player's new connections, and its asks of sites that have already come to nothing. A
  * site that is busy with handshakes looks like a dead one, and a crowd that kept dialing would keep
- * it busy. So a site that has been burdened in vain is dialed again only from a full budget, which
- * leaves two dials for the others. Sites that keep refusing or resetting can use up all that comes
- * in, so such a dial is also allowed, free, once the budget has not been full for a long time.
+ * it busy. So a site that has lately been burdened in vain is dialed again only from a full budget,
+ * which leaves two dials for the others. Sites that keep refusing or resetting can use up all that
+ * comes in, so a silent site whose last dial has run out may borrow one.
  */
 final class DialBudget {
   /** A site and four neighbors. */
@@ -19,26 +19,24 @@ final class DialBudget {
   /** When the whole burst is available again. */
   private long fullAtUs = Long.MIN_VALUE / 2;
 
-  /** When a burdened site may be dialed even so. By then an earlier dial has been given up. */
-  private long turnAtUs = Long.MIN_VALUE / 2;
+  /** A loan must not add to a burst. */
+  private long lendsFromUs = Long.MIN_VALUE / 2;
 
   DialBudget(Randomness random) {
     this.random = random;
   }
 
   boolean allows(boolean burdened, long nowUs) {
-    return burdened
-        ? Math.min(fullAtUs, turnAtUs) <= nowUs
-        : fullAtUs <= nowUs + (BURST - 1) * REFILL_US;
+    return fullAtUs <= nowUs + (burdened ? 0 : (BURST - 1) * REFILL_US);
+  }
+
+  /** Whether a dial may go now that is paid for by the next. */
+  boolean lends(long nowUs) {
+    return nowUs >= lendsFromUs && allows(false, nowUs + REFILL_US * 4 / 5);
   }
 
   void spend(boolean burdened, long nowUs) {
-    if (fullAtUs <= nowUs) {
-      turnAtUs = nowUs + Failover.DEAD_US;
-    } else if (burdened) {
-      turnAtUs = nowUs + Failover.DEAD_US + random.nextLong(-REFILL_US, REFILL_US);
-      return;
-    }
+    lendsFromUs = fullAtUs <= nowUs ? nowUs + REFILL_US : lendsFromUs;
     long owedUs = Math.max(0, fullAtUs - nowUs) + (burdened ? BURST - 2 : 1) * REFILL_US;
     // The first dials must all be possible at once, so only those that leave a wait are drawn.
     boolean waits = burdened || owedUs > (BURST - 1) * REFILL_US;

@@ -31,7 +31,10 @@ final class Failover {
   private final BaseSearch search;
   private final StandbyKeeper standby;
   private final Objections objections = new Objections();
-  private boolean everSeated;
+
+  /** Whether it has been the viewer's player since it began, or was last told to play. */
+  private boolean established;
+
   private long servedAtUs = Long.MAX_VALUE;
   private @Nullable String lastFailure;
   private @Nullable PlayerException verdict;
@@ -130,8 +133,14 @@ final class Failover {
     }
   }
 
-  void seated() {
-    everSeated = true;
+  /** The playing site has the seat, or cannot reach the registrars to ask for it. */
+  void established() {
+    established = true;
+  }
+
+  /** The viewer has pressed play here, which makes this the newest player. */
+  void resumed() {
+    established = false;
   }
 
   /**
@@ -215,7 +224,7 @@ final class Failover {
     boolean first = playing == null && other.equals(connections.first(SiteConnection::asks));
     // A second welcome from the playing site means that it has ended the first connection.
     boolean wanted = connections.isTwin(other) || (other.delivered ? policy.prefers(other) : first);
-    if (wanted && !outranked) {
+    if (wanted && !outranked && !isRejoiningElsewhere(other)) {
       play(other, nowUs);
     } else if (other.delivered && other.askedToLeave() && policy.motive() == Motive.DRAINED) {
       book.failed(other.address, nowUs);
@@ -223,6 +232,18 @@ final class Failover {
     } else if ((outranked && deadline.isSafe()) || (playing != null && !isNeeded(other, playing))) {
       connections.withdraw(other);
     }
+  }
+
+  /** The site that has played is given its time to deliver on a fresh connection. */
+  private boolean isRejoiningElsewhere(SiteConnection other) {
+    return !other.rejoins
+        && connections.first(
+                it ->
+                    it.rejoins
+                        && it.asks()
+                        && !deadline.isOverdue(it)
+                        && !(it.delivered && it.equals(connections.playing())))
+            != null;
   }
 
   /** A second site stays until play is safe, unless its bytes would hold up the playing one's. */
@@ -279,12 +300,17 @@ final class Failover {
     failed(connection, goodbye.cause(), nowUs);
   }
 
-  /** A player that has just started passes its predecessor; one that was playing gives way. */
+  /**
+   * A player that has just started passes its predecessor. An established one gives way, unless it
+   * still bids at another site, which will say so if the other player lasts.
+   */
   private void superseded(SiteConnection connection, Goodbye goodbye, long nowUs) {
-    boolean newer = connections.counters().isSuccessor(goodbye.counter(), connection);
-    if (newer && !connection.isSpare()) {
-      verdict =
-          everSeated ? new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause()) : null;
+    boolean rival = !connection.isSpare() && !connections.counters().isOwn(goodbye.counter());
+    SiteConnection playing = connections.playing();
+    if (rival && established && (playing == null || playing.equals(connection))) {
+      verdict = new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause());
+      connections.close(connection);
+    } else if (rival && !established && goodbye.counter() >= connection.hello.counter()) {
       connections.counters().pass(goodbye.counter());
       connections.close(connection);
     } else {

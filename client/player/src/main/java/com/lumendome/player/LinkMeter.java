@@ -3,7 +3,9 @@ package com.lumendome.player;
 import static com.lumendome.media.Numbers.clamp;
 
 import com.lumendome.protocol.LinkReport;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Measures the viewer's own link. A burst leaves its site in one write, so the time from its beat
@@ -22,24 +24,43 @@ final class LinkMeter {
   /** With no burst long enough to time for this long, the link may be faster than it was. */
   private static final long PROBE_US = 1_000_000;
 
-  private final double[] rates = new double[BURSTS];
-  private final double[] sorted = new double[BURSTS];
-  private int bursts;
+  private Rates reported = new Rates();
+  private final Rates timed = new Rates();
   private long roundTripUs;
-  private boolean everTimed;
   private long sampledAtUs;
-  private int bytesPerSecond;
 
   /** What one connection has brought since its last beat. */
   static final class Burst {
     private final long atUs;
     private long bytes;
 
-    /** Which of the samples is its own; -1 while it has none. */
-    private int number = -1;
-
     Burst(long atUs) {
       this.atUs = atUs;
+    }
+  }
+
+  /** The rates of the last few bursts. */
+  private static final class Rates {
+    private final List<Burst> bursts = new ArrayList<>();
+    private final double[] rates = new double[BURSTS];
+    private final double[] sorted = new double[BURSTS];
+
+    /** The upper quartile: others' bursts stretch many samples, and a busy reader shrinks few. */
+    private int bytesPerSecond;
+
+    void put(Burst burst, double rate) {
+      if (bursts.lastIndexOf(burst) < 0) {
+        bursts.add(burst);
+      }
+      if (bursts.size() > BURSTS) {
+        bursts.remove(0);
+        System.arraycopy(rates, 1, rates, 0, BURSTS - 1);
+      }
+      rates[bursts.lastIndexOf(burst)] = Math.min(rate, MAX_BYTES_PER_SECOND);
+      int count = bursts.size();
+      System.arraycopy(rates, 0, sorted, 0, count);
+      Arrays.sort(sorted, 0, count);
+      bytesPerSecond = (int) sorted[count * 3 / 4 - (count == BURSTS ? 1 : 0)];
     }
   }
 
@@ -50,15 +71,17 @@ final class LinkMeter {
       return;
     }
     long timedBytes = burst.bytes - recordBytes;
+    boolean everTimed = !timed.bursts.isEmpty();
     if (recordBytes == 0 || timedBytes >= LEAST_TIMED_BYTES) {
-      bursts = everTimed ? bursts : 0;
-      everTimed = true;
-      sample(burst, timedBytes * 1e6 / Math.max(1, nowUs - burst.atUs), nowUs);
+      double rate = timedBytes * 1e6 / Math.max(1, nowUs - burst.atUs);
+      reported = everTimed ? reported : new Rates();
+      timed.put(burst, rate);
+      sample(burst, rate, nowUs);
     } else if (!everTimed) {
       // Too high a figure brings longer bursts, which correct it.
       sample(burst, MAX_BYTES_PER_SECOND, nowUs);
     } else if (nowUs - sampledAtUs >= PROBE_US) {
-      sample(burst, 2.0 * bytesPerSecond, nowUs);
+      sample(burst, 2.0 * bytesPerSecond(), nowUs);
     }
   }
 
@@ -73,25 +96,22 @@ final class LinkMeter {
     return roundTripUs;
   }
 
-  /** 0 until a burst has come. */
+  /** What the site is told, which may be a guess. It is 0 until a burst has come. */
   int bytesPerSecond() {
-    return bytesPerSecond;
+    return reported.bytesPerSecond;
+  }
+
+  /** What the link has shown, with no guess in it. It is 0 until a burst has been timed. */
+  int timedBytesPerSecond() {
+    return timed.bytesPerSecond;
   }
 
   LinkReport report(long receivedBytes) {
     return new LinkReport(bytesPerSecond(), (int) (roundTripUs / 1_000), receivedBytes);
   }
 
-  /** The upper quartile: others' bursts stretch many samples, and a busy reader shrinks few. */
   private void sample(Burst burst, double rate, long nowUs) {
-    if (burst.number < 0 || burst.number >= bursts) {
-      burst.number = bursts++;
-    }
     sampledAtUs = nowUs;
-    rates[burst.number % BURSTS] = Math.min(rate, MAX_BYTES_PER_SECOND);
-    int count = Math.min(bursts, BURSTS);
-    System.arraycopy(rates, 0, sorted, 0, count);
-    Arrays.sort(sorted, 0, count);
-    bytesPerSecond = (int) sorted[count * 3 / 4 - (count == BURSTS ? 1 : 0)];
+    reported.put(burst, rate);
   }
 }

@@ -82,6 +82,9 @@ public final class Player {
     }
     lag.tick(nowUs);
     advance(nowUs);
+    if (clock.ended()) {
+      uploader.cut();
+    }
     boolean complete = buffer.firstMissingBase() >= buffer.segments();
     long inHandUs = complete ? ENDLESS_US : bufferedUs() + clock.waitUs(nowUs);
     deadline.tick(inHandUs, nowUs);
@@ -111,7 +114,7 @@ public final class Player {
     advance(nowUs);
     bidding.observe(pose, nowUs);
     reporter.observe(pose, nowUs);
-    if (config.uploadTrace() && !clock.paused() && clock.showing(nowUs)) {
+    if (config.uploadTrace() && !closed && !clock.paused() && clock.showing(nowUs)) {
       uploader.sample((int) (clock.positionUs() / 1_000), pose);
     }
     tick(nowUs);
@@ -176,6 +179,9 @@ public final class Player {
   }
 
   public void resume(long nowUs) {
+    if (clock.paused()) {
+      failover.resumed();
+    }
     clock.resume(nowUs);
     bidding.changed();
     tick(nowUs);
@@ -183,8 +189,12 @@ public final class Player {
 
   /** Jumps to a position, which is shown from {@code startAtUs} on, or as soon as it is here. */
   public void seek(long positionUs, long startAtUs, long nowUs) {
+    checkedPosition(positionUs);
+    if (closed) {
+      return;
+    }
     advance(nowUs);
-    clock.seek(checkedPosition(positionUs), Math.max(startAtUs, nowUs));
+    clock.seek(positionUs, Math.max(startAtUs, nowUs));
     uploader.cut();
     bidding.sought();
     deadline.sought(nowUs);
@@ -200,8 +210,10 @@ public final class Player {
     return uploader.pending();
   }
 
+  /** Disconnects. The position and the counts stay as they are now. */
   public void close() {
     closed = true;
+    uploader.cut();
     failover.close();
   }
 
@@ -230,7 +242,7 @@ public final class Player {
     int bytes = SiteCodec.size(message);
     receivedBytes += bytes;
     connection.receivedBytes += bytes;
-    connection.heardAtUs = nowUs;
+    connection.heard(message, nowUs);
     reporter.receive(connection, message);
     if (receiver.take(connection, message, bytes, nowUs)) {
       tick(nowUs);
@@ -258,6 +270,9 @@ public final class Player {
 
   /** A player that was frozen goes on from where it was, so that the viewer misses nothing. */
   private void advance(long nowUs) {
+    if (closed) {
+      return;
+    }
     if (nowUs - FROZEN_US > calledAtUs) {
       clock.holdUntil(nowUs);
       // The site has guessed that the playhead moved, and may have sent what did not fit.
@@ -279,6 +294,11 @@ public final class Player {
   }
 
   private final class Opener implements Connections.Opener {
+    @Override
+    public long sitting() {
+      return uploader.viewing();
+    }
+
     @Override
     public Hello hello(long counter, Hello.Need need, long nowUs) {
       return new Hello(

@@ -142,8 +142,8 @@ final class Receiver {
         connection.burst, bytes, message instanceof Piece, connection.socket.recordBytes(), nowUs);
     if (message instanceof Beat beat && playing) {
       connection.beat(beat, nowUs).ifPresent(meter::roundTrip);
-      if (beat.standing() == Standing.SEATED) {
-        failover.seated();
+      if (beat.standing() != Standing.WAITING) {
+        failover.established();
       }
     } else if (message instanceof Beat beat) {
       connection.beat(beat, nowUs);

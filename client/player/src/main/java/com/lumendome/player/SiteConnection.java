@@ -3,6 +3,7 @@ package com.lumendome.player;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Pace;
@@ -23,6 +24,9 @@ final class SiteConnection {
    * take to miss it. One that has asked for slower beats is later with them too.
    */
   private static final double SILENT_BEATS = 1.75;
+
+  /** A site that has heard no bid for this long has missed at least one. */
+  private static final long UNHEARD_US = 2 * Bidding.MAX_GAP_US;
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -70,6 +74,9 @@ final class SiteConnection {
   /** Whether it has answered that ask with base layer, or the player could use none. */
   boolean delivered;
 
+  /** Whether that ask took the place of the connection that played at the same site. */
+  boolean rejoins;
+
   /** When it last came a step nearer to the base layer that the player needs next. */
   long progressAtUs;
 
@@ -88,6 +95,9 @@ final class SiteConnection {
   private int bids;
   private long cutOffSinceUs = NEVER;
   private boolean askedToLeave;
+
+  /** Whether its last beat showed that the player's bids no longer reach it. */
+  private boolean deaf;
 
   SiteConnection(Dialer.Connection socket, String address, Hello hello, long nowUs) {
     this.socket = socket;
@@ -112,6 +122,22 @@ final class SiteConnection {
     badTiles = 0;
     cutOffSinceUs = NEVER;
     askedToLeave = false;
+    deaf = false;
+  }
+
+  /** A site that does not hear will soon stop sending base layer, so it counts as silent. */
+  void heard(SiteMessage message, long nowUs) {
+    if (message instanceof Beat beat) {
+      deaf =
+          beat.echo() > 0
+              && beat.echo() < bids
+              && !isStrained()
+              && beat.siteUs() - beat.echoAtUs() >= UNHEARD_US
+              && (!isRecent(beat.echo() + 1)
+                  || nowUs - bidSentAtUs[(beat.echo() + 1) % REMEMBERED_BIDS]
+                      >= Bidding.MAX_GAP_US);
+    }
+    heardAtUs = deaf && state == State.ASKED ? heardAtUs : nowUs;
   }
 
   /** Whether the site has been asked for base layer, or will be when the dial reaches it. */
@@ -169,11 +195,15 @@ final class SiteConnection {
     burst = new LinkMeter.Burst(nowUs);
     cutOffSinceUs = beat.standing() == Standing.CUT_OFF ? Math.min(cutOffSinceUs, nowUs) : NEVER;
     askedToLeave = beat.leave();
-    if (beat.echo() < Math.max(1, bids - REMEMBERED_BIDS + 1) || beat.echo() > bids) {
+    if (!isRecent(beat.echo())) {
       return OptionalLong.empty();
     }
     long heldUs = beat.siteUs() - beat.echoAtUs();
     return OptionalLong.of(nowUs - bidSentAtUs[beat.echo() % REMEMBERED_BIDS] - heldUs);
+  }
+
+  private boolean isRecent(int bid) {
+    return bid >= Math.max(1, bids - REMEMBERED_BIDS + 1) && bid <= bids;
   }
 
   long cutOffForUs(long nowUs) {

@@ -14,10 +14,14 @@ import java.util.Map;
 
 /** Cuts the viewer's poses into chunks, and keeps each until a site says that it is saved. */
 final class TraceUploader {
-  /** About an hour of viewing. Past it, new chunks are dropped and counted. */
-  static final int MAX_PENDING = 720;
-
   private static final int SAMPLE_MS = 50;
+
+  /**
+   * An hour of viewing, however short seeks and pauses have cut its chunks. Past it, new chunks are
+   * dropped and counted.
+   */
+  private static final int MAX_PENDING_SAMPLES = 3_600_000 / SAMPLE_MS;
+
   private static final int CHUNK_SAMPLES = 100;
   private static final int MAX_IN_FLIGHT = 4;
   private static final long RETRY_US = 500_000;
@@ -29,13 +33,16 @@ final class TraceUploader {
   private int chunks;
   private int chunkSamples;
   private int lastSlot = -1;
+  private int pendingSamples;
   private int lost;
 
   private static final class Pending {
     final Upload upload;
+    final int samples;
     long sendAtUs = Long.MIN_VALUE;
 
-    Pending(byte[] chunk) {
+    Pending(byte[] chunk, int samples) {
+      this.samples = samples;
       upload = new Upload(chunk);
     }
   }
@@ -70,9 +77,12 @@ final class TraceUploader {
   }
 
   void add(TraceChunk chunk) {
-    if (pending.size() < MAX_PENDING) {
+    if (pendingSamples < MAX_PENDING_SAMPLES) {
       byte[] bytes = chunk.encode();
-      pending.put(Digest.of(bytes), new Pending(bytes));
+      Pending added = new Pending(bytes, chunk.samples().size());
+      if (pending.putIfAbsent(Digest.of(bytes), added) == null) {
+        pendingSamples += added.samples;
+      }
     } else {
       lost++;
     }
@@ -110,6 +120,7 @@ final class TraceUploader {
       return false;
     }
     pending.remove(receipt.chunk());
+    pendingSamples -= chunk.samples;
     lost += receipt.outcome() == Outcome.REFUSED ? 1 : 0;
     return receipt.outcome() == Outcome.SAVED;
   }

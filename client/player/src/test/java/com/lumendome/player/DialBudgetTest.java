@@ -47,7 +47,7 @@ class DialBudgetTest {
 
   /** The bound that the protocol's manual states. */
   @Test
-  void theShortestWaitsAllowFiveDialsThenOneIn800MsAndAFreeOneIn9Seconds() {
+  void theShortestWaitsAllowFiveDialsThenOneIn800MsAndOneOnLoan() {
     DialBudget luckiest =
         new DialBudget(
             new Draws(
@@ -58,18 +58,18 @@ class DialBudgetTest {
                   }
                 }));
     int paid = 0;
-    int free = 0;
+    int lent = 0;
     for (long nowUs = 0; nowUs <= 100_000_000; nowUs += 1_000) {
       for (; luckiest.allows(false, nowUs); paid++) {
         luckiest.spend(false, nowUs);
       }
-      for (; luckiest.allows(true, nowUs); free++) {
-        luckiest.spend(true, nowUs);
-      }
+    }
+    for (; luckiest.lends(100_000_000); lent++) {
+      luckiest.spend(false, 100_000_000);
     }
 
     assertThat(paid).isEqualTo(5 + 100_000 / 800);
-    assertThat(free).isEqualTo(100 / 9);
+    assertThat(lent).isOne();
   }
 
   @Test

@@ -378,7 +378,7 @@ class FailoverTest {
   }
 
   @Test
-  void sitesThatAreTooBusyToAnswerAreDialedOnceEachAndThenOneInThreeSeconds() {
+  void sitesThatAreTooBusyToAnswerAreDialedOnceEachAndThenWhenThatDialHasRunOut() {
     home.say(
         new SiteMessage.Neighbors(
             Stream.of("a", "b", "c", "d").map(site -> new Neighbor(site, 9)).toList()));
@@ -388,7 +388,7 @@ class FailoverTest {
         .extracting(it -> it.address)
         .containsExactlyInAnyOrder("home", "a", "b", "c", "d", "near");
     rig.runTo(17_000);
-    assertThat(rig.sockets).hasSize(1 + 5 + 3);
+    assertThat(rig.sockets).hasSize(1 + 5 + 6);
   }
 
   @Test
@@ -452,23 +452,23 @@ class FailoverTest {
   @Test
   void aRestartedPlayerPassesItsPredecessor() {
     PlayerRig restarted = new PlayerRig(1, "home");
-    restarted.last().say(new Goodbye(Reason.SUPERSEDED, 41, "newer"));
+    restarted.last().say(new Goodbye(Reason.SUPERSEDED, 41L << 32, "newer"));
     restarted.runTo(200);
-    assertThat(restarted.last().hello.counter()).isEqualTo(42);
+    assertThat(restarted.last().hello.counter()).isGreaterThan(41L << 32);
   }
 
   @Test
-  void aCounterThatWasSpentElsewhereDoesNotHideANewerPlayer() {
+  void aDialThatIsUnderWayDoesNotHideANewerPlayer() {
     home.beating = false;
     rig.runTo(3_400);
-    home.say(new Goodbye(Reason.SUPERSEDED, rig.last().hello.counter(), "newer"));
+    home.say(new Goodbye(Reason.SUPERSEDED, home.hello.counter() + 1, "newer"));
 
     assertThat(rig.failures).hasSize(1);
   }
 
   @Test
   void aSeatedPlayerGivesWayToAnother() {
-    home.say(new Goodbye(Reason.SUPERSEDED, 2, "newer"));
+    home.say(new Goodbye(Reason.SUPERSEDED, home.hello.counter() + 1, "newer"));
     rig.runTo(5_000);
     assertThat(rig.failures)
         .extracting(PlayerException::kind)

@@ -129,7 +129,7 @@ class HedgingTest {
   }
 
   @Test
-  void sitesThatAnswerAndThenFailAreDialedTwiceEachAndThenOneInThreeSeconds() {
+  void sitesThatAnswerAndThenFailAreDialedTwiceEachAndThenOnceInTenSeconds() {
     for (int ms = 10; ms <= 60_000; ms += 10) {
       for (Socket socket : List.copyOf(rig.sockets)) {
         rig.player.closed(socket.hedging().standBy(), rig.nowUs);
@@ -137,7 +137,7 @@ class HedgingTest {
       rig.runTo(ms);
     }
 
-    assertThat(rig.sockets).hasSizeBetween(20, 2 * 4 + 20);
+    assertThat(rig.sockets).hasSizeBetween(20, 2 * 4 + 4 * 6);
   }
 
   @Test

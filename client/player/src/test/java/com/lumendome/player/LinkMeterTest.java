@@ -22,6 +22,27 @@ class LinkMeterTest {
   }
 
   @Test
+  void aRateThatWasOnlyProbedJustifiesNoSecondCopy() {
+    PartialBase partial = new PartialBase(new TileBuffer());
+    partial.grew(new Assembly<>(PlayerRig.SHOW.head(0), 160_000));
+    Deadline deadline = new Deadline(meter, new ThreadLateness(), partial);
+    burst(12_000, 250_000);
+    assertThat(deadline.linkCarriesTwo()).as("before a burst has been timed").isFalse();
+
+    burst(150_000, 250_000);
+    while (nowUs < 30_000_000) {
+      burst(12_000, 250_000);
+    }
+    assertThat(meter.bytesPerSecond()).isGreaterThan(2_500_000);
+    assertThat(deadline.linkCarriesTwo()).isFalse();
+
+    for (int i = 0; i < 8; i++) {
+      burst(150_000, 2_500_000);
+    }
+    assertThat(deadline.linkCarriesTwo()).isTrue();
+  }
+
+  @Test
   void aLinkThatHasGrownFasterIsFoundOut() {
     burst(150_000, 200_000);
     while (nowUs < 10_000_000) {

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Rectangle;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.interactions.Actions;
 
 /** The browser viewer as a concert-goer meets it: on a phone's screen, and over TLS. */
@@ -165,6 +166,69 @@ class BrowserPageIT {
       browser.open(again);
       assertGoesOn(sought);
     }
+  }
+
+  @Test
+  void aStoppedTabStandsStillAndLeavesThePlaceAndTheTraceOfTheNextAlone() throws Exception {
+    String link = link("ola");
+    String first = browser.driver.getWindowHandle();
+    play(link);
+    browser.find("#show-figures").click();
+    browser.awaitText("#level", "^[1-5]");
+    browser.driver.switchTo().newWindow(WindowType.WINDOW);
+    try {
+      playUnsavedFrom(link, 100);
+    } finally {
+      browser.driver.close();
+      browser.driver.switchTo().window(first);
+    }
+    awaitState("stopped");
+    double stoppedS = positionS();
+    double untilMs = browser.number("performance.now()") + 1_500;
+    browser.awaitTrue("performance.now() > " + untilMs);
+    assertThat(positionS()).isEqualTo(stoppedS);
+
+    assertGoesOnWithTheTraceOf(100, () -> browser.find("#error-action").click());
+  }
+
+  @Test
+  void aNewLinkSendsTheTraceThatTheOldOneLeft() throws Exception {
+    playUnsavedFrom(link("encore", "pia", 500, null), 100);
+    browser.open(URI.create("about:blank"));
+    URI fresh = URI.create(link("encore", "pia", 900, null));
+
+    assertGoesOnWithTheTraceOf(100, () -> browser.open(fresh));
+  }
+
+  /** Plays three seconds whose trace gets no receipt, and pauses. */
+  private static void playUnsavedFrom(String link, int seconds) throws Exception {
+    try (AutoCloseable _ = browser.beforeEachPage(HOLD_UPLOADS)) {
+      play(link);
+    }
+    seek(seconds);
+    awaitPositionS(seconds + 3 + BAR_STEP_S);
+    browser.driver.executeScript("play.click()");
+    browser.awaitTrue("history.state.positionMs >= " + (seconds + 3) * 1_000);
+  }
+
+  private static void assertGoesOnWithTheTraceOf(int seconds, Runnable visit) throws Exception {
+    String noteUploads =
+        """
+        window.uploadedMs = [];
+        const { send } = WebSocket.prototype;
+        WebSocket.prototype.send = function (bytes) {
+          if (bytes[0] === 2) uploadedMs.push(new DataView(bytes.slice().buffer).getUint32(14));
+          send.call(this, bytes);
+        };
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(noteUploads)) {
+      visit.run();
+      awaitState("playing");
+    }
+    assertThat(positionS()).isGreaterThanOrEqualTo(seconds + 3);
+    browser.awaitTrue(
+        "uploadedMs.some(ms => ms >= %d && ms < %d)"
+            .formatted(seconds * 1_000, (seconds + 2) * 1_000));
   }
 
   @Test

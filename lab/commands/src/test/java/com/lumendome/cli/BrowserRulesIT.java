@@ -27,6 +27,41 @@ class BrowserRulesIT {
   private static final Path VECTORS =
       Path.of("../../client/player/src/test/resources/hedge-vectors.json");
 
+  /**
+   * The page's failover, 7 s into play at home with a standby at near. The test plays the sites.
+   */
+  private static final String PLAYING =
+      """
+      const { Failover } = await import('./failover/failover.js');
+      const { Deadline } = await import('./failover/deadline.js');
+      const { Connection } = await import('./connection.js');
+      const { LinkMeter } = await import('./meter.js');
+      const [HOME, NEAR] = ['wss://home', 'wss://near'];
+      const [meter, dialed] = [new LinkMeter(), []];
+      let now = 0;
+      const deadline = new Deadline(meter, { segmentBytes: 0, heldBytes: 0 }, now);
+      const failover = new Failover([HOME, NEAR], {
+        hello: (counter, need, can) => ({ counter, need, can, playhead: {}, bytes: new Uint8Array(48) }),
+        dial: (address, hello) => dialed[dialed.push(new Connection(address, hello, now)) - 1],
+      }, deadline);
+      const run = (forMs, each = () => {}) => {
+        for (const untilMs = now + forMs; now < untilMs; now += 10) {
+          each();
+          deadline.tick(9000, now);
+          failover.choose(now);
+          failover.search(now);
+        }
+      };
+      const hear = it => { it.heardAtMs = now; it.hedges = true; };
+      const serve = it => { hear(it); failover.welcomed(it, now); Object.assign(it, { media: {}, site: it.address, delivered: true }); };
+      const ready = it => { hear(it); failover.ready(it, { room: 9, hears: [it.address, HOME] }, now); };
+      run(10);
+      const [home] = dialed;
+      serve(home);
+      run(7000, () => { hear(home); if (dialed[1]) ready(dialed[1]); });
+      const [, near] = dialed;
+      """;
+
   private static ScriptedSites sites;
   private static Dashboard dashboard;
   private static Browser browser;
@@ -135,6 +170,85 @@ class BrowserRulesIT {
         """;
     // The check fails here. Neither site is blamed, and nothing of that base layer is kept.
     assertThat(run(script, 0)).isEqualTo(List.of(3L, "12345", false, 0L));
+  }
+
+  @Test
+  void theTraceThatAnEarlierReleaseLeftIsKeptUntilItIsSaved() {
+    String script =
+        """
+        const { recall, remember } = await import('./memory.js');
+        const entry = (ticket, savedAtMs, unsaved) => localStorage.setItem('lumen-viewing ' + ticket, JSON.stringify(
+            { ticket, viewer: 'ann', show: 'x', pass: 'pass-' + ticket, heardOf: [], unsaved, positionMs: savedAtMs, savedAtMs }));
+        entry('a', 1000, ['first']);
+        entry('b', 2000, ['second']);
+        const visit = () => { history.replaceState(null, ''); return recall(); };
+        const { pass, positionMs } = visit();
+        const note = remember(visit());
+        const kept = visit().unsaved.sort();
+        note({ unsaved: ['second'] });
+        const left = visit().unsaved;
+        localStorage.clear();
+        return [pass, positionMs, kept, left];
+        """;
+    assertThat(run(script, 0))
+        .isEqualTo(List.of("pass-b", 2000L, List.of("first", "second"), List.of("second")));
+  }
+
+  @Test
+  void aSiteWhoseStandbyHasGoneHalfOpenIsDialedAnewInTimeToResume() {
+    String script = "run(2000); return dialed.slice(2).some(it => it.address === NEAR);";
+    assertThat(run(PLAYING + script, 0)).isEqualTo(true);
+  }
+
+  @Test
+  void afterADropoutThePageRejoinsItsSiteThoughTheStandbyAnswersFirst() {
+    String script =
+        """
+        run(2100);
+        const fresh = dialed[2];
+        ready(near);
+        run(20);
+        serve(near);
+        run(50);
+        ready(fresh);
+        run(60, () => hear(near));
+        serve(fresh);
+        run(20);
+        return [failover.playing === fresh, fresh.address, failover.moves];
+        """;
+    assertThat(run(PLAYING + script, 0)).isEqualTo(List.of(true, "wss://home", 1L));
+  }
+
+  @Test
+  void aSiteThatBeatsButHearsNoBidIsLeftWithinThreeSeconds() {
+    String script =
+        """
+        const echoTimeUs = BigInt(1000 * now);
+        const bid = { urgent: false, playhead: { epoch: 0, positionMs: 0, waitMs: 0, baseFrom: 0 }, gaze: { yaw: 0, pitch: 0 }, windows: [] };
+        for (let half = 0; half < 6; half++) {
+          home.bid(bid, meter, now);
+          run(490, () => {
+            home.heard({ type: 'beat', echo: 1, echoTimeUs, timeUs: BigInt(1000 * now) }, now);
+            if (near.state === 'standby' && near.pingedAtMs > near.heardAtMs) ready(near);
+          });
+        }
+        return near.state;
+        """;
+    assertThat(run(PLAYING + script, 0)).isEqualTo("asked");
+  }
+
+  @Test
+  void aRateThatWasOnlyProbedJustifiesNoSecondCopy() {
+    String script =
+        """
+        const { Burst, LinkMeter } = await import('./meter.js');
+        const { Deadline } = await import('./failover/deadline.js');
+        const meter = new LinkMeter();
+        meter.message(new Burst(0), 150_000, true, true, 535);
+        for (let atMs = 600; atMs < 30_000; atMs += 50) meter.message(new Burst(atMs), 12_000, true, true, atMs);
+        return [meter.rate > 2.5e6, new Deadline(meter, { segmentBytes: 160_000 }, 0).linkCarriesTwo];
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(true, false));
   }
 
   private static @Nullable Object run(String script, Object argument) {

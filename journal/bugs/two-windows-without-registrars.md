@@ -1,0 +1,13 @@
+# One link plays in two windows while the registrars are down
+
+**Found by** an independent model tester of the browser viewer.
+
+**How it showed.** With two of three registrars frozen, both windows went on playing.
+
+**Cause.** Only a player that had had the seat gave way, and nobody could have it.
+
+**Fix.** A player also gives way once its site has said that it cannot reach the registrars.
+
+**Cost.** None. Two players that never meet at one site still both get the base layer until the registrars are back, since only those know of both.
+
+**Test.** `RivalPlayersTest.itGivesWayWhileTheRegistrarsAreDown`.
