@@ -94,6 +94,74 @@ class RepublishIT {
   }
 
   @Test
+  void aCopyThatWasOnSaleGoesThoughItsClockWasAheadAndNothingCanReadIt() throws IOException {
+    stampAhead();
+    sellAndStopOrigins();
+
+    unpublishFromAfar();
+
+    startOrigins();
+    assertThat(lumen(0, "shows")).doesNotContain(id);
+  }
+
+  @Test
+  void aCopyThatOnlyClocksCallOlderThanItsUnpublishingIsKeptAndNamed() throws IOException {
+    sellAndStopOrigins();
+    unpublishOnAFastClockAndPublishWithNoNode();
+
+    startOrigins();
+
+    await()
+        .atMost(WAIT)
+        .untilAsserted(() -> assertThat(lumen(0, "shows")).contains(id + ") is unfinished"));
+    assertThat(cluster.settings().shows().resolve(id + "/0/5.pack")).exists();
+    lumen(0, "unpublish", id);
+    assertThat(cluster.settings().shows().resolve(id)).doesNotExist();
+  }
+
+  private void stampAhead() throws IOException {
+    new UnpublishMarks(new FolderStorage(cluster.settings().shows()))
+        .stamp(id, System.currentTimeMillis() + DAY_MS);
+  }
+
+  private void sellAndStopOrigins() throws IOException {
+    startOrigins();
+    lumen(0, "shows");
+    try (OperatorClient client = new OperatorClient(cluster, WAIT)) {
+      AccessRules all = new AccessClient(cluster, client).survey().rules();
+      await()
+          .atMost(WAIT)
+          .until(
+              () ->
+                  all.equals(
+                      client.get("registrar1", SharedAccess.OPERATOR_PATH, Held.class).rules()));
+    }
+    while (nodes.size() > 1) {
+      nodes.removeLast().close();
+    }
+  }
+
+  private record Held(AccessRules rules) {}
+
+  private void unpublishFromAfar() throws IOException {
+    Path away = Files.move(cluster.settings().shows(), folder.resolve("away"));
+    lumen(0, "unpublish", id);
+    Files.move(away, cluster.settings().shows());
+  }
+
+  private void unpublishOnAFastClockAndPublishWithNoNode() throws IOException {
+    try (OperatorClient client = new OperatorClient(cluster, WAIT)) {
+      new AccessClient(cluster, client)
+          .send(
+              serial -> AccessRules.ofShows(Map.of(id, new AccessRules.Listing(serial, true, ""))),
+              System.currentTimeMillis() + DAY_MS);
+    }
+    stop();
+    publish();
+    startRegistrar();
+  }
+
+  @Test
   void aKilledPublishIsNamedAndItsTitleRemovesIt() throws IOException {
     Path draft = Files.createDirectories(cluster.settings().shows().resolve(".draft"));
     Files.writeString(draft.resolve(UnfinishedShow.TITLE_FILE), "mistake");

@@ -7,6 +7,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.SeenStamps;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
  * unpublished or lost.
  *
  * @param titles by id; empty if nobody knows it
- * @param highestSerial of any unpublishing
+ * @param highestSerial of any unpublishing, or any copy that has been on sale
  * @param stamps of the stored copies that origins have read, by id
  * @param noOrigin why no origin answered, if none did
  * @param unsearched why each origin that did not list all its shows did not, by its id
@@ -74,7 +75,12 @@ record ShowVersions(
             .distinct()
             .toList();
     return new ShowVersions(
-        titles, rules.join().highestShowSerial(), stamps, noOrigin, unsearched, nameless);
+        titles,
+        Math.max(rules.join().highestShowSerial(), SeenStamps.highest(rules.join())),
+        stamps,
+        noOrigin,
+        unsearched,
+        nameless);
   }
 
   /**

@@ -96,7 +96,11 @@ final class ShowsCommand implements Callable<Integer> {
         show.damage() == null
             ? "unfinished in " + place
             : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
-    return "lumen: %s%s is %s. Publish it again, or unpublish it"
-        .formatted(title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state);
+    String advice =
+        show.title().isEmpty() && show.id().isEmpty()
+            ? "The next publish there removes it"
+            : "Publish it again, or unpublish it";
+    return "lumen: %s%s is %s. %s"
+        .formatted(title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state, advice);
   }
 }

@@ -9,7 +9,9 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.ops.Table;
 import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.VersionOrder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -77,8 +80,10 @@ final class WarmCommand implements Callable<Integer> {
         return list(client, sites);
       }
       int status = Lumen.OK;
-      for (String id : versions(cluster, client, show)) {
-        status = Math.max(status, warmAll(client, sites, id));
+      List<String> newestFirst = versions(cluster, client, show);
+      // If not all fit, the one on sale must be the one that stays.
+      for (String id : replace ? newestFirst.reversed() : newestFirst) {
+        status = Math.max(status, warmAll(client, sites, id, newestFirst));
       }
       return status;
     }
@@ -90,7 +95,12 @@ final class WarmCommand implements Callable<Integer> {
         CompletableFuture.supplyAsync(
             new AccessClient(cluster, client)::survey, Thread::startVirtualThread);
     List<OriginClient.Holding> shows = new OriginClient(cluster, client).shows();
-    List<String> ids = new ArrayList<>(List.of(OriginClient.find(shows, idOrTitle).show().id()));
+    FolderStorage.Show found = OriginClient.find(shows, idOrTitle).show();
+    Optional<String> newer = VersionOrder.successor(survey.join().rules(), found);
+    if (newer.isPresent() && !found.id().equalsIgnoreCase(idOrTitle)) {
+      throw new IOException("no origin lists the title's newest version, " + newer.get());
+    }
+    List<String> ids = new ArrayList<>(List.of(found.id()));
     for (SoldVersion sold : SoldVersion.among(shows, survey.join())) {
       if (sold.title().equals(idOrTitle)) {
         spec.commandLine().getErr().println(sold.notice() + ". It is warmed too");
@@ -117,7 +127,7 @@ final class WarmCommand implements Callable<Integer> {
     return printFailures(answers) == 0 ? Lumen.OK : Lumen.FAILED;
   }
 
-  private int warmAll(OperatorClient client, List<Member> sites, String id) {
+  private int warmAll(OperatorClient client, List<Member> sites, String id, List<String> wanted) {
     String path = PATH + "/" + id + (replace ? "" : "?spare_recent=1");
     Map<String, Integer> done = new ConcurrentHashMap<>();
     List<NodePoll.Answer<List<String>>> answers;
@@ -145,6 +155,13 @@ final class WarmCommand implements Callable<Integer> {
                     .filter(held -> held.percent == 100)
                     .map(Held::id)
                     .forEach(whole::remove);
+                Optional<String> pushedOut = wanted.stream().filter(whole::contains).findFirst();
+                if (pushedOut.isPresent()) {
+                  throw new IOException(
+                      site
+                          + " has no room for all the versions, and lost part of "
+                          + pushedOut.get());
+                }
                 return whole.stream()
                     .map(lost -> site + " no longer holds all of show " + lost + ".")
                     .toList();
@@ -188,9 +205,19 @@ final class WarmCommand implements Callable<Integer> {
       OperatorClient client, String site, String path, Consumer<Warming> watcher)
       throws IOException, InterruptedException {
     int done = -1;
-    long movedNs = 0;
+    long movedNs = System.nanoTime();
     while (true) {
-      Warming state = client.post(site, path, Map.of(), Warming.class);
+      Warming state;
+      try {
+        state = client.post(site, path, Map.of(), Warming.class);
+      } catch (HttpError e) {
+        // Once the site has the show's catalog, it sits out throttling by itself.
+        if (e.status() != 503 || done >= 0 || System.nanoTime() - movedNs > STALL.toNanos()) {
+          throw e;
+        }
+        Thread.sleep(POLL_PERIOD);
+        continue;
+      }
       watcher.accept(state);
       if (state.total() > 0 && state.done() >= state.total()) {
         return;

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
@@ -73,20 +74,41 @@ public final class Publisher {
 
   /** The show that a publish is making here, or was making when it was killed. */
   public Optional<UnfinishedShow> draft() throws IOException {
-    return Files.exists(shows.path().resolve(DRAFT))
-        ? Optional.of(UnfinishedShow.read(shows, DRAFT, ""))
-        : Optional.empty();
+    ShowFolder draft = new ShowFolder(shows.path().resolve(DRAFT));
+    if (!Files.exists(draft.path())) {
+      return Optional.empty();
+    }
+    UnfinishedShow found = UnfinishedShow.read(shows, DRAFT, "");
+    // In a publish's last steps, the manifest has the title.
+    return Optional.of(
+        found.title().isEmpty() ? new UnfinishedShow("", title(draft), found.stamp()) : found);
+  }
+
+  /** Empty if it cannot be read. */
+  private static String title(ShowFolder show) {
+    try {
+      return show.readManifest().title();
+    } catch (IOException | BadInputException halfWrittenOrDeleted) {
+      return "";
+    }
+  }
+
+  /** The title goes last, so that what a kill leaves can still be named. */
+  private void deleteDraft() throws IOException {
+    Path draft = shows.path().resolve(DRAFT);
+    if (Files.isDirectory(draft, LinkOption.NOFOLLOW_LINKS)) {
+      shows.names(DRAFT).stream()
+          .filter(name -> !name.equals(UnfinishedShow.TITLE_FILE) && !name.equals("manifest"))
+          .forEach(name -> Folders.delete(draft.resolve(name)));
+    }
+    Folders.delete(draft);
   }
 
   /** For a folder in which shows wait for their upload: those that are there. */
   public List<UnfinishedShow> waiting() throws IOException {
     List<UnfinishedShow> waiting = new ArrayList<>();
     for (Digest id : FolderStorage.ids(shows)) {
-      try {
-        waiting.add(new UnfinishedShow(id.toString(), shows.folder(id).readManifest().title(), 0));
-      } catch (IOException | BadInputException halfDeleted) {
-        waiting.add(new UnfinishedShow(id.toString(), "", 0));
-      }
+      waiting.add(new UnfinishedShow(id.toString(), title(shows.folder(id)), 0));
     }
     return waiting;
   }
@@ -102,7 +124,7 @@ public final class Publisher {
         if (!show.id().isEmpty()) {
           Folders.delete(shows.path().resolve(show.id()));
         } else if (draft().filter(now -> now.title().equals(show.title())).isPresent()) {
-          Folders.delete(shows.path().resolve(DRAFT));
+          deleteDraft();
         }
       }
     }
@@ -165,17 +187,17 @@ public final class Publisher {
         draft()
             .ifPresent(
                 left -> notes.accept("removing an interrupted publish of '" + left.title() + "'"));
-        Folders.delete(draft.path());
+        deleteDraft();
       }
       try {
         Optional<Catalog> earlier = findEarlier();
         Manifest show =
             earlier.isPresent() && repair(earlier.get()) ? earlier.get().manifest() : create();
-        Folders.delete(draft.path());
+        deleteDraft();
         return show;
       } finally {
         if (!maker.isWorthResuming() || !Files.exists(draft.segment(0))) {
-          Folders.delete(draft.path());
+          deleteDraft();
         }
       }
     }
@@ -292,6 +314,6 @@ public final class Publisher {
 
   private void stamp(String copy, Digest id) throws IOException {
     UnpublishMarks marks = new UnpublishMarks(shows);
-    marks.stamp(copy, Math.max(marks.latest(id), lowestStamp.getAsLong()));
+    marks.stamp(copy, marks.nextStamp(id, lowestStamp.getAsLong()));
   }
 }

@@ -237,7 +237,9 @@ final class ShowList {
       Show show = FolderStorage.describe(storage, id);
       // On slow storage, a new show is on sale one read sooner.
       known.merge(id, show, (before, _) -> before.dated(show.published()));
-      known.put(id, show.stamped(new UnpublishMarks(storage).stampOf(show.id())));
+      long stamp = new UnpublishMarks(storage).stampOf(show.id());
+      known.put(id, show.stamped(stamp));
+      unpublisher.saw(show.id(), stamp);
       parts.works(part(id));
       VersionOrder.newsOf(access.rules(), show).ifPresent(access::merge);
       return show;

@@ -12,7 +12,8 @@ import java.util.UUID;
  * Tells a copy of a show that was published after its unpublishing from one that was left over.
  * Each unpublishing has a serial, and leaves a mark beside the shows. Each copy has a stamp. Either
  * command picks a number above all those of the other that it can find, and no lower than its wall
- * clock. So clocks decide only between two commands that shared neither a node nor the storage.
+ * clock. So clocks decide only between two commands that shared neither a node nor the storage, and
+ * {@link SeenStamps} narrow that further.
  */
 public record UnpublishMarks(ShowStorage storage) {
   public static final String STAMP_FILE = "after-unpublish";
@@ -34,6 +35,11 @@ public record UnpublishMarks(ShowStorage storage) {
         .mapToLong(name -> Long.parseLong(name.substring(name.indexOf('.') + 1)))
         .max()
         .orElse(0);
+  }
+
+  /** For a new copy: after the show's marks, and unlike the stamp of the copy that is there. */
+  public long nextStamp(Digest show, long lowest) throws IOException {
+    return Math.max(Math.max(lowest, latest(show)), findStamp(show.toString()).orElse(-1) + 1);
   }
 
   /** Says that the copy in this folder comes after every unpublishing up to that serial. */

@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
+import com.lumendome.node.MachineLoop;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
@@ -46,6 +47,10 @@ final class Unpublisher implements AutoCloseable {
   private final String origin;
   private final ArrivingCopies arriving;
   private final Set<Digest> spared = ConcurrentHashMap.newKeySet();
+
+  /** The serial of each show's latest unpublishing that the operator sent to this very process. */
+  private final Map<String, Long> toldDirectly = new ConcurrentHashMap<>();
+
   private volatile String lastNews = "";
   private volatile boolean closed;
 
@@ -105,7 +110,15 @@ final class Unpublisher implements AutoCloseable {
     return listing;
   }
 
-  /** Whether a copy of this unpublished show was last seen with no stamp, and so was left alone. */
+  /** Notes the stamp of a copy that is on sale. */
+  void saw(String id, long stamp) {
+    AccessRules rules = access.rules();
+    if (stamp > SeenStamps.of(rules, id, origin) && !rules.listing(id).unpublished()) {
+      access.merge(SeenStamps.note(id, origin, stamp));
+    }
+  }
+
+  /** Whether a copy of this unpublished show may be a newer one, and so was left alone. */
   boolean spares(Digest show) {
     return spared.contains(show);
   }
@@ -169,11 +182,15 @@ final class Unpublisher implements AutoCloseable {
   }
 
   private Optional<String> workLeft(AccessRules change) {
-    List<Removal> all = removalsOf(change);
-    CompletableFuture.allOf(
-            all.stream().map(each -> each.done).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, REPORT_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    change.shows().forEach((id, listing) -> toldDirectly.merge(id, listing.serial(), Math::max));
+    long untilUs = MachineLoop.nowUs() + REPORT_WAIT.toNanos() / 1_000;
+    for (Removal first : await(removalsOf(change), untilUs)) {
+      // It may have begun before the line above, and spared the copy.
+      if (first.done.isDone() && spares(Digest.parse(first.id))) {
+        removals.remove(first.id, first);
+      }
+    }
+    List<Removal> all = await(removalsOf(change), untilUs);
     List<Removal> left = all.stream().filter(each -> !each.done.isDone()).toList();
     for (Removal removal : left) {
       if (removal.failure != null) {
@@ -189,6 +206,27 @@ final class Unpublisher implements AutoCloseable {
     return kept.isEmpty()
         ? Optional.empty()
         : Optional.of("deleted only a link; the files stay in " + String.join(", ", kept));
+  }
+
+  private static List<Removal> await(List<Removal> all, long untilUs) {
+    CompletableFuture.allOf(
+            all.stream().map(each -> each.done).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, untilUs - MachineLoop.nowUs(), TimeUnit.MICROSECONDS)
+        .join();
+    return all;
+  }
+
+  /**
+   * Whether the show was published again while this origin was away, as it was for the unpublishing
+   * too. Only clocks say which came last, and nothing is deleted on their word.
+   */
+  private boolean mayBeNewer(String id, long serial) throws IOException {
+    long seen = SeenStamps.of(access.rules(), id, origin);
+    if (seen == 0 || toldDirectly.getOrDefault(id, 0L) >= serial) {
+      return false;
+    }
+    long stamp = marks.stampOf(id);
+    return seen < stamp && stamp < serial;
   }
 
   /** Tries until the files are gone, or the rules have moved on. */
@@ -230,7 +268,7 @@ final class Unpublisher implements AutoCloseable {
       Digest show = Digest.parse(id);
       try {
         boolean removedBefore = marks.latest(show) >= serial;
-        if (removedBefore && arriving.awaitsStamp(show)) {
+        if (removedBefore ? arriving.awaitsStamp(show) : mayBeNewer(id, serial)) {
           spared.add(show);
           return true;
         }

@@ -50,6 +50,13 @@ class RepairTest {
     assertThat(Instant.parse(Files.readString(publish(2).published()).strip())).isAfter(ahead);
   }
 
+  @Test
+  void aDraftThatLackedOnlyItsRenameHasATitle() throws IOException {
+    Files.move(publish(1).path(), shows.resolve(".draft"));
+
+    assertThat(new Publisher(shows).draft().orElseThrow().title()).isEqualTo("encore");
+  }
+
   private ShowFolder publish(long seed) throws IOException {
     Manifest manifest = new Publisher(shows).publish("encore", seed, 2, 0.01, _ -> {});
     return new FolderStorage(shows).folder(manifest.id());

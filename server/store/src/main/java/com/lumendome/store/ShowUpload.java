@@ -56,7 +56,7 @@ public final class ShowUpload {
   public Result run(long lowestStamp, Instant newestElsewhere, IntConsumer progress)
       throws IOException {
     UnpublishMarks marks = new UnpublishMarks(store);
-    long stamp = Math.max(lowestStamp, Math.max(marks.latest(id), marks.stampOf(id.toString())));
+    long stamp = marks.nextStamp(id, lowestStamp);
     new BucketClaim(store, id).make(stamp, BucketClaim.PATIENCE);
     Stored title =
         store.put(id + "/" + UnfinishedShow.TITLE_FILE, manifest.title().getBytes(UTF_8));

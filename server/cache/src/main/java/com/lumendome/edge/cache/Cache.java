@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,14 +143,38 @@ public final class Cache implements TileSource, AutoCloseable {
   /**
    * Drops a show from memory and disk, and ends its fetches and its viewings. Any thread may call
    * it, any number of times. The show opens again only if an origin still has it.
+   *
+   * @return fails if a file of the show is left on the disk
    */
-  public void forget(Digest id) {
-    thread.execute(() -> machine.forget(id));
+  public CompletableFuture<Void> forget(Digest id) {
+    return this.<Digest>ask(
+            waiter -> {
+              machine.forget(id);
+              waiter.done().accept(id);
+            })
+        .thenCompose(disk::confirmGone);
+  }
+
+  /** Sets which shows are not to be loaded. The cache's thread asks it, so it must not block. */
+  public void refuse(Predicate<Digest> unpublished) {
+    thread.execute(() -> machine.refuse(unpublished));
   }
 
   /** How much each show takes on disk now. */
   public CompletableFuture<Map<Digest, Long>> showBytesOnDisk() {
-    return ask(waiter -> waiter.done().accept(machine.showBytesOnDisk()));
+    return ask(
+        waiter -> machine.recheckDisk(() -> waiter.done().accept(machine.showBytesOnDisk())));
+  }
+
+  /** How many segments of a show that has just been warmed are on disk now, with every tile. */
+  public CompletableFuture<Integer> wholeSegmentsOnDisk(Digest id) {
+    return ask(
+        waiter -> machine.recheckDisk(() -> waiter.done().accept(machine.wholeSegmentsOnDisk(id))));
+  }
+
+  /** See {@link CacheMachine#reserveDisk}. */
+  public void reserveDisk(long bytes) {
+    thread.execute(() -> machine.reserveDisk(bytes));
   }
 
   /** About how much disk a show takes, whole. */

@@ -10,6 +10,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,6 +100,27 @@ record CacheFolder(Path root) {
         .filter(name -> SEGMENT.matcher(name).matches())
         .forEach(name -> deleteFile(folder(show).resolve(name)));
     delete(Name.ofShow(show));
+  }
+
+  /** Throws {@link UncheckedIOException} if a file of the show is there, or may be. */
+  void requireGone(Digest show) {
+    try (Stream<Path> entries = Files.list(folder(show))) {
+      for (Path file : entries.toList()) {
+        String name = file.getFileName().toString();
+        boolean ours =
+            SEGMENT.matcher(name).matches() || (SHOW_FILES.contains(name) && !isOrigins(show));
+        if (ours && !Files.isSymbolicLink(file) && !Files.isDirectory(file)) {
+          // This time for the cause.
+          Files.deleteIfExists(file);
+        }
+      }
+    } catch (NoSuchFileException gone) {
+      // Which is what was wanted.
+    } catch (IOException e) {
+      if (!Files.isRegularFile(root) && !Files.isRegularFile(folder(show))) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   /** Whether a write of so many bytes may have failed for lack of room. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.site.Site;
+import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,15 +14,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The thread that owns the cache's machine. It does no I/O. */
 final class CacheThread implements Executor, AutoCloseable {
   /** Long enough to gather the misses of one burst, so that its tiles share a fetch. */
   private static final int GATHER_MS = 1;
-
-  private static final Logger LOG = LoggerFactory.getLogger(CacheThread.class);
 
   private final DefaultEventLoop loop =
       new DefaultEventLoop(new DefaultThreadFactory("cache", true));
@@ -32,13 +29,17 @@ final class CacheThread implements Executor, AutoCloseable {
   /** What it is given before this waits. */
   void start(CacheMachine started) {
     machine.complete(started);
-    loop.scheduleWithFixedDelay(this::tick, 0, Site.TICK_US, TimeUnit.MICROSECONDS);
+    loop.scheduleWithFixedDelay(
+        Background.guarded(() -> started.tick(MachineLoop.nowUs())),
+        0,
+        Site.TICK_US,
+        TimeUnit.MICROSECONDS);
   }
 
   @Override
   public void execute(Runnable task) {
     if (!loop.isShuttingDown()) {
-      loop.execute(() -> machine.join().run(MachineLoop.nowUs(), task));
+      loop.execute(Background.guarded(() -> machine.join().run(MachineLoop.nowUs(), task)));
     }
   }
 
@@ -54,15 +55,6 @@ final class CacheThread implements Executor, AutoCloseable {
     gathering.set(false);
     for (Runnable task = gathered.poll(); task != null; task = gathered.poll()) {
       execute(task);
-    }
-  }
-
-  /** A failure would end the schedule, and silently. */
-  private void tick() {
-    try {
-      machine.join().tick(MachineLoop.nowUs());
-    } catch (RuntimeException e) {
-      LOG.error("the cache's logic failed", e);
     }
   }
 

@@ -97,6 +97,11 @@ final class DiskThreads implements DiskPort, AutoCloseable {
     writer.execute(() -> folder.delete(show));
   }
 
+  /** Fails if the deletes that were asked for so far have left a file of the show. */
+  CompletableFuture<Void> confirmGone(Digest show) {
+    return CompletableFuture.runAsync(() -> folder.requireGone(show), writer);
+  }
+
   private void run(Executor threads, Task task, Consumer<Answer> reply) {
     CompletableFuture.supplyAsync(() -> answer(task), threads)
         .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));

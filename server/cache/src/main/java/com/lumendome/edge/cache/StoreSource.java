@@ -1,16 +1,14 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.edge.cache.StoreClient.Reply;
 import com.lumendome.media.Grid;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
 
 /**
  * A static HTTP server, a bucket or a cache. It gets plain requests, with at most one range each.
@@ -18,17 +16,15 @@ import java.util.concurrent.CompletableFuture;
  * @param sharpClient has its own connections. While nginx fetches the rest of a pack, it answers
  *     nothing more on the connection that asked for a range of it
  * @param base the folder that holds the shows, with no '/' at its end
- * @param stall how long an answer may bring nothing
  */
-record StoreSource(HttpClient client, HttpClient sharpClient, URI base, Duration stall)
-    implements Source {
+record StoreSource(StoreClient client, StoreClient sharpClient, URI base) implements Source {
   /** Bytes between two ranges that cost less to fetch and drop than a request of their own. */
   private static final int GAP_BYTES = 16 << 10;
 
   @Override
   public CompletableFuture<byte[]> get(Part part) {
     if (part.isWhole()) {
-      return send(client, request(part, part.path())).thenApply(HttpResponse::body);
+      return send(client, request(part, part.path())).thenApply(Reply::body);
     }
     List<CompletableFuture<byte[]>> runs = new ArrayList<>();
     List<Part.Range> ranges = part.ranges();
@@ -56,7 +52,7 @@ record StoreSource(HttpClient client, HttpClient sharpClient, URI base, Duration
   /** Has no body, and asks for nothing that a cache would have to fetch from behind it. */
   @Override
   public CompletableFuture<?> ping() {
-    return send(client, HttpRequest.newBuilder(URI.create(base + "/ping")).HEAD());
+    return send(client, ClassicRequestBuilder.head(base + "/ping"));
   }
 
   private static boolean isNear(Part.Range one, Part.Range next) {
@@ -71,11 +67,11 @@ record StoreSource(HttpClient client, HttpClient sharpClient, URI base, Duration
     return send(
             run.getFirst().level() == Grid.BASE_LEVEL ? client : sharpClient,
             request(part, part.pack(run.getFirst()))
-                .header("range", "bytes=" + from + "-" + (until - 1)))
+                .setHeader("range", "bytes=" + from + "-" + (until - 1)))
         .thenApply(
             answer -> {
               // A server may ignore the range, and send the whole file.
-              int start = answer.statusCode() == 206 ? from : 0;
+              int start = answer.status() == 206 ? from : 0;
               byte[] body = answer.body();
               body = body.length < until - start ? Arrays.copyOf(body, until - start) : body;
               ByteBuffer wanted =
@@ -87,21 +83,20 @@ record StoreSource(HttpClient client, HttpClient sharpClient, URI base, Duration
             });
   }
 
-  private HttpRequest.Builder request(Part part, String file) {
-    return HttpRequest.newBuilder(URI.create(base + "/" + part.show() + "/" + file));
+  private ClassicRequestBuilder request(Part part, String file) {
+    return ClassicRequestBuilder.get(base + "/" + part.show() + "/" + file);
   }
 
-  private CompletableFuture<HttpResponse<byte[]>> send(
-      HttpClient over, HttpRequest.Builder request) {
-    return new StoreExchange(stall).send(over, request.build()).thenApply(StoreSource::accepted);
+  private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request) {
+    return over.send(base, request.build()).thenApply(StoreSource::accepted);
   }
 
-  private static HttpResponse<byte[]> accepted(HttpResponse<byte[]> answer) {
-    return switch (answer.statusCode()) {
+  private static Reply accepted(Reply answer) {
+    return switch (answer.status()) {
       case 200, 206 -> answer;
       // S3 says 403 for a missing object to a caller that may not list the bucket.
-      case 403, 404, 410 -> throw Refusal.missing("status " + answer.statusCode());
-      default -> throw Refusal.unavailable("status " + answer.statusCode());
+      case 403, 404, 410 -> throw Refusal.missing("status " + answer.status());
+      default -> throw Refusal.unavailable("status " + answer.status());
     };
   }
 }

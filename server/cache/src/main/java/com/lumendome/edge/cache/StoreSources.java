@@ -1,7 +1,8 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.node.net.Names;
+import java.net.InetAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,17 @@ public final class StoreSources implements AutoCloseable {
   /**
    * Made for the first store, since they load the JDK's certificate authorities. Guarded by this.
    */
-  private List<HttpClient> clients = List.of();
+  private List<StoreClient> clients = List.of();
+
+  private final Names names;
+
+  public StoreSources() {
+    this(InetAddress::getAllByName);
+  }
+
+  StoreSources(Names.LookUp lookUp) {
+    names = new Names(lookUp);
+  }
 
   /** By names that no node can have, and that keep a secret path out of logs and metrics. */
   public Map<String, Source> sources(List<URI> urls) {
@@ -31,21 +42,13 @@ public final class StoreSources implements AutoCloseable {
 
   public synchronized Source source(URI url) {
     if (clients.isEmpty()) {
-      clients = List.of(client(), client());
+      clients = List.of(new StoreClient(names, STALL), new StoreClient(names, STALL));
     }
-    return new StoreSource(clients.getFirst(), clients.getLast(), url, STALL);
-  }
-
-  private static HttpClient client() {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .proxy(HttpClient.Builder.NO_PROXY)
-        .followRedirects(HttpClient.Redirect.NORMAL)
-        .build();
+    return new StoreSource(clients.getFirst(), clients.getLast(), url);
   }
 
   @Override
   public synchronized void close() {
-    clients.forEach(HttpClient::shutdownNow);
+    clients.forEach(StoreClient::close);
   }
 }

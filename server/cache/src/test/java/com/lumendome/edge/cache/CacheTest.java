@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -267,6 +268,25 @@ class CacheTest {
 
     assertThat(List.of("manifest", "catalog", "0/index", "notes.txt", "1.segment"))
         .allSatisfy(name -> assertThat(file(name)).hasContent("theirs"));
+  }
+
+  @Test
+  void aBugInTheCacheCountsAsUncaughtWhichEndsANode() throws IOException {
+    CompletableFuture<Throwable> uncaught = new CompletableFuture<>();
+    Thread.UncaughtExceptionHandler before = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler((_, bug) -> uncaught.complete(bug));
+    try {
+      open(AMPLE, AMPLE);
+      cache.useShare(
+          () -> {
+            throw new AssertionError("a bug");
+          });
+
+      assertThat(await().until(() -> uncaught.getNow(null), Objects::nonNull)).hasMessage("a bug");
+      cache.close();
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(before);
+    }
   }
 
   @Test

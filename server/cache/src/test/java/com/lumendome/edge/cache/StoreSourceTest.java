@@ -9,6 +9,7 @@ import com.lumendome.edge.site.TileSource;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.net.Names;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowFolder;
@@ -21,7 +22,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,15 +153,15 @@ class StoreSourceTest {
     Part part = Part.whole(show, "1/0.pack");
     byte[] pack = Files.readAllBytes(files.pack(1, 0));
     Duration stall = TRICKLE_GAP.multipliedBy(TRICKLE_PARTS * 2 / 3);
-    try (HttpClient client = HttpClient.newHttpClient()) {
+    Names names = new Names(InetAddress::getAllByName);
+    try (StoreClient client = new StoreClient(names, stall)) {
       // The first request loads the client's classes, which a busy machine would take for a stall.
-      assertThat(new StoreSource(client, client, url(Way.RIGHT), WAIT).get(part).get())
-          .isEqualTo(pack);
+      assertThat(http.source(url(Way.RIGHT)).get(part).get()).isEqualTo(pack);
       List<CompletableFuture<byte[]>> stopped =
           List.of(
-              new StoreSource(client, client, url(Way.SILENT), stall).get(part),
-              new StoreSource(client, client, url(Way.STOPS_HALF_WAY), stall).get(part));
-      assertThat(new StoreSource(client, client, url(Way.TRICKLES), stall).get(part).get())
+              new StoreSource(client, client, url(Way.SILENT)).get(part),
+              new StoreSource(client, client, url(Way.STOPS_HALF_WAY)).get(part));
+      assertThat(new StoreSource(client, client, url(Way.TRICKLES)).get(part).get())
           .isEqualTo(pack);
       for (CompletableFuture<byte[]> answer : stopped) {
         assertThat(answer)
@@ -185,6 +187,30 @@ class StoreSourceTest {
     }
 
     assertThat(sharpPorts).isNotEmpty().doesNotContainAnyElementsOf(otherPorts);
+  }
+
+  @Test
+  void aNamesSecondAddressIsUsedAndKeptWhileLookUpsFail() throws Exception {
+    InetAddress[] both = {InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()};
+    AtomicInteger lookUps = new AtomicInteger();
+    try (StoreSources named =
+        new StoreSources(
+            host -> {
+              if (lookUps.incrementAndGet() > 1) {
+                throw new UnknownHostException(host);
+              }
+              return both;
+            })) {
+      Source store =
+          named.source(
+              URI.create("http://cache.invalid:" + server.getAddress().getPort() + "/RIGHT"));
+      Part part = Part.whole(show, "1/index");
+
+      byte[] index = soon(() -> store.get(part).exceptionally(_ -> null).get());
+      await().atMost(WAIT).until(() -> store.get(part).get() != null && lookUps.get() > 3);
+
+      assertThat(files.index(1)).hasBinaryContent(index);
+    }
   }
 
   private static void trickle(byte[] body, OutputStream out) throws IOException {

@@ -86,7 +86,7 @@ public final class EdgeServer {
         .addTo(node.routes());
     SharedAccess access = SharedAccess.install(node);
     NodeTickets tickets = node.own(new NodeTickets(node, access));
-    UnpublishedShows.install(access, cache);
+    node.own(UnpublishedShows.install(access, cache, node.parts()));
     new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))
         .addTo(node.routes());
     warmUp = new WarmUp(node, driver.site(), meters);

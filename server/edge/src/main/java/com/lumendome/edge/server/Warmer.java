@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.cache.Refusal;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.MachineLoop;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +27,10 @@ final class Warmer {
   private static final int MAX_JOBS = 8;
 
   /** A busy site drops read-ahead, so one failure says little. */
-  private static final int TRIES = 20;
+  private static final int TRIES_IF_MISSING = 20;
+
+  /** These sit out 25 s of throttling, and end before the command calls the site stuck. */
+  private static final int TRIES = 100;
 
   /**
    * A show that was warmed within this time has yet to be shown, as a rule. Last night's may go.
@@ -44,7 +49,8 @@ final class Warmer {
   /** A show that was warmed, and how much of it is still on disk. */
   record Held(String id, String title, Instant warmed, int percent) {}
 
-  private record Job(Manifest manifest, WarmJob work) {}
+  /** {@code roomBytes} is for the show, and for those that it must leave alone. */
+  private record Job(Manifest manifest, WarmJob work, long roomBytes) {}
 
   Warmer(Cache cache, WarmedShows warmed) {
     this.cache = cache;
@@ -108,21 +114,27 @@ final class Warmer {
       if (jobs.size() >= MAX_JOBS) {
         throw new HttpError(429, "a site warms at most " + MAX_JOBS + " shows at once");
       }
-      if (spareRecent) {
-        checkRoomBesideRecent(manifest);
-      }
+      long roomBytes = spareRecent ? roomWithRecent(manifest) : Cache.diskBytes(manifest);
+      cache.reserveDisk(roomBytes);
+      jobs.put(show, start(manifest, roomBytes));
     }
-    WarmJob job = jobs.computeIfAbsent(show, _ -> start(manifest)).work;
+    WarmJob job = Objects.requireNonNull(jobs.get(show)).work;
     int done = job.ask();
+    cache.reserveDisk(jobs.values().stream().mapToLong(Job::roomBytes).max().orElse(0));
     if (!job.ended().isDone()) {
       return new Progress(Math.min(done, segments - 1), segments);
     }
     jobs.remove(show);
+    if (job.ended().isCompletedExceptionally()
+        && job.ended().exceptionNow() instanceof HttpError e) {
+      throw e;
+    }
     Answers.await(job.ended());
     return new Progress(segments, segments);
   }
 
-  private void checkRoomBesideRecent(Manifest manifest) {
+  /** Throws status 507 if the disk cache is smaller. */
+  private long roomWithRecent(Manifest manifest) {
     Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk());
     Map<String, Long> bytes = new HashMap<>();
     Set<String> titles = new TreeSet<>();
@@ -140,37 +152,50 @@ final class Warmer {
     }
     bytes.putIfAbsent(manifest.id().toString(), 0L);
     bytes.merge(manifest.id().toString(), Cache.diskBytes(manifest), Math::max);
-    if (bytes.values().stream().mapToLong(n -> n).sum() > cache.diskLimitBytes()) {
+    long roomBytes = bytes.values().stream().mapToLong(n -> n).sum();
+    if (roomBytes > cache.diskLimitBytes()) {
       throw new HttpError(
           507,
           "its disk cache of %d MB has no room beside what was warmed in the last %d hours (%s). Raise cache_disk_mb, or add --replace"
               .formatted(
                   cache.diskLimitBytes() >> 20, RECENT.toHours(), String.join(", ", titles)));
     }
+    return roomBytes;
   }
 
-  private Job start(Manifest manifest) {
+  private Job start(Manifest manifest, long roomBytes) {
     return new Job(
         manifest,
         new WarmJob(
             manifest.segments(),
-            segment -> warmSegment(manifest.id(), segment, TRIES).join(),
+            segment -> warmSegment(manifest.id(), segment, 1).join(),
             () -> note(manifest),
-            MachineLoop::nowUs));
+            MachineLoop::nowUs),
+        roomBytes);
   }
 
+  /** Each segment has been written, but the later ones may have pushed the earlier ones out. */
   private void note(Manifest whole) {
+    int kept = cache.wholeSegmentsOnDisk(whole.id()).join();
+    if (kept < whole.segments()) {
+      throw new HttpError(
+          507,
+          "its disk kept only %d of the show's %d segments. Make room on it, or raise cache_disk_mb"
+              .formatted(kept, whole.segments()));
+    }
     long bytes = cache.showBytesOnDisk().join().getOrDefault(whole.id(), 0L);
     warmed.add(new WarmedShows.Warmed(whole.id().toString(), whole.title(), bytes, Instant.now()));
     LOG.info("warmed show {}", whole.id());
   }
 
-  private CompletableFuture<Long> warmSegment(Digest show, int segment, int tries) {
-    CompletableFuture<Long> attempt = cache.warm(show, segment);
-    return tries == 1
-        ? attempt
-        : attempt.exceptionallyComposeAsync(
-            _ -> warmSegment(show, segment, tries - 1),
+  private CompletableFuture<Long> warmSegment(Digest show, int segment, int attempt) {
+    return cache
+        .warm(show, segment)
+        .exceptionallyComposeAsync(
+            failure ->
+                attempt < (Refusal.isMissing(failure) ? TRIES_IF_MISSING : TRIES)
+                    ? warmSegment(show, segment, attempt + 1)
+                    : CompletableFuture.failedFuture(failure),
             CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS));
   }
 }

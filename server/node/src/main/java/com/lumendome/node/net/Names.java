@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
  * Looks up the hosts of the cluster file. A look-up can hang, so each runs on a thread of its own,
  * one at a time for a name, and callers use the last good answer meanwhile.
  */
-final class Names {
+public final class Names {
   /** Dials come several times a second, and must not pile up behind a look-up that hangs. */
   private static final int PATIENCE_S = 2;
 
-  interface LookUp {
+  public interface LookUp {
     InetAddress[] addressesOf(String host) throws UnknownHostException;
   }
 
   private final LookUp lookUp;
   private final Map<String, Name> names = new ConcurrentHashMap<>();
 
-  Names(LookUp lookUp) {
+  public Names(LookUp lookUp) {
     this.lookUp = lookUp;
   }
 
   /** Never blocks. */
-  CompletableFuture<InetSocketAddress> resolve(Address address) {
+  public CompletableFuture<InetSocketAddress> resolve(Address address) {
     return address
         .literal()
         .map(CompletableFuture::completedFuture)
@@ -40,7 +40,7 @@ final class Names {
   }
 
   /** A name may have an address that nothing listens on, IPv6 for example. Moves on to its next. */
-  void unreachable(Address address, InetSocketAddress tried) {
+  public void unreachable(Address address, InetSocketAddress tried) {
     Name name = names.get(address.host());
     if (name != null) {
       name.passOver(tried.getAddress());

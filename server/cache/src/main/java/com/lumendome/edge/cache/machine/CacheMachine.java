@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -181,6 +182,26 @@ public final class CacheMachine implements TileSource {
   /** How much each show takes on disk. */
   public Map<Digest, Long> showBytesOnDisk() {
     return disk.showBytes();
+  }
+
+  /** Of those that were written or read since the start. */
+  public int wholeSegmentsOnDisk(Digest id) {
+    return disk.wholeSegments(id);
+  }
+
+  /** Finds out which of the disk's files are still there. */
+  public void recheckDisk(Runnable done) {
+    disk.recheck(done);
+  }
+
+  /** For the next minute, other shows' base layers give way to so many bytes of warmed ones. */
+  public void reserveDisk(long bytes) {
+    disk.reserve(bytes);
+  }
+
+  /** Sets which shows are not to be loaded, though a cache or a neighbor may still have them. */
+  public void refuse(Predicate<Digest> unpublished) {
+    shows.refuse(unpublished);
   }
 
   /** Drops a show from memory and disk. It opens again only if an origin still has it. */

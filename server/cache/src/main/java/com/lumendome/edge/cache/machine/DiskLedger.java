@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class DiskLedger {
   private final AtomicLong bytes = new AtomicLong();
 
   private long baseOnlyBytes;
+  private long reservedBytes;
   private boolean listed;
 
   DiskLedger(DiskPort disk, long limitBytes, MeterRegistry meters) {
@@ -60,6 +63,37 @@ final class DiskLedger {
   /** Of each show that has any there. */
   Map<Digest, Long> showBytes() {
     return Map.copyOf(showBytes);
+  }
+
+  /** How many of the show's segments are known to have every piece. */
+  int wholeSegments(Digest show) {
+    return (int)
+        files.values().stream()
+            .filter(file -> file.name().show().equals(show))
+            .filter(
+                file -> file.pieces() != null && file.pieces().cardinality() == Pieces.IN_SEGMENT)
+            .count();
+  }
+
+  /** Lists the disk again, and forgets the files that somebody else has deleted. */
+  void recheck(Runnable done) {
+    disk.list(
+        found -> {
+          Set<Name> there = found.stream().map(StoredFile::name).collect(Collectors.toSet());
+          files.keySet().stream()
+              .filter(name -> !there.contains(name))
+              .toList()
+              .forEach(this::remove);
+          done.run();
+        });
+  }
+
+  /**
+   * Base layers are spared only as far as they leave so much to the shows that are being warmed.
+   */
+  void reserve(long byteCount) {
+    // Shows are judged by their mean rates, and files take whole blocks.
+    reservedBytes = byteCount + byteCount / 4;
   }
 
   /** Counts a file as it is now, and makes room for it. */
@@ -101,7 +135,7 @@ final class DiskLedger {
     for (int spared = 0; bytes.get() > mostBytes; ) {
       StoredFile oldest = files.firstEntry().getValue();
       if (isBaseOnly(oldest)
-          && baseOnlyBytes <= mostBytes * BASE_SHARE
+          && baseOnlyBytes <= Math.min(mostBytes * BASE_SHARE, (double) (mostBytes - reservedBytes))
           && spared++ < files.size()) {
         use(oldest.name());
       } else {

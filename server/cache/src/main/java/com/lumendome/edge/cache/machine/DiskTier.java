@@ -41,6 +41,12 @@ final class DiskTier {
   /** A disk that has work and finishes none of it for this long is hung, and not only slow. */
   private static final long HUNG_MS = 2_000;
 
+  /** How often the folder is listed at most, while files are found to be missing. */
+  private static final long RECHECK_MS = 1_000;
+
+  /** A warming that is still wanted renews its room far more often. */
+  private static final long RESERVED_MS = 60_000;
+
   private final DiskPace pace = new DiskPace();
   private final DiskPort disk;
   private final DiskLedger ledger;
@@ -56,6 +62,8 @@ final class DiskTier {
   private long queuedBytes;
   private long wroteAtMs;
   private long readAtMs;
+  private long reservedUntilMs;
+  private boolean rechecks;
 
   DiskTier(CacheLimits limits, CacheMachine.Ports ports, Remotes remotes, CacheTime time) {
     this.remotes = remotes;
@@ -78,6 +86,9 @@ final class DiskTier {
     pace.tick(time.nowMs());
     readAtMs = pace.isIdle() && (ledger.isListed() || !used) ? time.nowMs() : readAtMs;
     wroteAtMs = queuedBytes == 0 ? time.nowMs() : wroteAtMs;
+    if (time.nowMs() >= reservedUntilMs) {
+      ledger.reserve(0);
+    }
     watch(reading, readAtMs);
     watch(writing, wroteAtMs);
   }
@@ -104,6 +115,20 @@ final class DiskTier {
 
   Map<Digest, Long> showBytes() {
     return ledger.showBytes();
+  }
+
+  int wholeSegments(Digest show) {
+    return ledger.wholeSegments(show);
+  }
+
+  /** The folder may be emptied at any time, so an answer about it must wait for this. */
+  void recheck(Runnable done) {
+    ledger.recheck(done);
+  }
+
+  void reserve(long bytes) {
+    reservedUntilMs = time.nowMs() + RESERVED_MS;
+    ledger.reserve(bytes);
   }
 
   boolean isSlow() {
@@ -243,9 +268,17 @@ final class DiskTier {
       ledger.remove(name);
       if (file != null) {
         ledger.remove(Name.ofShow(name.show()));
+        recheckSoon();
       }
     } else if (file != null && file.pieces() != null && wanted instanceof Wanted.Tiles tiles) {
       Arrays.stream(tiles.which().numbers()).forEach(file.pieces()::clear);
+    }
+  }
+
+  private void recheckSoon() {
+    if (!rechecks) {
+      rechecks = true;
+      time.after(RECHECK_MS, () -> ledger.recheck(() -> rechecks = false));
     }
   }
 

@@ -46,6 +46,18 @@ final class OwedAnswers {
     if (first || tookMs <= remotes.graceMs(request.to())) {
       request.to().keptUp();
     }
+    if (fetch.sharp) {
+      request.to().sharpLag.came(tookMs <= remotes.graceMs(request.to()), time.nowMs());
+    }
+    if (first
+        && fetch.sharp
+        && request.to().kind == Remote.Kind.ORIGIN
+        && tookMs <= remotes.patienceMs()) {
+      owed.stream()
+          .filter(it -> it.to().kind == Remote.Kind.STORE)
+          .filter(it -> request.atMs() - it.atMs() >= SharpLag.TRIAL_AFTER_MS)
+          .forEach(it -> it.to().sharpLag.outrun(time.nowMs()));
+    }
     if (first && !fetch.sharp && !request.to().isNeighbor()) {
       owed.stream().filter(it -> it.to() != request.to()).forEach(it -> judge(it, tookMs));
     }

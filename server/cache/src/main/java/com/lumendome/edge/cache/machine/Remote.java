@@ -22,6 +22,7 @@ final class Remote {
   final String name;
   final Kind kind;
   final SourceDelay delay = new SourceDelay();
+  final SharpLag sharpLag = new SharpLag();
   final PartHealth health;
 
   /** That its fetches take now. */

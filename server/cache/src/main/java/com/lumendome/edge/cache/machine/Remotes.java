@@ -43,6 +43,7 @@ final class Remotes {
   private List<Remote> all = List.of();
   private int crowdOffset;
   private long trialAtMs;
+  private long sharpTrialAtMs;
   private volatile long roundTripMs;
   private volatile long readMs;
 
@@ -80,6 +81,15 @@ final class Remotes {
     boolean due = time.nowMs() >= trialAtMs;
     if (due) {
       trialAtMs = time.nowMs() + TRIAL_EVERY_MS;
+    }
+    return due;
+  }
+
+  /** The same for sharp tiles, whose trials must not use up those of base layers. */
+  boolean takeSharpTrial() {
+    boolean due = time.nowMs() >= sharpTrialAtMs;
+    if (due) {
+      sharpTrialAtMs = time.nowMs() + TRIAL_EVERY_MS;
     }
     return due;
   }

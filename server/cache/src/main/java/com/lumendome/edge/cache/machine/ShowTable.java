@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class ShowTable {
   private final Map<Digest, ShowLoader> loaders = new LinkedHashMap<>();
   private final Map<Digest, Long> deniedAtMs = new HashMap<>();
   private final ShowLoader.Tools tools;
+  private Predicate<Digest> refused = _ -> false;
 
   // Replaced whole, for the site's thread.
   private volatile Map<Digest, CachedShow> open = Map.of();
@@ -43,7 +45,16 @@ final class ShowTable {
     return unknown.contains(id);
   }
 
+  void refuse(Predicate<Digest> shows) {
+    refused = shows;
+  }
+
   ShowLoader loader(Digest id) {
+    if (refused.test(id)) {
+      ShowLoader closed = new ShowLoader(id, tools, this);
+      closed.close();
+      return closed;
+    }
     return loaders.computeIfAbsent(id, _ -> new ShowLoader(id, tools, this));
   }
 

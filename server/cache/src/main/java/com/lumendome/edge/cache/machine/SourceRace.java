@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A source that is only slow is waited for, since all sources may share one bucket, where a
  * second request would slow the first. Only base layers are asked for twice: when a viewer waits,
  * and now and then as a trial. They are small, and show whether the slowness is the source's own.
+ * {@link SharpLag} covers what they cannot show.
  */
 final class SourceRace {
   /** For a source's own work. It is a small part of a player's base buffer. */
@@ -137,9 +138,31 @@ final class SourceRace {
         || (!fetch.sharp && owed.size() == 1 && remotes.takeTrial())) {
       askNext();
     } else {
+      tryOriginInPlaceOf(late);
       noteWait(false);
       dueAtMs = time.nowMs() + PATIENCE_MS;
     }
+  }
+
+  /**
+   * The trial for sharp tiles, which are too large to ask for twice until no lower level is left.
+   */
+  private void tryOriginInPlaceOf(Remote late) {
+    if (fetch.sharp
+        && fetch.isOptional()
+        && fetch.topLevel() == 1
+        && late.kind == Remote.Kind.STORE
+        && late.sharpLag.wasLateLately(time.nowMs())
+        && time.nowMs() - askedAtMs >= SharpLag.TRIAL_AFTER_MS) {
+      Remote origin = originThatIsUp();
+      if (origin != null && mayAsk() && remotes.takeSharpTrial()) {
+        ask(origin);
+      }
+    }
+  }
+
+  private @Nullable Remote originThatIsUp() {
+    return remotes.first(fetch, it -> it.kind == Remote.Kind.ORIGIN && suits(it, false));
   }
 
   private boolean hasFallenSilent(Remote source) {
@@ -181,8 +204,14 @@ final class SourceRace {
       runOut();
       return;
     }
+    Remote lagging = next;
+    Remote origin = fetch.sharp && lagging.sharpLag.lags() ? originThatIsUp() : null;
+    next = origin == null ? next : origin;
     await(next);
     ask(next);
+    if (origin != null && mayAsk() && lagging.sharpLag.takeProbe(time.nowMs())) {
+      ask(lagging);
+    }
     Remote taken = next;
     Remote probed = remotes.first(fetch, it -> it == taken || (it.isDown() && suits(it, true)));
     if (probed != null && probed != next && mayAsk() && probed.takeProbe()) {

@@ -1,0 +1,15 @@
+# A slow cache kept the picture at the base layer beside an idle origin
+
+**Found by.** An independent model tester of the shows.
+
+**How it showed.** An nginx cache held every base layer, and took 3 s for anything else.
+
+**Cause.** Only base layers were ever asked of a second source, so nothing showed that the origin was faster.
+
+**Fix.** When a store that has been late with sharp tiles keeps even those of level 1 waiting for 2 s, an origin is asked too, once in 4 s at most. If it answers promptly, sharp tiles come from the origins until three probes of the store in a row are prompt.
+
+**Other ways.** The first attempt shared the base layers' trials, and so delayed them: `NarrowBucketTest` fell to a mean level of 4.97. It also tried an origin at the first slow answer, which `SaturatedStoresTest` forbids. The second made trials at any level, and a bucket that is too narrow then gave a mean level of 1.91, where its test wants over 2. To wait until the level had fallen to 1 changed nothing.
+
+**Cost.** A site may fetch one batch of tiles twice every 4 s.
+
+**Test.** `SharpLagTest`.

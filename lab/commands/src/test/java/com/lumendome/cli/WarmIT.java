@@ -1,0 +1,213 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.origin.OriginServer;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What `warm` and `unpublish` say of a site's disk, against what is on it. A second takes 0.2 MB.
+ */
+class WarmIT {
+  private static final Duration WAIT = Duration.ofSeconds(30);
+
+  @TempDir Path folder;
+  private final List<AutoCloseable> started = new ArrayList<>();
+  private Node origin;
+
+  @AfterEach
+  void stop() throws Exception {
+    for (AutoCloseable part : started.reversed()) {
+      part.close();
+    }
+  }
+
+  @Test
+  void baseLayersOfAnotherShowGiveWay() throws IOException {
+    start(12, "");
+    String watched = publish("matinee", 150, 1);
+    String show = publish("encore", 50, 1);
+    for (int segment = 0; segment < 150; segment++) {
+      origin.client().get("s1", "/v1/shows/" + watched + "/" + segment + "/index", 20_000).join();
+    }
+
+    lumen(0, "warm", "encore");
+
+    assertThat(segments(show)).isEqualTo(50);
+  }
+
+  @Test
+  void segmentsThatAreLostMeanwhileFailTheCommandAndAreNotListed() throws Exception {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    Path last = folder.resolve("shows/" + show + "/9/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    Files.createSymbolicLink(last, folder.resolve("nowhere"));
+    CompletableFuture<String> warm =
+        CompletableFuture.supplyAsync(() -> lumen(3, "warm", "encore"), Thread::startVirtualThread);
+    Path first = cached(show).resolve("0.segment");
+    long whole = Files.size(folder.resolve("shows/" + show + "/0/5.pack"));
+    await().ignoreExceptions().atMost(WAIT).until(() -> Files.size(first) > 1.8 * whole);
+    Files.delete(first);
+    Files.move(aside, folder.resolve("nowhere"));
+
+    assertThat(warm.get()).contains("kept only 9 of the show's 10");
+    assertThat(lumen(0, "warm")).doesNotContain("100%");
+  }
+
+  @Test
+  void anEmptiedCacheIsNotListedAsWarm() throws IOException {
+    start(100, "");
+    String show = publish("encore", 3, 1);
+    lumen(0, "warm", "encore");
+    assertThat(lumen(0, "warm")).contains("100%");
+
+    Folders.delete(cached(show));
+
+    assertThat(lumen(0, "warm")).doesNotContain("100%");
+  }
+
+  @Test
+  void ifOnlyOneVersionFitsItIsTheNewestAndTheCommandFails() throws IOException {
+    start(3, "");
+    publish("encore", 10, 1);
+    lumen(0, "ticket", "encore", "ann");
+    String newest = publish("encore", 10, 2);
+
+    assertThat(lumen(3, "warm", "--replace", "encore")).contains("no room for all the versions");
+    assertThat(segments(newest)).isEqualTo(10);
+  }
+
+  @Test
+  void aCatalogThatCannotBeHadForAWhileIsWaitedFor() throws IOException {
+    start(100, "");
+    String show = publish("encore", 3, 1);
+    Path catalog = folder.resolve("shows/" + show + "/catalog");
+    Path aside = Files.move(catalog, folder.resolve("aside"));
+    Files.createSymbolicLink(catalog, folder.resolve("later"));
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)
+        .execute(() -> aside.toFile().renameTo(folder.resolve("later").toFile()));
+
+    lumen(0, "warm", "encore");
+
+    assertThat(segments(show)).isEqualTo(3);
+  }
+
+  @Test
+  void anUnpublishedShowIsNotFetchedFromACacheThatStillHasIt() throws IOException {
+    HttpServer store =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    store.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            Path file = folder.resolve("kept" + exchange.getRequestURI().getPath());
+            exchange.sendResponseHeaders(
+                Files.exists(file) ? 200 : 404, Files.exists(file) ? 0 : -1);
+            if (Files.exists(file)) {
+              Files.copy(file, exchange.getResponseBody());
+            }
+          }
+        });
+    store.start();
+    started.add(() -> store.stop(0));
+    start(100, "show_urls: ['http://127.0.0.1:" + store.getAddress().getPort() + "']\n");
+    String show = publish("encore", 3, 1);
+    PathUtils.copyDirectory(folder.resolve("shows"), folder.resolve("kept"));
+    lumen(0, "unpublish", "encore");
+
+    try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT)) {
+      assertThatThrownBy(() -> operator.post("s1", "/v1/warm/" + show, Map.of(), Object.class))
+          .hasMessageContaining("taken down");
+    }
+    assertThat(cached(show)).doesNotExist();
+  }
+
+  @Test
+  void filesThatCannotBeDeletedFailUnpublishingAndGoLater() throws IOException {
+    start(100, "");
+    String show = publish("encore", 3, 1);
+    lumen(0, "warm", "encore");
+    // Not even root can get through a link to itself.
+    Path aside = Files.move(cached(show), folder.resolve("aside"));
+    Files.createSymbolicLink(cached(show), cached(show));
+
+    assertThat(lumen(3, "unpublish", "encore")).contains("still stored");
+
+    Path link = Files.createSymbolicLink(folder.resolve("link"), aside);
+    Files.move(link, cached(show), StandardCopyOption.ATOMIC_MOVE);
+    await().atMost(WAIT).until(() -> segments(show) == 0);
+  }
+
+  private void start(int diskMb, String settings) throws IOException {
+    int port = LocalCluster.freePorts(LocalCluster.ports(1));
+    assertThat(
+            Lumen.commandLine()
+                .execute(
+                    "init", folder.toString(), "--port=" + port, "--sites=1", "--byte-scale=0.01"))
+        .isZero();
+    Files.writeString(
+        file(),
+        settings
+            + Files.readString(file())
+                .replaceFirst(
+                    "(?m)^( *)(viewer_address: .*)$", "$1$2\n$1cache_disk_mb: " + diskMb));
+    origin = new Node(file(), "origin1", Role.ORIGIN);
+    started.add(origin);
+    OriginServer.install(origin);
+    origin.start();
+    Node site = new Node(file(), "s1", Role.EDGE);
+    started.add(site);
+    new EdgeServer(site, new Auction(), null);
+  }
+
+  private long segments(String show) throws IOException {
+    try (Stream<Path> files = Files.list(cached(show))) {
+      return files.filter(file -> file.toString().endsWith(".segment")).count();
+    }
+  }
+
+  private Path cached(String show) {
+    return folder.resolve("data/s1/cache/" + show);
+  }
+
+  private Path file() {
+    return folder.resolve("cluster.yaml");
+  }
+
+  private String publish(String title, int seconds, int seed) {
+    String said = lumen(0, "publish", title, "--seconds=" + seconds, "--seed=" + seed);
+    return said.lines().filter(line -> line.matches("[0-9a-f]{64}")).findFirst().orElseThrow();
+  }
+
+  private String lumen(int status, String command, String... arguments) {
+    return InProcess.lumen(file(), status, command, arguments);
+  }
+}

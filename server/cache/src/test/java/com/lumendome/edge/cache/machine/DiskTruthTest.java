@@ -1,0 +1,24 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.site.TileSource.Show;
+import org.junit.jupiter.api.Test;
+
+/** What the cache believes of its disk, after somebody has emptied it. */
+class DiskTruthTest {
+  @Test
+  void aViewersBaseLayerIsCopiedAgain() {
+    CacheRig rig = new CacheRig(true);
+    Show show = rig.open();
+    rig.files.clear();
+
+    for (int segment = 0; segment < 8; segment++, rig.pass(1_000)) {
+      show.playing(segment);
+      show.base(segment);
+    }
+
+    assertThat(rig.files).containsKey(new StoredFile.Name(ID, 99));
+  }
+}
