@@ -11,6 +11,7 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.node.Node;
+import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
@@ -21,6 +22,7 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
@@ -333,6 +335,57 @@ class TraceStoresIT {
     Files.createFile(log);
     assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(Lumen.FAILED);
     assertThat(errors.toString()).contains("a restore could undo it");
+  }
+
+  @Test
+  void aSiteRemembersADeleteThatEveryStoreHasLost() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    List.of(chunk("ann", 0), chunk("bob", 0)).forEach(c -> save(c).join());
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    said("traces", "delete", cluster, "--viewer", "ann");
+    Folders.delete(folder.resolve("keys/operator/deletes"));
+    Process site =
+        new ProcessBuilder(
+                NodeLauncher.command(
+                    rig.cluster(), rig.clusterFile(), "s1", System.getProperty("java.class.path")))
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("s1.log").toFile())
+            .start();
+    try (OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .ignoreExceptions()
+          .until(() -> operator.call("s1", "GET", "/v1/viewings", new byte[0]).length == 0);
+      loseEveryDisk();
+      assertThat(said("traces", "restore", cluster, folder + "/backup"))
+          .contains("Restored 1 chunks. Left out 1");
+    } finally {
+      site.destroyForcibly().onExit().join();
+    }
+    assertThat(viewers()).containsExactly("bob");
+    assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
+  }
+
+  @Test
+  @KnownBug(
+      journal = "restore-undoes-unlogged-show-delete",
+      failsWith = "chunks of the deleted show")
+  void aShowsDeleteOverHttpOutlastsTheLossOfEveryStore() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    save(chunk("ann", 0)).join();
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    deleteOverHttp(SHOW);
+    loseEveryDisk();
+    said("traces", "restore", cluster, folder + "/backup");
+    assertThat(viewers()).as("chunks of the deleted show").isEmpty();
+  }
+
+  private void loseEveryDisk() throws Exception {
+    for (String store : rig.stores()) {
+      rig.kill(store);
+      Folders.delete(rig.cluster().dataFolder(store));
+    }
+    rig.start(rig.stores());
   }
 
   @Test

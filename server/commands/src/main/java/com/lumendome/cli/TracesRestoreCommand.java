@@ -67,9 +67,14 @@ final class TracesRestoreCommand implements Callable<Integer> {
       out.printf("Left out %d that are older than keep_traces_days.%n", outcome.expired());
     }
     out.printf(
-        "If the stores have lost their disks, deletes since %s are known only from %s. Repeat any that were made from another machine.%n",
+        "If the stores have lost their disks, deletes since %s are known only from %s and, for viewers, from the sites. Repeat any of a whole show that were made from another machine or over HTTP.%n",
         backup.summary().began().truncatedTo(ChronoUnit.SECONDS),
         new Keys(cluster.settings().keys()).deleteLogFolder());
+    if (!outcome.silentSites().isEmpty()) {
+      out.printf(
+          "These sites did not answer, so run it again when they do: %s%n",
+          String.join(", ", outcome.silentSites()));
+    }
     outcome.doubts().forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
     return outcome.doubts().isEmpty() ? Lumen.OK : Lumen.FAILED;
   }

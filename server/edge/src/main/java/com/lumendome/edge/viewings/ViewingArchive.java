@@ -90,6 +90,12 @@ final class ViewingArchive {
     return !deletes.get().equals(handled);
   }
 
+  /** All that this site has ever learned. */
+  DeletedViewers deleted() throws IOException {
+    recover();
+    return erased.and(deletes.get());
+  }
+
   /** A viewing may come twice, if it ends meanwhile. A deleted viewer's never come. */
   void find(ViewingQuery query, OutputStream out) throws IOException {
     List<ViewingRecord> inMemory;

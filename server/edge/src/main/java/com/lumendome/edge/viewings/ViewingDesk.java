@@ -9,12 +9,14 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.traces.server.DeletesFeed;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -78,7 +80,9 @@ public final class ViewingDesk implements AutoCloseable {
             "lumen.viewings.deletes.unheard.seconds",
             () -> (MachineLoop.nowUs() - informedUs) / 1e6)
         .register(node.metrics());
-    node.routes().get(ViewingQuery.PATH, Access.OPERATOR, this::answer);
+    node.routes()
+        .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
+        .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
     thread.scheduleWithFixedDelay(
         () -> attempt(() -> archive.keepUp(wall, keep())), 0, 1, TimeUnit.SECONDS);
     asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
@@ -107,6 +111,16 @@ public final class ViewingDesk implements AutoCloseable {
       throw new HttpError(503, failure.get());
     }
     return Response.stream("application/jsonl", out -> archive.find(query, out));
+  }
+
+  /** For a restore, since the stores may have lost theirs. */
+  private Response tellDeletes(Request request) throws IOException {
+    return Response.json(
+        DeletesFeed.News.page(
+            "",
+            new TreeSet<>(archive.deleted().keys()),
+            request.query("after").orElse(""),
+            wall.millis()));
   }
 
   private void askStores() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
  * <pre>
  * key                                              value
  * 'v'                                              format u32
+ * 'u' commit u64                                   nothing; see Baton
  * 'g'                                              the group's name; empty until the store has joined
  * 'o'                                              the origin that the group's disks share u64
  * 'd'                                              this disk's id u64
@@ -32,9 +33,9 @@ import java.util.Arrays;
  * position: stream u64 | number u64        generation: u32, or nothing if it is 0
  * </pre>
  *
- * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'o',
- * 'd' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first erases a whole
- * show or an expired chunk.
+ * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'u',
+ * 'o', 'd' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first erases a
+ * whole show or an expired chunk.
  */
 public final class Layout {
   static final int FORMAT = 1;
@@ -44,6 +45,9 @@ public final class Layout {
   static final byte[] PURGED_KEY = {'p'};
   static final byte[] ORIGIN_KEY = {'o'};
   static final byte[] DISK_KEY = {'d'};
+
+  static final byte[] BATONS = {'u'};
+
   static final byte[] LOGS = {'l'};
   static final byte[] MARKS = {'m'};
   static final byte[] HEADS = {'h'};

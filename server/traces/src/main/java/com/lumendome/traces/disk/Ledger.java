@@ -159,7 +159,11 @@ public final class Ledger {
     storage.scan(
         Layout.log(stream),
         Layout.log(stream, number + 1),
-        (_, key) -> {
+        (row, key) -> {
+          if (!Arrays.equals(row, Layout.log(stream, number + 1 + page.entries.size()))) {
+            throw new IllegalStateException(
+                "entries are missing from its disk. Start it with an empty folder");
+          }
           byte[] value = storage.get(key);
           Entry entry = value == null ? standInFor(key) : Layout.entry(key, value);
           return page.add(

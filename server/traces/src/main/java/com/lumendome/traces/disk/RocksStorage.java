@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -99,6 +100,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
   private CompletableFuture<?> rewriting = CompletableFuture.completedFuture(null);
   private RocksDB db;
+  private Baton baton;
+  private boolean passedBaton;
   private boolean writable;
   private int jobs;
   private long tooFewBytesToOpen;
@@ -106,6 +109,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private long syncedSequence;
   private @Nullable UncheckedIOException fatal;
   private @Nullable String logDamage;
+  private volatile @Nullable String tableDamage;
   private boolean hadRoom = true;
 
   /** Opens the folder, and makes it if it is missing. */
@@ -122,6 +126,13 @@ public final class RocksStorage implements Storage, AutoCloseable {
       throw needsOperator(e)
           ? new BadInputException(message, e)
           : new UncheckedIOException(message, new IOException(e));
+    }
+    this.baton = new Baton(this);
+    if (baton.wasDropped()) {
+      close();
+      throw new BadInputException(
+          folder
+              + " mixes files of different times, so entries are missing from it. Empty it, and the store copies them from its peers");
     }
   }
 
@@ -140,6 +151,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   private static boolean isNoSpace(RocksDBException e) {
     return e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace;
+  }
+
+  /** Why a read has failed, if one has met a damaged file. Any thread may ask. */
+  public Optional<String> tableDamage() {
+    return Optional.ofNullable(tableDamage);
   }
 
   /** What the engine said of its log, if it had to drop the records from a damaged one on. */
@@ -231,7 +247,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
   public void write(List<Change> changes) {
     try {
       batch.clear();
-      for (Change change : changes) {
+      for (Change change :
+          passedBaton ? changes : Stream.concat(baton.pass().stream(), changes.stream()).toList()) {
         byte[] value = change.value();
         if (change.wholePrefix()) {
           batch.deleteRange(change.key(), Layout.afterAll(change.key()));
@@ -242,6 +259,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
         }
       }
       engine().write(unsynced, batch);
+      passedBaton = true;
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -253,6 +271,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       long sequence = engine().getLatestSequenceNumber();
       db.flushWal(true);
       syncedSequence = sequence;
+      passedBaton = false;
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -449,6 +468,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
     closeEngine();
     try {
       db = open(leastFreeBytes);
+      baton = new Baton(this);
+      passedBaton = false;
     } catch (IOException | RocksDBException e) {
       throw end(unreadable(e));
     } catch (UncheckedIOException e) {
@@ -481,6 +502,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private UncheckedIOException unreadable(Exception e) {
+    if (e instanceof RocksDBException engine && has(engine, Status.Code.Corruption)) {
+      tableDamage = e.getMessage();
+    }
     return new UncheckedIOException(
         folder + ": cannot read the trace store: " + e.getMessage(), new IOException(e));
   }

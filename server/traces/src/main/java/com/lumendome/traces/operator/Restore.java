@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.server.DeleteRequest;
@@ -32,8 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * Adds a backup to what running stores hold. It takes nothing from them but the traces of viewers
- * whom this machine knows as deleted, and is safe to repeat. Deletes go first, so one that is cut
- * short has undone none.
+ * whom this machine or a site knows as deleted, and is safe to repeat. Deletes go first, so one
+ * that is cut short has undone none.
  */
 public final class Restore {
   /** A store takes a batch in one go, and its live uploads wait for some 20 ms meanwhile. */
@@ -58,6 +59,7 @@ public final class Restore {
    * @param expired all others, if the backup is older than traces are kept
    * @param deletedShows those that are left out whole
    * @param erased chunks of deleted viewers that the stores held before
+   * @param silentSites those that did not tell which deletes they know
    * @param doubts what only the operator can decide; none if the restore is whole
    */
   public record Outcome(
@@ -66,6 +68,7 @@ public final class Restore {
       long expired,
       Set<Digest> deletedShows,
       long erased,
+      List<String> silentSites,
       List<String> doubts) {}
 
   /**
@@ -117,8 +120,10 @@ public final class Restore {
     try (TraceClient client = new TraceClient(cluster)) {
       Restore restore = new Restore(cluster, client, backup, despiteDelete);
       long erased = restore.sendDeletes();
+      SiteDeletes sites = SiteDeletes.ask(cluster);
       if (tooOld) {
-        return new Outcome(0, 0, backup.summary().chunks(), Set.of(), erased, restore.doubts);
+        return new Outcome(
+            0, 0, backup.summary().chunks(), Set.of(), erased, sites.silent(), restore.doubts);
       }
       long done = 0;
       long saved = 0;
@@ -126,6 +131,7 @@ public final class Restore {
       for (int part = 1; part <= backup.summary().parts(); part++) {
         List<Entry.Chunk> chunks = backup.chunks(part);
         chunks.forEach(chunk -> shows.add(chunk.show()));
+        erased += restore.repeatDeletes(sites.viewers(), chunks);
         saved += restore.sendChunks(chunks);
         done += chunks.size();
         if (done > 0) {
@@ -140,7 +146,7 @@ public final class Restore {
                   .formatted(show, show));
         }
       }
-      return new Outcome(saved, done - saved, 0, shows, erased, restore.doubts);
+      return new Outcome(saved, done - saved, 0, shows, erased, sites.silent(), restore.doubts);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the restore is only partly done; run it again (" + e.getMessage() + ")", e);
@@ -215,11 +221,36 @@ public final class Restore {
       }
     }
     client.log().addOrWarn(news);
+    sendToEveryGroup(missing);
+    return erased;
+  }
+
+  /** Sites keep no names, so a delete can be repeated only for a viewer in the backup. */
+  private long repeatDeletes(DeletedViewers deleted, List<Entry.Chunk> chunks) throws IOException {
+    Set<Entry> lost = new HashSet<>();
+    for (Entry.Chunk chunk : chunks) {
+      if (deleted.covers(chunk.viewer(), chunk.show().toString())
+          && !known.stores.bans(chunk.show(), chunk.viewer())) {
+        boolean everywhere = deleted.covers(chunk.viewer(), Entry.Tombstone.EVERY_SHOW.toString());
+        lost.add(
+            new Entry.Tombstone(
+                everywhere ? Entry.Tombstone.EVERY_SHOW : chunk.show(), chunk.viewer()));
+      }
+    }
+    long erased = 0;
+    for (Entry delete : lost) {
+      erased += chunksUnder(delete);
+    }
+    client.log().addOrWarn(lost);
+    sendToEveryGroup(lost);
+    return erased;
+  }
+
+  private void sendToEveryGroup(Set<Entry> deletes) {
     for (List<Entry> batch :
-        missing.stream().gather(Gatherers.windowFixed(BATCH_DELETES)).toList()) {
+        deletes.stream().gather(Gatherers.windowFixed(BATCH_DELETES)).toList()) {
       groups.members().forEach(stores -> send(stores, () -> batch));
     }
-    return erased;
   }
 
   /** Earlier versions also deleted longer spellings of a name, which no ticket can hold. */

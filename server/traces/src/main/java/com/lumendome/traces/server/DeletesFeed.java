@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class DeletesFeed {
   public static final String PATH = "/v1/traces/deleted";
 
+  /** Where a site tells the operator what it has learned, in the same pages. */
+  public static final String SITE_PATH = "/v1/viewings/deleted";
+
   /** About 2.6 MB, well within what a node takes in one answer. */
   private static final int PAGE_KEYS = 20_000;
 

@@ -31,6 +31,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** Runs a {@link TraceStore} on a node. The loop's thread owns the store and its disk. */
@@ -74,6 +76,7 @@ public final class TraceServer implements PeerMachine {
   private static final long STUCK_US = 5_000_000;
 
   private final Node node;
+  private final RocksStorage storage;
   private final TraceStore store;
   private final AgesFeed ages;
   private final Timer commits;
@@ -84,8 +87,7 @@ public final class TraceServer implements PeerMachine {
 
   private TraceServer(Node node) throws IOException {
     this.node = node;
-    RocksStorage storage =
-        node.own(new RocksStorage(node.dataFolder(), RocksStorage.RESERVE_BYTES));
+    this.storage = node.own(new RocksStorage(node.dataFolder(), RocksStorage.RESERVE_BYTES));
     storage
         .logDamage()
         .ifPresent(
@@ -191,7 +193,10 @@ public final class TraceServer implements PeerMachine {
     if (awayUs > STUCK_US) {
       return Optional.of("its disk has not answered for " + awayUs / 1_000_000 + " s");
     }
-    return Optional.ofNullable(health.obstacle())
+    return storage
+        .tableDamage()
+        .map(damage -> "a file is damaged, so start it with an empty folder (" + damage + ")")
+        .or(() -> Optional.ofNullable(health.obstacle()))
         .or(
             () ->
                 Optional.of("neither peer answers, so it can save nothing")
@@ -212,10 +217,7 @@ public final class TraceServer implements PeerMachine {
             .orElse(null);
     boolean withNotes = request.query("groups").isPresent();
     List<Entry> page =
-        node.loop()
-            .call(_ -> store.read(after, PAGE_BYTES, withNotes))
-            .get()
-            .orElseThrow(this::notReady);
+        fromDisk(() -> store.read(after, PAGE_BYTES, withNotes)).orElseThrow(this::notReady);
     ByteArrayOutputStream body = new ByteArrayOutputStream(PAGE_BYTES);
     for (Entry entry : page) {
       body.writeBytes(
@@ -230,8 +232,7 @@ public final class TraceServer implements PeerMachine {
   }
 
   private Response listShows(Request request) throws InterruptedException, ExecutionException {
-    return Response.json(
-        node.loop().call(_ -> store.shows().stream().map(Digest::toString).toList()).get());
+    return Response.json(fromDisk(store::shows).stream().map(Digest::toString).toList());
   }
 
   private Response describeShow(Request request) throws InterruptedException, ExecutionException {
@@ -254,6 +255,20 @@ public final class TraceServer implements PeerMachine {
     return delete(delete.tombstone());
   }
 
+  /** A read changes nothing, so the store stays up to say which file is damaged. */
+  private <T> T fromDisk(Supplier<T> read) throws InterruptedException, ExecutionException {
+    return node.loop()
+        .call(
+            _ -> {
+              try {
+                return read.get();
+              } catch (UncheckedIOException e) {
+                throw new HttpError(500, String.valueOf(e.getMessage()));
+              }
+            })
+        .get();
+  }
+
   private <T> T fromDeletes(Function<Deletes, T> question)
       throws InterruptedException, ExecutionException {
     return node.loop().call(_ -> store.deletes().map(question)).get().orElseThrow(this::notReady);
@@ -272,7 +287,7 @@ public final class TraceServer implements PeerMachine {
   }
 
   private long chunksUnder(Tombstone tombstone) throws InterruptedException, ExecutionException {
-    return node.loop().call(_ -> store.chunksUnder(tombstone)).get();
+    return fromDisk(() -> store.chunksUnder(tombstone));
   }
 
   private Response forget(Request request) throws InterruptedException, ExecutionException {

@@ -2,6 +2,7 @@ package com.lumendome.traces.disk;
 
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
@@ -45,6 +46,14 @@ class LedgerTest {
     ledger.add(Chunks.of("ann", 0).inGeneration(1));
     assertThat(ledger.chunksUnder(first)).isZero();
     assertThat(ledger.chunksUnder(new ShowDelete(SHOW, 2).tombstone())).isOne();
+  }
+
+  @Test
+  void aStreamWithAHoleIsNotPassedOn() {
+    List.of(0, 1, 2).forEach(number -> ledger.add(Chunks.of("ann", number)));
+    ledger.apply(List.of(new Storage.Change(Layout.log(1, 2), null)));
+    assertThatThrownBy(() -> ledger.read(1, 0, 10, 1 << 20))
+        .hasMessageContaining("missing from its disk");
   }
 
   @Test

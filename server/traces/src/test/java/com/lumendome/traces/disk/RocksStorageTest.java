@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -101,6 +102,7 @@ class RocksStorageTest {
       assertThatThrownBy(() -> storage.scan(new byte[0], new byte[0], (_, _) -> true))
           .isInstanceOf(UncheckedIOException.class)
           .hasMessageContaining("cannot read the trace store");
+      assertThat(storage.tableDamage()).get().asString().contains(".sst");
     }
   }
 
@@ -113,6 +115,24 @@ class RocksStorageTest {
           .isInstanceOf(Storage.WriteFailedException.class);
       assertThat(Ledger.chunksIn(storage)).hasSize(3);
     }
+  }
+
+  @Test
+  void aFolderOverWhichOldFilesWereCopiedIsRefused(@TempDir Path backups) throws IOException {
+    fill(10);
+    Path backup = copy(temp, backups.resolve("old"));
+    fill(20);
+    fill(30);
+    try (Stream<Path> files = Files.list(backup)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, temp.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(() -> new RocksStorage(temp, 0).close())
+          .hasMessageContaining("mixes files of different times");
+    }
+    new RocksStorage(backup, 0).close();
   }
 
   @Test

@@ -90,6 +90,7 @@ class RandomMovesAndClocksTest {
         savedOnDay.put(Chunks.id(chunk), day);
       }
       group.run(1);
+      mend();
       switch (group.random.nextInt(4)) {
         case 0, 1 -> {
           setClocks(List.of(any(STORES)), day + any(List.of(-100, 100)), KEEP_DAYS);
@@ -104,12 +105,12 @@ class RandomMovesAndClocksTest {
       day += any(List.of(2, 8, 20));
       setClocks(STORES, day, KEEP_DAYS);
       group.run(128);
-      mend();
       int today = day;
       savedOnDay.values().removeIf(savedOn -> today - savedOn >= KEEP_DAYS);
-      assertThat(STORES)
+      assertThat(group.stores.keySet())
           .allSatisfy(store -> assertThat(group.held(store)).containsAll(savedOnDay.keySet()));
     }
+    mend();
     for (int later : List.of(200, 300)) {
       setClocks(STORES, day + later, KEEP_DAYS);
       group.run(128);
