@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,13 +50,17 @@ class StoreProceduresIT {
     List.copyOf(processes.keySet()).forEach(this::stop);
   }
 
-  @Test
-  void storesAreMovedReplacedAddedAndRemovedAndNothingIsLost() throws IOException {
+  @BeforeEach
+  void init() throws IOException {
     file = folder.resolve("cluster.yaml");
     firstPort = LocalCluster.freePorts(LocalCluster.ports(1) + 8);
     usual = LocalCluster.of(Settings.defaults(folder), 1, firstPort + 8);
     edit(List.of(List.of(store(1), store(2), store(3))));
     lumen(0, "keys issue");
+  }
+
+  @Test
+  void storesAreMovedReplacedAddedAndRemovedAndNothingIsLost() throws IOException {
     start("traces1", "traces2", "traces3");
     awaitReady("traces1", "traces2", "traces3");
     assertThat(save("traces1", "first")).isOne();
@@ -101,6 +106,14 @@ class StoreProceduresIT {
 
     assertThat(lumen(0, "traces export", "--out", folder + "/out")).contains("(4 chunks)");
     assertThat(save("traces6", "gone")).isZero();
+  }
+
+  @Test
+  void aGroupThatNeverRanGetsOtherIdsOnceItIsForgotten() throws IOException {
+    edit(List.of(List.of(store(4), store(5), store(6))));
+    assertThat(lumen(2, "keys issue")).contains("--group traces1,traces2,traces3");
+    lumen(0, "traces forget", "--group", "traces1,traces2,traces3");
+    assertThat(lumen(0, "keys issue")).contains("traces4");
   }
 
   private Member store(int number) {

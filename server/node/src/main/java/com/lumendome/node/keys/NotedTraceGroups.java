@@ -27,8 +27,9 @@ public final class NotedTraceGroups {
         ? Optional.empty()
         : Optional.of(
             ("the cluster file lacks the trace group %s, which %s names. Add a new group before"
-                    + " you remove the last old one. If that one is gone for good, run 'lumen"
-                    + " traces forget', copy the keys, and restart the stores")
+                    + " you remove the last old one. If that one never ran, or is gone for"
+                    + " good, run 'lumen traces forget CLUSTER.yaml --group %1$s', copy the keys, and"
+                    + " restart the stores")
                 .formatted(String.join(",", noted.getFirst()), file(cluster)));
   }
 
@@ -71,7 +72,7 @@ public final class NotedTraceGroups {
         .toList();
   }
 
-  private static boolean hasKeys(ClusterFile cluster, String id) {
+  public static boolean hasKeys(ClusterFile cluster, String id) {
     return Files.exists(new Keys(cluster.settings().keys()).identityFile(id));
   }
 

@@ -255,6 +255,10 @@ public final class TraceClient implements StorePages, AutoCloseable {
     byte[] request = Json.write(new ForgetRequest(name));
     List<String> gaps = new ArrayList<>();
     for (List<String> group : groups) {
+      // As when the ids that 'init' wrote are changed: these stores cannot have run yet.
+      if (wasNoted && group.stream().noneMatch(store -> NotedTraceGroups.hasKeys(cluster, store))) {
+        continue;
+      }
       GroupAnswers answers =
           GroupAnswers.ask(
               group,
