@@ -8,4 +8,6 @@
 
 **Fix.** `BodyGate` hangs up when it would add an answer of its own to 64 KiB of unread ones. `ReadGate` makes a pause hold.
 
+**Failed attempt.** Closing alone still let the node grow from 107 to 1,339 MB. TLS waits for its last words to be read, and the node went on reading meanwhile.
+
 **Test.** `UnreadAnswersTest`.

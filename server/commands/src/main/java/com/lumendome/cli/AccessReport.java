@@ -32,7 +32,7 @@ final class AccessReport {
     }
     if (!delivery.inDoubt().isEmpty()) {
       err.println(
-          "lumen: those nodes go on trying; one that did not answer goes on as before, until it hears of this from another");
+          "lumen: those nodes go on trying; one that did not answer may be stopped or cut off, and a site that is cut off goes on serving its viewers until it hears of this from another node");
       return Lumen.FAILED;
     }
     return Lumen.OK;

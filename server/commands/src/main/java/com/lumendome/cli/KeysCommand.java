@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +73,13 @@ final class KeysCommand {
               defaultValue = "300",
               paramLabel = "SECONDS",
               description =
-                  "When origins begin to sign with it, so that it reaches every edge first; default ${DEFAULT-VALUE}.")
+                  "How long origins hold it before they sign with it, so that it reaches every edge first; default ${DEFAULT-VALUE}.")
           int afterS)
       throws IOException {
     String id = ticketKeys(clusterFile.read()).add(seconds("--after-s", afterS));
     spec.commandLine()
         .getOut()
-        .println("Origins sign with ticket key " + id + " in " + afterS + " s.");
+        .println("Origins sign with ticket key " + id + " " + afterS + " s after it reaches them.");
     sayWhatIsLeft(clusterFile.read());
   }
 
@@ -117,6 +118,11 @@ final class KeysCommand {
   private static String whyKept(String key, AccessClient.Survey survey) {
     if (survey.originTime().isEmpty()) {
       return "not every origin has answered how long its tickets last";
+    }
+    Optional<String> signer = survey.signerOf(key);
+    if (signer.isPresent()) {
+      return signer.get()
+          + " does not sign with a newer key yet; see that its machine has the new keys";
     }
     return survey.mayHaveTickets(key)
         ? "its tickets last until "

@@ -1,11 +1,13 @@
 package com.lumendome.cli;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
@@ -52,15 +54,24 @@ final class RevokeCommand implements Callable<Integer> {
       }
       AccessClient.Delivery delivery =
           new AccessClient(cluster, client).send(change, System.currentTimeMillis());
-      return AccessReport.print(
-          delivery,
-          "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
-              .formatted(
-                  viewer,
-                  show == null ? "" : " for " + show,
-                  AccessRules.describe(AccessRules.viewerKey(viewer)),
-                  delivery.connectionsEnded()),
-          spec.commandLine());
+      int status =
+          AccessReport.print(
+              delivery,
+              "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
+                  .formatted(
+                      viewer,
+                      show == null ? "" : " for " + show,
+                      AccessRules.describe(AccessRules.revocationKey(viewer)),
+                      delivery.connectionsEnded()),
+              spec.commandLine());
+      List<String> stoppedSites =
+          delivery.down().stream().filter(id -> cluster.member(id).role() == Role.EDGE).toList();
+      if (status == Lumen.OK && !stoppedSites.isEmpty() && !delivery.lasting()) {
+        throw new IOException(
+            String.join(", ", stoppedSites)
+                + " could start without learning of this; repeat it while an origin and most registrars of the first group run");
+      }
+      return status;
     }
   }
 }

@@ -61,6 +61,7 @@ class UnreadAnswersTest {
       send("GET /health HTTP/1.1\r\n" + header + "\r\n\r\n" + body);
     }
     assertThat(channel.isOpen()).as("still open after 2,000 unread refusals").isFalse();
+    assertThat(channel.config().isAutoRead()).as("reads while TLS closes").isFalse();
   }
 
   @Test

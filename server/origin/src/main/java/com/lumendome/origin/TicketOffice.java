@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.SigningSchedule;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.tickets.AccessRules;
@@ -68,12 +70,18 @@ public final class TicketOffice {
   /** The show's id, and a ticket for each viewer in the order's order. */
   public record Issued(String show, List<String> tickets) {}
 
+  private record Signing(TicketIssuer issuer, SigningSchedule schedule) {
+    String keyId() {
+      return schedule.keyId(MachineLoop.nowUs());
+    }
+  }
+
   private final Node node;
   private final ShowList shows;
   private final SharedAccess access;
   private final Counter issued;
   private final Counter renewed;
-  private volatile TicketIssuer issuer;
+  private volatile Signing signing;
 
   private TicketOffice(Node node, ShowList shows, SharedAccess access) {
     this.node = node;
@@ -81,12 +89,22 @@ public final class TicketOffice {
     this.access = access;
     issued = node.metrics().counter("lumen.tickets.issued");
     renewed = node.metrics().counter("lumen.tickets.renewed");
-    issuer = readKeys(node, access);
+    signing =
+        new Signing(
+            readKeys(node, access),
+            SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
+  }
+
+  private void followKeys() {
+    signing =
+        new Signing(
+            readKeys(node, access), signing.schedule().updated(node.keys(), MachineLoop.nowUs()));
   }
 
   static void install(Node node, ShowList shows, SharedAccess access) {
     TicketOffice office = new TicketOffice(node, shows, access);
-    node.onChange(_ -> office.issuer = readKeys(node, access));
+    node.onChange(_ -> office.followKeys());
+    access.reportSigningKeyWith(() -> office.signing.keyId());
     node.routes()
         .post(ISSUE_PATH, Access.TICKETS, request -> office.issue(request.json(Order.class)))
         .post(RENEW_PATH, Access.NODE, office::renew);
@@ -132,21 +150,39 @@ public final class TicketOffice {
     if (expires.isBefore(now)) {
       throw new BadInputException("those tickets would have expired at " + expires);
     }
-    TicketIssuer signer = issuer;
+    Signing signer = signing;
     String keyId = signer.keyId();
-    AccessRules rules = access.caughtUpRules();
+    long leastSerial = leastSerial();
+    AccessRules rules = access.rules();
     long showSerial = rules.listing(show.toString()).serial();
     List<Ticket> tickets = new ArrayList<>();
     for (String name : viewers) {
       String viewer = Objects.requireNonNullElse(name, "");
-      long serial = rules.viewerSerial(AccessRules.viewerKey(viewer), show.toString());
+      long serial =
+          Math.max(
+              leastSerial, rules.viewerSerial(AccessRules.revocationKey(viewer), show.toString()));
       tickets.add(new Ticket(viewer, show, keyId, node.id(), opens, expires, serial, showSerial));
     }
     recordUse(keyId, expires, Duration.ofSeconds(lifeS / 8));
     recordUse(show.toString(), expires, SHOW_LEAD);
-    List<String> signed = tickets.parallelStream().map(signer::sign).toList();
+    List<String> signed = tickets.parallelStream().map(signer.issuer()::sign).toList();
     issued.increment(signed.size());
     return Response.json(new Issued(show.toString(), signed));
+  }
+
+  /**
+   * A revocation that this origin has missed would end a ticket that is sold after it. Serials are
+   * the operator's clock, so such an origin dates its tickets, and notes that for later revocations
+   * to go above.
+   */
+  private long leastSerial() {
+    access.caughtUpRules();
+    if (!access.mayBeBehind()) {
+      return 0;
+    }
+    Instant now = Instant.now();
+    recordUse(AccessRules.DATED_SALES, now.plusSeconds(1), Duration.ZERO);
+    return now.toEpochMilli();
   }
 
   /**
@@ -164,16 +200,18 @@ public final class TicketOffice {
     int lifeS = node.cluster().settings().ticketLifeS();
     Instant expires = Instant.now().plusSeconds(lifeS);
     String fresh =
-        issuer.sign(
-            new Ticket(
-                old.viewer(),
-                old.show(),
-                old.keyId(),
-                node.id(),
-                Ticket.OPEN,
-                expires,
-                old.viewerSerial(),
-                old.showSerial()));
+        signing
+            .issuer()
+            .sign(
+                new Ticket(
+                    old.viewer(),
+                    old.show(),
+                    old.keyId(),
+                    node.id(),
+                    Ticket.OPEN,
+                    expires,
+                    old.viewerSerial(),
+                    old.showSerial()));
     recordUse(old.keyId(), expires, Duration.ofSeconds(lifeS / 8));
     renewed.increment();
     return Response.bytes("application/jwt", fresh.getBytes(UTF_8));

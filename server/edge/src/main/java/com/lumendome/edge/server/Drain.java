@@ -117,7 +117,7 @@ final class Drain {
             () -> {
               try {
                 if (!drained) {
-                  Files.deleteIfExists(mark);
+                  AtomicFiles.delete(mark);
                 } else if (!Files.exists(mark)) {
                   AtomicFiles.write(mark, new byte[0]);
                 }

@@ -151,13 +151,17 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
     if (channel.isActive()) {
       SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
+      ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher());
       channel
           .pipeline()
           .remove(this)
           .addFirst(new ReadLimit(link::hasEnded, port.meters))
           .addLast(new FrameLimit(link, port.limits.framesPerSecond(), port.meters))
           .addLast(new WebSocketFrameAggregator(ViewerCodec.MAX_MESSAGE_BYTES))
-          .addLast(new ViewerHandler(channel, link, visit, holder.watcher()));
+          .addLast(handler);
+      if (hello.can(Ability.STANDBY)) {
+        holder.toBegin().ifPresent(handler::closeUnlessStartedWithin);
+      }
       channel.config().setAutoRead(true);
     }
   }

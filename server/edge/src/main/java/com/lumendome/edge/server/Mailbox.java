@@ -13,7 +13,10 @@ final class Mailbox {
   /** A bid, and twice the uploads that a player keeps in flight. It sends a lost one again. */
   static final int MAX_MESSAGES = 12;
 
+  static final int MAX_TURNS = 8;
+
   private final Runnable dropped;
+  private int turns;
   private List<ViewerMessage> messages = new ArrayList<>(2);
 
   Mailbox(Runnable dropped) {
@@ -23,8 +26,13 @@ final class Mailbox {
   /** A bid replaces the one before it. Returns whether the mailbox was empty. */
   synchronized boolean add(ViewerMessage message) {
     boolean empty = messages.isEmpty();
+    if (isTurn(message)) {
+      addTurn(message);
+      return empty;
+    }
     if (message instanceof Bid bid) {
-      for (int i = 0; i < messages.size(); i++) {
+      // A bid from before a start or a rest is another session's.
+      for (int i = messages.size() - 1; i >= 0 && !isTurn(messages.get(i)); i--) {
         if (messages.get(i) instanceof Bid earlier && earlier.number() < bid.number()) {
           messages.set(i, earlier.urgent() ? urgent(bid) : bid);
           return false;
@@ -32,7 +40,7 @@ final class Mailbox {
       }
     }
     // The last place is a bid's, so that a viewer with many uploads is still heard.
-    if (messages.size() < (message instanceof Bid ? MAX_MESSAGES : MAX_MESSAGES - 1)) {
+    if (messages.size() - turns < (message instanceof Bid ? MAX_MESSAGES : MAX_MESSAGES - 1)) {
       messages.add(message);
     } else {
       dropped.run();
@@ -40,7 +48,27 @@ final class Mailbox {
     return empty;
   }
 
+  /**
+   * A player sends a start or a rest only once, so they have places of their own. Past those, the
+   * two before the newest cancel out, and go with what was sent for their sessions.
+   */
+  private void addTurn(ViewerMessage turn) {
+    if (turns == MAX_TURNS) {
+      while (turns > MAX_TURNS - 2) {
+        turns -= isTurn(messages.removeLast()) ? 1 : 0;
+        dropped.run();
+      }
+    }
+    turns++;
+    messages.add(turn);
+  }
+
+  private static boolean isTurn(ViewerMessage message) {
+    return message instanceof ViewerMessage.Start || message instanceof ViewerMessage.Rest;
+  }
+
   synchronized List<ViewerMessage> take() {
+    turns = 0;
     List<ViewerMessage> taken = messages;
     messages = new ArrayList<>(2);
     return taken;

@@ -3,6 +3,7 @@ package com.lumendome.edge.server;
 import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.node.tickets.TicketJudge;
@@ -11,6 +12,7 @@ import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -43,23 +45,39 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     access.caughtUpRules();
     // Before the judge takes its copy of the rules, which is then at least as new.
     boolean informed = access.isInformed();
-    Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
-    if (!informed) {
-      throw new Denial(
-          Denial.Kind.SITE,
-          "this site has heard no other node since it started",
-          admitted.ticket());
-    }
+    Admitted admitted = admit(text, informed);
     access.learnFrom(admitted.ticket());
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
+        admitted.passed() ? Optional.empty() : Optional.of(admitted.toExpiry()),
         (renewed, ended) -> {
           TicketWatch watch =
               new TicketWatch(admitted, text, renewals::renew, renewed, ended, nowUs());
           watches.add(watch);
           return () -> watches.remove(watch);
         });
+  }
+
+  /** A site that is not informed can still tell that a ticket is bad. */
+  private Admitted admit(String text, boolean informed) {
+    Optional<Ticket> ticket;
+    try {
+      Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
+      if (informed) {
+        return admitted;
+      }
+      ticket = Optional.of(admitted.ticket());
+    } catch (Denial denial) {
+      if (informed || denial.kind() != Denial.Kind.SITE) {
+        throw denial;
+      }
+      ticket = denial.ticket();
+    }
+    throw new Denial(
+        Denial.Kind.SITE,
+        "this site has heard no other node that is up to date since it started",
+        ticket.orElse(null));
   }
 
   /** Their room is not known on this thread. */

@@ -82,7 +82,7 @@ final class Rehearsal {
     @Override
     public Holder check(String ticket) {
       ticketCheck.run();
-      return new Holder(ticket, show, (_, _) -> () -> {});
+      return new Holder(ticket, show, Optional.empty(), (_, _) -> () -> {});
     }
   }
 

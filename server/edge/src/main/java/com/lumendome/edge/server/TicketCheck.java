@@ -3,13 +3,19 @@ package com.lumendome.edge.server;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Says who may watch, and for how long. Any thread may call it. */
 interface TicketCheck {
-  /** A viewer whose ticket or pass is good. */
-  record Holder(String viewer, Digest show, Watcher watcher) {}
+  /**
+   * A viewer whose ticket or pass is good.
+   *
+   * @param toBegin for how long a ticket may still begin a viewing; empty for a pass
+   */
+  record Holder(String viewer, Digest show, Optional<Duration> toBegin, Watcher watcher) {}
 
   /** Follows one connection's ticket. */
   interface Watcher {

@@ -22,15 +22,21 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one viewer's messages to the site, for as long as its ticket holds. */
 final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final SocketLink link;
   private final Visit visit;
+  private final Channel channel;
   private byte @Nullable [] ping;
+  private @Nullable Future<?> expiry;
 
   ViewerHandler(Channel channel, SocketLink link, Visit visit, Watcher watcher) {
+    this.channel = channel;
     this.link = link;
     this.visit = visit;
     link.tellOfGoodbyes(visit::told);
@@ -42,9 +48,32 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
         .closeFuture()
         .addListener(
             _ -> {
+              cancelExpiry();
               stopWatching.run();
               visit.leave();
             });
+  }
+
+  /**
+   * For a standby that came with a ticket, which must begin no viewing after that has expired. It
+   * hears no goodbye, since a player that is watching elsewhere simply dials again with its pass.
+   */
+  void closeUnlessStartedWithin(Duration life) {
+    expiry =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  channel.close();
+                },
+                life.toMillis(),
+                TimeUnit.MILLISECONDS);
+  }
+
+  private void cancelExpiry() {
+    if (expiry != null) {
+      expiry.cancel(false);
+    }
   }
 
   @Override
@@ -63,6 +92,9 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   private void pass(ViewerMessage message) {
+    if (message instanceof ViewerMessage.Start) {
+      cancelExpiry();
+    }
     visit.receive(message);
     if (message instanceof Bid bid && bid.urgent()) {
       link.answers.urgentBidRead(bid.number());

@@ -10,19 +10,23 @@ import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.node.Node;
+import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessClient.Delivery;
 import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
@@ -39,6 +43,8 @@ import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
@@ -49,6 +55,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -56,6 +63,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Passes, revocations and unpublishing, among whole nodes over TLS on loopback. */
 class AccessTest {
@@ -101,7 +110,7 @@ class AccessTest {
     assertRefused("s2", ticket, Reason.BAD_TICKET, "expired");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
     stop("s1", "s2");
-    start("registrar1", "s2");
+    start("registrar1", "registrar2", "s2");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
   }
 
@@ -152,7 +161,7 @@ class AccessTest {
     next(Welcome.class, watching);
 
     assertThat(revoke("ann", 1_000))
-        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of()));
+        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of(), false));
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
     String between = ticket("ann", 600);
     assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
@@ -169,7 +178,144 @@ class AccessTest {
     Files.writeString(folder.resolve("data/s1/access.json"), "{\"viewers\": {");
     start("s1", "origin1");
     assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
+    String after = ticket("ann", 600);
+    // Until it has heard the origin, whose clock it lacks, the site sends viewers on.
+    await().atMost(WAIT).until(() -> !(answer("s1", after) instanceof Neighbors));
+    assertThat(answer("s1", after)).isInstanceOf(Welcome.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"registrar1, false", "origin2, false", "origin2, true"})
+  void aNodeThatMissedARevocationDoesNotVouchForASiteThatDid(String stale, boolean emptied)
+      throws Exception {
+    start("origin1", stale, "s1");
+    String ticket = ticket("ann", 600);
+    String pass = next(Renewed.class, connect("s1", ticket)).ticket();
+    stop(stale, "s1");
+    start("registrar2", "registrar3");
+    assertThat(revoke("ann", System.currentTimeMillis()).lasting()).isTrue();
+    stop("origin1", "registrar2", "registrar3");
+
+    if (emptied) {
+      Folders.delete(folder.resolve("data/" + stale));
+    }
+    start(stale, "s1");
+    TestViewer early = connect("s1", pass);
+    assertThat(next(SiteMessage.class, early)).isInstanceOf(Neighbors.class);
+    assertThat(next(Goodbye.class, early).cause()).contains("up to date");
+
+    start("registrar2", "registrar3");
+    await()
+        .atMost(WAIT)
+        .untilAsserted(() -> assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked"));
+  }
+
+  @Test
+  void aTicketFromAnOriginThatMissedARevocationWorksUntilTheNextOne() throws Exception {
+    start("origin1", "s1");
+    revoke("ann", System.currentTimeMillis());
+    stop("origin1", "s1");
+    start("origin2");
+    String ticket = ticket("ann", 600);
+
+    start("origin1", "s1");
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+
+    revoke("ann", 5); // from a machine whose clock is behind
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
+  }
+
+  @Test
+  void aSiteWhoseViewerPortIsOpenIsNotTakenForStopped() throws Exception {
+    start("origin1");
+    try (ServerSocket _ =
+        new ServerSocket(
+            cluster.site("s1").viewerAddress().port(), 5, InetAddress.getLoopbackAddress())) {
+      Delivery delivery = revoke("ann", 1_000);
+      assertThat(delivery.inDoubt()).singleElement().asString().startsWith("s1 ");
+      assertThat(delivery.down()).containsExactly("origin2", "s2");
+    }
+  }
+
+  @Test
+  void aSiteThatIsCutOffSaysThatRevocationsDoNotReachIt() throws Exception {
+    start("origin1", "s1");
     assertThat(answer("s1", ticket("ann", 600))).isInstanceOf(Welcome.class);
+    stop("origin1");
+    await()
+        .atMost(WAIT)
+        .until(
+            () ->
+                operator
+                    .get("s1", NodeStatus.PATH, NodeStatus.class)
+                    .warnings()
+                    .toString()
+                    .contains("revoked now play on"));
+  }
+
+  @Test
+  void theLastOf100000RevocationsWorksAndOnlyTheNewsTravels() throws Exception {
+    Map<String, Long> revoked = new HashMap<>();
+    for (int i = 1; i < 100_000; i++) {
+      revoked.put(AccessRules.viewerKey("v" + i), 1L);
+    }
+    AtomicFiles.write(
+        folder.resolve("data/origin1/access.json"),
+        Json.write(new AccessRules(revoked, Map.of(), Map.of())));
+    start("origin1", "origin2", "s1");
+    String ticket = ticket("ann", 600);
+    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Welcome);
+    AccessState before = askOrigin("");
+    assertThat(Objects.requireNonNull(before.rules()).viewers()).hasSize(99_999);
+
+    assertThat(revoke("ann", 1_000).inDoubt()).isEmpty();
+
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
+    assertThat(Objects.requireNonNull(askOrigin(before.tag()).rules()).viewers().size()).isOne();
+    assertThat(revoke("bob", 1_000).inDoubt())
+        .hasSize(3)
+        .allMatch(cause -> cause.contains("at most 100000"));
+  }
+
+  private AccessState askOrigin(String have) {
+    return Json.read(
+        nodes.get("s1").client().get("origin1", "/v1/access/state?have=" + have, 30_000).join(),
+        AccessState.class);
+  }
+
+  @Test
+  void aKeyIsInUseWhileAnOriginThatMissedTheNextOneSignsWithIt(@TempDir Path machine)
+      throws Exception {
+    new KeyMaker(cluster, InstantSource.system())
+        .export(List.of(cluster.member("origin2")), machine.resolve("keys"));
+    Files.copy(folder.resolve("cluster.yaml"), machine.resolve("cluster.yaml"));
+    String old = new TicketIssuer(keys, InstantSource.system()).keyId();
+    new TicketKeys(keys, InstantSource.system()).add(Duration.ZERO);
+    start("origin1");
+    Node behind = new Node(machine.resolve("cluster.yaml"), "origin2", Role.ORIGIN);
+    nodes.put("origin2", behind);
+    OriginServer.install(behind);
+    behind.start();
+    assertThat(new AccessClient(cluster, operator).survey().mayHaveTickets(old)).isTrue();
+
+    stop("origin2");
+    start("origin2");
+    assertThat(new AccessClient(cluster, operator).survey().mayHaveTickets(old)).isFalse();
+  }
+
+  @Test
+  void anOriginWhoseClockIsAheadStillWaitsOutANewKeysDelay() throws Exception {
+    TicketKeys slowOperator =
+        new TicketKeys(keys, InstantSource.offset(InstantSource.system(), Duration.ofMinutes(-10)));
+    String brief = slowOperator.add(Duration.ofSeconds(1));
+    slowOperator.add(Duration.ofMinutes(5));
+    start("origin1");
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () ->
+                assertThat(nodes.get("origin1").tickets().verify(ticket("ann", 600)).keyId())
+                    .isEqualTo(brief));
   }
 
   @Test
@@ -179,7 +325,11 @@ class AccessTest {
     next(Welcome.class, watching);
     stop("origin1");
 
-    operator.post("s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", 1), Object.class);
+    operator.post(
+        "s1",
+        SharedAccess.OPERATOR_PATH,
+        AccessRules.ofViewer("ann", Long.MAX_VALUE),
+        Object.class);
 
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
   }

@@ -12,6 +12,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.node.tickets.Denial;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
@@ -40,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -150,6 +152,21 @@ class ViewerPortTest {
       })
   void aStrangerGetsOneAnswerHoweverManyRequestsItSends(String ending) throws Exception {
     assertThat(answerTo(("GET / HTTP/1.1\r\n" + ending).repeat(3))).containsOnlyOnce("HTTP/1.1");
+  }
+
+  @Test
+  void aStandbyThatHasNotStartedEndsWithItsTicket() throws Exception {
+    String target = ViewerCodec.target("short", HELLO.with(Set.of(Ability.STANDBY)));
+    TestViewer started = dial(target);
+    Guest startedGuest = take(guests);
+    started.socket.sendBinary(
+        ByteBuffer.wrap(ViewerCodec.encode(new ViewerMessage.Start(HELLO))), true);
+    take(startedGuest.received);
+
+    dial(target);
+
+    assertThat(take(guests).left).succeedsWithin(Duration.ofSeconds(20));
+    assertServed(started, startedGuest);
   }
 
   @Test
@@ -451,6 +468,7 @@ class ViewerPortTest {
       return new Holder(
           "v1",
           Digest.ZERO,
+          Optional.of(Duration.ofSeconds(2)).filter(_ -> ticket.equals("short")),
           (_, ended) -> {
             enders.add(ended);
             return () -> enders.remove(ended);

@@ -24,6 +24,25 @@ public final class AtomicFiles {
     replace(file, bytes, "rw-------");
   }
 
+  /** Deletes a file, if it is there, so that no power cut brings it back. */
+  public static void delete(Path file) throws IOException {
+    Files.deleteIfExists(file);
+    if (Files.isDirectory(folderOf(file))) {
+      sync(folderOf(file));
+    }
+  }
+
+  /** Makes a folder and those above it, and waits until their entries are on disk. */
+  public static Path createFolders(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path above = folderOf(folder);
+      createFolders(above);
+      Files.createDirectories(folder);
+      sync(above);
+    }
+    return folder;
+  }
+
   /** Waits until a file's content, or a folder's entries, are on disk. */
   public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
@@ -59,7 +78,7 @@ public final class AtomicFiles {
   }
 
   private static void replaceByDraft(Path file, byte[] bytes, String mode) throws IOException {
-    Path folder = Files.createDirectories(folderOf(file));
+    Path folder = createFolders(folderOf(file));
     Path draft =
         Files.createTempFile(
             folder,

@@ -80,13 +80,16 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private static Path make(Path folder) throws IOException {
-    if (!Files.exists(folder)) {
-      Files.createDirectories(AtomicFiles.folderOf(folder));
+    boolean isNew = !Files.exists(folder);
+    if (isNew) {
+      AtomicFiles.createFolders(AtomicFiles.folderOf(folder));
     }
-    return Files.createDirectories(
-            folder,
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")))
-        .toRealPath();
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (isNew) {
+      AtomicFiles.sync(AtomicFiles.folderOf(folder));
+    }
+    return folder.toRealPath();
   }
 
   private void take(FileChannel file, ClusterFile cluster, String id) throws IOException {

@@ -43,6 +43,8 @@ final class BodyGate extends HttpObjectAggregator {
   /** The aggregator writes its own answers without waiting, so unread ones would pile up. */
   private void hangUpIfNotReading() {
     if (!ctx().channel().isWritable()) {
+      // TLS takes seconds to close while its last words are not read.
+      ctx().channel().config().setAutoRead(false);
       ctx().close();
     }
   }

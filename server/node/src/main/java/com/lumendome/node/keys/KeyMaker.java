@@ -8,7 +8,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
-import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,12 +15,10 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 
@@ -123,76 +120,7 @@ public final class KeyMaker {
    * left there are deleted, and returned. Files that are no keys stay.
    */
   public List<Path> export(List<Member> members, Path target) throws IOException {
-    Set<Path> needed = new TreeSet<>();
-    for (Member member : members) {
-      // Fails, with advice, if the node has no certificate yet.
-      keys.identity(member.id());
-      keys.filesOf(member).forEach(file -> needed.add(keys.folder().relativize(file)));
-    }
-    if (Files.exists(target.resolve("operator"))
-        || (Files.exists(target) && Files.isSameFile(target, keys.folder()))) {
-      throw new BadInputException(target + " holds an operator's keys; export to another folder");
-    }
-    List<Path> deleted = new ArrayList<>();
-    for (String part : List.of("nodes", "viewers", "origin")) {
-      if (Files.isSymbolicLink(target.resolve(part))) {
-        throw new BadInputException(target.resolve(part) + " is a link; export to another folder");
-      }
-      if (Files.isDirectory(target.resolve(part))) {
-        try (Stream<Path> files = Files.list(target.resolve(part))) {
-          files
-              .filter(file -> !needed.contains(target.relativize(file)))
-              .filter(file -> isLeftByExport(file, target.relativize(file)))
-              .forEach(deleted::add);
-        }
-      }
-    }
-    for (Path file : deleted) {
-      Files.delete(file);
-    }
-    for (Path name : needed) {
-      Path file = keys.folder().resolve(name);
-      if (Files.exists(file)) {
-        AtomicFiles.writePrivate(target.resolve(name), Files.readAllBytes(file));
-      }
-    }
-    return deleted;
-  }
-
-  /**
-   * Whether this is a copy of one of the cluster's keys, and so may be deleted. Any other key is
-   * refused: it may be the only copy, and must not travel to these nodes' machine either.
-   */
-  private boolean isLeftByExport(Path file, Path name) {
-    boolean signsTickets = name.toString().equals(Keys.TICKET_SIGNING_KEYS);
-    if (!signsTickets
-        && !name.toString().equals(Keys.STORE_KEY)
-        && !name.toString().matches("(nodes|viewers)/.*\\.pem")) {
-      return false;
-    }
-    try {
-      Path original = keys.folder().resolve(name);
-      if (Files.exists(original) && Files.mismatch(original, file) < 0) {
-        return true;
-      }
-      if (name.startsWith("nodes")) {
-        X509Certificate certificate = Keys.read(file, Identity::parse).certificate();
-        certificate.verify(keys.authorities().getFirst().getPublicKey());
-        return true;
-      }
-      if (signsTickets
-          && Keys.read(file, JWKSet::parse).getKeys().stream()
-              .anyMatch(key -> keys.ticketKeys().getKeyByKeyId(key.getKeyID()) != null)) {
-        return true;
-      }
-    } catch (IOException | GeneralSecurityException | BadInputException notOurs) {
-      // Refused below.
-    }
-    throw new BadInputException(
-        file
-            + " is no copy of a key in "
-            + keys.folder()
-            + ", and these nodes do not need it; move it away, or export to another folder");
+    return new KeyExport(keys, target).write(members);
   }
 
   /** Secrets that are there, from a safe or from a run that was cut short, are kept and used. */

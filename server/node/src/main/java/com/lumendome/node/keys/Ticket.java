@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
 
@@ -14,6 +15,8 @@ import java.time.Instant;
  * @param issuer the origin on whose wall clock these times are; empty if the ticket does not say
  * @param viewerSerial of the viewer's latest revocation that the issuer knew of, or 0
  * @param showSerial of the show's latest return after an unpublishing, or 0
+ * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
+ *     of the normal form ends it too
  */
 public record Ticket(
     String viewer,
@@ -23,7 +26,8 @@ public record Ticket(
     Instant opens,
     Instant expires,
     long viewerSerial,
-    long showSerial) {
+    long showSerial,
+    boolean lookalikesCount) {
   public static final int MAX_VIEWER_BYTES = 128;
 
   /** The longest show, begun at the last moment, and half a day of pauses. */
@@ -34,6 +38,22 @@ public record Ticket(
 
   public Ticket {
     checkViewer(viewer);
+  }
+
+  public Ticket(
+      String viewer,
+      Digest show,
+      String keyId,
+      String issuer,
+      Instant opens,
+      Instant expires,
+      long viewerSerial,
+      long showSerial) {
+    this(viewer, show, keyId, issuer, opens, expires, viewerSerial, showSerial, false);
+  }
+
+  public static boolean isNormalForm(String viewer) {
+    return Normalizer.isNormalized(viewer, Normalizer.Form.NFC);
   }
 
   public Instant ends() {

@@ -76,6 +76,11 @@ public final class TicketIssuer {
                 .expirationTime(Date.from(ticket.expires()))
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
+                .claim(
+                    Tickets.EXACT_NAME_CLAIM,
+                    (ticket.lookalikesCount() || Ticket.isNormalForm(ticket.viewer()))
+                        ? null
+                        : true)
                 .build());
     try {
       jwt.sign(signer);

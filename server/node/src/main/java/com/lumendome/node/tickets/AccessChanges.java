@@ -4,6 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Response;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,9 +45,11 @@ final class AccessChanges {
     if (!change.keys().isEmpty()) {
       throw new BadInputException("only origins record the use of keys");
     }
-    if (access.rules().merge(change).entries()
-        > Math.max(access.rules().entries(), AccessRules.MAX_ENTRIES)) {
-      throw new HttpError(507, "it holds at most " + AccessRules.MAX_ENTRIES + " revocations");
+    Map<String, Long> revoked = access.rules().viewers();
+    long added =
+        change.viewers().keySet().stream().filter(key -> !revoked.containsKey(key)).count();
+    if (added > 0 && revoked.size() + added > AccessRules.MAX_REVOCATIONS) {
+      throw new HttpError(507, "it holds at most " + AccessRules.MAX_REVOCATIONS + " revocations");
     }
     int ended = connections.applyAsInt(change);
     access.adopt(change);

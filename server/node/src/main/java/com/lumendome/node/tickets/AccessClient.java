@@ -7,6 +7,7 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.tickets.AccessChanges.Confirmation;
 import java.io.IOException;
@@ -18,9 +19,12 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,23 +40,39 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    * @param down nodes that are not running. They catch up before they answer anybody
    * @param inDoubt why each of the others did not confirm it
    * @param left what is left to do, by a node or by the operator
+   * @param lasting an origin and most registrars of the first group have it, so whatever nodes a
+   *     starting site catches up from, one of them does
    */
   public record Delivery(
       int saved,
       int connectionsEnded,
       List<String> down,
       List<String> inDoubt,
-      List<String> left) {}
+      List<String> left,
+      boolean lasting) {}
 
   /**
    * What the nodes know between them.
    *
    * @param originTime the earliest of the origins' clocks, if all origins answered
+   * @param signing the id of the ticket key that each origin signs with
    */
-  public record Survey(AccessRules rules, Optional<Instant> originTime) {
+  public record Survey(
+      AccessRules rules, Optional<Instant> originTime, Map<String, String> signing) {
+    /**
+     * An origin that signs with this key, or with an older one, and so has this one yet to come.
+     */
+    public Optional<String> signerOf(String keyId) {
+      return signing.entrySet().stream()
+          .filter(each -> TicketKeys.number(each.getValue()) <= TicketKeys.number(keyId))
+          .map(Map.Entry::getKey)
+          .findFirst();
+    }
+
     public boolean mayHaveTickets(String keyId) {
       long lastExpiryS = rules.keyUse(keyId).lastExpiryS();
-      return originTime.map(now -> now.getEpochSecond() < lastExpiryS).orElse(true);
+      return signerOf(keyId).isPresent()
+          || originTime.map(now -> now.getEpochSecond() < lastExpiryS).orElse(true);
     }
   }
 
@@ -72,8 +92,16 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
           answers.stream()
               .flatMap(answer -> Stream.ofNullable(answer.value()).flatMap(Optional::stream))
               .toList();
-      ended += confirmed.stream().mapToInt(Confirmation::connectionsEnded).sum();
+      // A repeat may count a connection again that is still closing.
+      ended = Math.max(ended, confirmed.stream().mapToInt(Confirmation::connectionsEnded).sum());
       long highest = confirmed.stream().flatMapToLong(each -> serials(each.held())).max().orElse(0);
+      if (serial == firstSerial) {
+        // Only once: later sales raise it again, and need not be revoked.
+        for (Confirmation each : confirmed) {
+          highest =
+              Math.max(highest, 1_000 * each.held().keyUse(AccessRules.DATED_SALES).lastExpiryS());
+        }
+      }
       if (highest <= serial) {
         return delivery(answers, confirmed.size(), ended);
       }
@@ -86,6 +114,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     asked.addAll(AccessPartners.spares(cluster));
     AccessRules rules = AccessRules.NONE;
     List<Instant> times = new ArrayList<>();
+    Map<String, String> signing = new TreeMap<>();
     for (NodePoll.Answer<AccessState> answer :
         NodePoll.ask(
             asked, node -> client.get(node, SharedAccess.OPERATOR_PATH, AccessState.class))) {
@@ -94,11 +123,14 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         rules = rules.merge(Objects.requireNonNullElse(state.rules(), AccessRules.NONE));
         if (answer.node().role() == Role.ORIGIN) {
           state.slowestClock().ifPresent(times::add);
+          Optional.ofNullable(state.signsWith())
+              .ifPresent(key -> signing.put(answer.node().id(), key));
         }
       }
     }
     boolean all = times.size() == cluster.origins().size();
-    return new Survey(rules, all ? times.stream().min(Instant::compareTo) : Optional.empty());
+    return new Survey(
+        rules, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing);
   }
 
   private List<Member> holders() {
@@ -108,14 +140,16 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     return holders;
   }
 
-  /** Empty if nothing listens at the node's address. */
+  /** Empty if the node is known not to run. */
   private Optional<Confirmation> post(String node, AccessRules change) throws IOException {
     boolean byShow = change.viewers().keySet().stream().anyMatch(key -> key.contains("/"));
     try {
       return Optional.of(
           client.post(
               node,
-              byShow ? SharedAccess.BY_SHOW_PATH : SharedAccess.OPERATOR_PATH,
+              change.needsExactNames()
+                  ? SharedAccess.EXACT_PATH
+                  : byShow ? SharedAccess.BY_SHOW_PATH : SharedAccess.OPERATOR_PATH,
               change,
               Confirmation.class));
     } catch (HttpError e) {
@@ -128,12 +162,22 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     }
   }
 
-  /** Whether every address of the node refuses. The HTTP client reports only the last. */
+  /**
+   * A firewall or a stopped tunnel refuses connections as a stopped node does. So a refusal counts
+   * only on this machine, and for a site only if its viewers are refused too.
+   */
   private boolean isDown(String node) {
-    Address address = cluster.member(node).address();
+    Member member = cluster.member(node);
+    return isUnused(member.address())
+        && (member.role() != Role.EDGE || isUnused(cluster.site(node).viewerAddress()));
+  }
+
+  private static boolean isUnused(Address address) {
     try {
       return Stream.of(InetAddress.getAllByName(address.host()))
-          .allMatch(host -> refuses(new InetSocketAddress(host, address.port())));
+          .allMatch(
+              host ->
+                  host.isLoopbackAddress() && refuses(new InetSocketAddress(host, address.port())));
     } catch (UnknownHostException e) {
       return false;
     }
@@ -154,7 +198,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         rules.shows().values().stream().mapToLong(AccessRules.Listing::serial));
   }
 
-  private static Delivery delivery(
+  private Delivery delivery(
       List<NodePoll.Answer<Optional<Confirmation>>> answers, int saved, int ended) {
     List<String> down = new ArrayList<>();
     List<String> inDoubt = new ArrayList<>();
@@ -173,6 +217,15 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         }
       }
     }
-    return new Delivery(saved, ended, down, inDoubt, left);
+    List<Role> savers =
+        answers.stream()
+            .filter(answer -> answer.value() != null && answer.value().isPresent())
+            .map(answer -> answer.node().role())
+            .toList();
+    boolean lasting =
+        savers.contains(Role.ORIGIN)
+            && 2 * Collections.frequency(savers, Role.REGISTRAR)
+                > AccessPartners.spares(cluster).size();
+    return new Delivery(saved, ended, down, inDoubt, left, lasting);
   }
 }

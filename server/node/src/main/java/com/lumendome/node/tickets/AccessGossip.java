@@ -1,5 +1,8 @@
 package com.lumendome.node.tickets;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
@@ -9,14 +12,18 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.OriginClocks.Reading;
 import io.micrometer.core.instrument.Counter;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +41,11 @@ final class AccessGossip {
   /** Long enough for the word to cross a fleet, and to span that site's restart. */
   private static final long OLD_SITE_MEMORY_MS = 300_000;
 
+  /** A revocation may take this long to reach a site. */
+  private static final long CUT_OFF_MS = 10_000;
+
+  private static final String NEWS = "the news of revocations";
+
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Node node;
@@ -44,16 +56,32 @@ final class AccessGossip {
   private final AtomicLong oldSiteAtMs = new AtomicLong(NEVER);
   private final Counter unanswered;
   private final Thread asker = Thread.ofVirtual().name("access").unstarted(this::keepAsking);
-  private volatile boolean heard;
+  private final AccessCatchUp catchUp;
+
+  /** All rules take up to 9 MB, so they are fetched from one partner at a time. */
+  private final Semaphore wholeRules = new Semaphore(1);
+
+  private final long startedMs = nowMs();
+  private volatile long answeredAtMs = startedMs;
+  private volatile boolean closed;
+  private volatile boolean startedEmpty;
+  private volatile Supplier<@Nullable String> signsWith = () -> null;
 
   AccessGossip(Node node, SharedAccess access) {
     this.node = node;
     this.access = access;
+    catchUp = new AccessCatchUp(node.id());
     unanswered = node.metrics().counter("lumen.access.unanswered");
   }
 
   void start() {
+    startedEmpty = access.rules().equals(AccessRules.NONE);
+    catchUp.heard(node.id(), false, node.cluster());
     asker.start();
+  }
+
+  void reportSigningKeyWith(Supplier<@Nullable String> keyId) {
+    signsWith = keyId;
   }
 
   void awaitFirstRound() {
@@ -61,7 +89,19 @@ final class AccessGossip {
   }
 
   boolean isInformed() {
-    return heard || !hasRole(node.id(), Role.EDGE);
+    return catchUp.isDone();
+  }
+
+  boolean isCutOff() {
+    return nowMs() - answeredAtMs > CUT_OFF_MS;
+  }
+
+  /**
+   * Nobody in a new cluster has caught up, so an origin with an empty disk speaks for it. A node
+   * whose own disk shows that the cluster is not new does not listen.
+   */
+  private boolean isFounder() {
+    return startedEmpty && isOrigin();
   }
 
   boolean hasOldSite() {
@@ -78,6 +118,7 @@ final class AccessGossip {
   }
 
   void close() {
+    closed = true;
     asker.interrupt();
     try {
       // The network closes next, and would log a request that is made then.
@@ -89,16 +130,55 @@ final class AccessGossip {
   }
 
   Response tell(Request request) {
+    // Before the rules, which are then at least as new as this says.
+    boolean informed = isInformed();
     SharedAccess.Tagged now = access.tagged();
-    boolean known = request.query().getOrDefault("have", List.of()).contains(now.tag());
-    return state(now.tag(), known ? null : now.rules());
+    List<String> have = request.query().getOrDefault("have", List.of());
+    if (have.contains(now.tag())) {
+      return Response.json(state(now.tag(), null, informed));
+    }
+    Optional<AccessRules> news = access.history().since(have);
+    if (news.isPresent() || now.rules().size() <= AccessHistory.MAX_ENTRIES) {
+      return Response.json(state(now.tag(), news.orElse(now.rules()), informed));
+    }
+    if (request.query().containsKey("brief")) {
+      return Response.json(state(now.tag(), null, informed));
+    }
+    byte[] rules = now.json();
+    return withRules(state(now.tag(), null, informed), rules);
   }
 
-  Response state(String tag, @Nullable AccessRules rules) {
+  /** For the operator. */
+  Response summary() {
+    return Response.json(state("", access.rules().summary(), isInformed()));
+  }
+
+  /** All askers are sent the same bytes, of which no copy is made. */
+  private static Response withRules(AccessState state, byte[] rules) {
+    String others = new String(Json.write(state), UTF_8);
+    byte[] head = (others.substring(0, others.length() - 1) + ",\"rules\":").getBytes(UTF_8);
+    return new Response(
+        200,
+        Map.of("content-type", "application/json"),
+        head.length + rules.length + 1L,
+        out -> {
+          out.write(head);
+          out.send(ByteBuffer.wrap(rules));
+          out.write('}');
+        });
+  }
+
+  private AccessState state(String tag, @Nullable AccessRules rules, boolean informed) {
     hearOwnClock();
     Long oldSiteAgeMs = hasOldSite() ? nowMs() - oldSiteAtMs.get() : null;
-    return Response.json(
-        new AccessState(tag, rules, clocks.readings(nowMs()), oldSiteAgeMs, isInformed()));
+    return new AccessState(
+        tag,
+        rules,
+        clocks.readings(nowMs()),
+        oldSiteAgeMs,
+        informed || isFounder(),
+        !informed && isFounder(),
+        signsWith.get());
   }
 
   private void hearOwnClock() {
@@ -123,7 +203,10 @@ final class AccessGossip {
         caughtUp.complete(null);
         // Puts the file back if its folder has been emptied, or could not be written before.
         access.save();
-        Duration period = isInformed() ? ROUND : ROUND_UNTIL_INFORMED;
+        tellOperator();
+        hearOwnClock();
+        boolean settled = isInformed() && slowestOriginTime().isPresent();
+        Duration period = settled ? ROUND : ROUND_UNTIL_INFORMED;
         Thread.sleep(Math.max(0, period.toMillis() - (nowMs() - startMs)));
       }
     } catch (InterruptedException closed) {
@@ -131,40 +214,73 @@ final class AccessGossip {
     }
   }
 
-  /** Returns the thread that takes the answer. */
-  private Thread ask(String partner) {
-    String have =
-        "?have=" + access.tagged().tag() + "&have=" + mergedTags.getOrDefault(partner, "");
-    long askedMs = nowMs();
-    CompletableFuture<byte[]> answer = node.client().get(partner, PATH + have, STALL_MS);
-    return Thread.startVirtualThread(() -> take(partner, answer, askedMs));
+  private void tellOperator() {
+    if (!hasRole(node.id(), Role.EDGE)) {
+      return;
+    }
+    if (!isInformed() && nowMs() - startedMs > CUT_OFF_MS) {
+      node.parts().fails(NEWS, "it has not caught up since it started, and admits nobody");
+    } else if (isCutOff()) {
+      node.parts()
+          .fails(NEWS, "no other node answers, so viewers who are revoked now play on here");
+    } else {
+      node.parts().works(NEWS);
+    }
   }
 
-  private void take(String partner, CompletableFuture<byte[]> answer, long askedMs) {
+  /** Returns the thread that takes the answer. */
+  private Thread ask(String partner) {
+    return Thread.startVirtualThread(() -> hear(partner));
+  }
+
+  private void hear(String partner) {
     try {
-      AccessState state = Json.read(answer.join(), AccessState.class);
-      state.clocks().forEach((origin, reading) -> clocks.hear(origin, reading, askedMs, nowMs()));
-      clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
-      if (state.oldSiteAgeMs() != null) {
-        oldSiteAtMs.accumulateAndGet(askedMs - state.oldSiteAgeMs(), Math::max);
+      if (!take(partner, "&brief=1")) {
+        wholeRules.acquireUninterruptibly();
+        try {
+          take(partner, "");
+        } finally {
+          wholeRules.release();
+        }
       }
-      if (state.rules() != null) {
-        access.merge(state.rules());
-      }
-      mergedTags.put(partner, state.tag());
-      if (state.informed()) {
-        heard = true;
-      }
-    } catch (RuntimeException e) {
+    } catch (CompletionException | BadInputException e) {
       unanswered.increment();
       if (e.getCause() instanceof HttpError error && error.status() == 404) {
         // A node of version 0.2 has no rules to tell.
-        heard = true;
+        answeredAtMs = nowMs();
+        catchUp.heard(partner, true, node.cluster());
         if (hasRole(partner, Role.EDGE)) {
-          oldSiteAtMs.accumulateAndGet(askedMs, Math::max);
+          oldSiteAtMs.accumulateAndGet(nowMs(), Math::max);
         }
       }
     }
+  }
+
+  /** Returns false if the partner has rules that it did not send. */
+  private boolean take(String partner, String options) {
+    if (closed) {
+      return true;
+    }
+    List<String> have = List.of(access.tagged().tag(), mergedTags.getOrDefault(partner, ""));
+    String query = "?have=" + String.join("&have=", have) + options;
+    long askedMs = nowMs();
+    AccessState state =
+        Json.read(node.client().get(partner, PATH + query, STALL_MS).join(), AccessState.class);
+    state.clocks().forEach((origin, reading) -> clocks.hear(origin, reading, askedMs, nowMs()));
+    clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
+    if (state.oldSiteAgeMs() != null) {
+      oldSiteAtMs.accumulateAndGet(askedMs - state.oldSiteAgeMs(), Math::max);
+    }
+    if (state.rules() != null) {
+      access.merge(state.rules());
+    } else if (!have.contains(state.tag()) && !access.history().had(state.tag())) {
+      return false;
+    }
+    mergedTags.put(partner, state.tag());
+    answeredAtMs = nowMs();
+    boolean guessing = Boolean.TRUE.equals(state.founder());
+    catchUp.heard(partner, state.informed() && (startedEmpty || !guessing), node.cluster());
+    return true;
   }
 
   private boolean hasRole(String id, Role role) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.keys.Ticket;
 import java.text.Normalizer;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,9 +18,9 @@ import java.util.stream.Collectors;
  * What a ticket's signature cannot tell. Merging takes the larger of each entry, so nodes that
  * merge the same changes agree, in any order and however often.
  *
- * @param viewers the serial of each revoked viewer's latest revocation, by {@link #viewerKey}, and
- *     for one show by that key, a slash and the show's id. A ticket that carries a lower one was
- *     issued before it
+ * @param viewers the serial of each revoked viewer's latest revocation, by {@link #revocationKey},
+ *     and for one show by that key, a slash and the show's id. A ticket that carries a lower one
+ *     was issued before it
  * @param shows each show that an origin has listed, or that has been unpublished, by id
  * @param keys by the id of a ticket key; and by a show's id, for when the last of its tickets
  *     expires
@@ -28,8 +29,17 @@ public record AccessRules(
     Map<String, Long> viewers, Map<String, Listing> shows, Map<String, KeyUse> keys) {
   public static final AccessRules NONE = new AccessRules(Map.of(), Map.of(), Map.of());
 
-  /** Each change sends all entries to every node. These would take 9 MB. */
-  static final int MAX_ENTRIES = 100_000;
+  /** Every node holds all revocations, and one with an empty disk fetches them: 9 MB at most. */
+  static final int MAX_REVOCATIONS = 100_000;
+
+  /**
+   * The entry of {@link #keys} that is above the serial of every ticket that an origin dated by its
+   * clock, because it may have missed a revocation. It is in seconds, and serials are in
+   * milliseconds.
+   */
+  public static final String DATED_SALES = "dated-sales";
+
+  private static final String EXACT = "=";
 
   /** A show's title, and its latest unpublishing or return. The serial is 0 before the first. */
   public record Listing(long serial, boolean unpublished, String title) {
@@ -86,13 +96,26 @@ public record AccessRules(
     return Digest.of(Normalizer.normalize(viewer, Normalizer.Form.NFC).getBytes(UTF_8)).toString();
   }
 
+  /**
+   * One name's alone. For a name in normal form, which nearly all are, it is its {@link
+   * #viewerKey}.
+   */
+  public static String revocationKey(String viewer) {
+    return Digest.of(viewer.getBytes(UTF_8)) + (Ticket.isNormalForm(viewer) ? "" : EXACT);
+  }
+
+  boolean needsExactNames() {
+    return viewers.keySet().stream().anyMatch(key -> key.contains(EXACT));
+  }
+
   public static AccessRules ofViewer(String viewer, long serial) {
-    return new AccessRules(Map.of(viewerKey(viewer), serial), Map.of(), Map.of());
+    return new AccessRules(Map.of(revocationKey(viewer), serial), Map.of(), Map.of());
   }
 
   public static AccessRules ofViewerInShows(String viewer, Set<String> showIds, long serial) {
     return new AccessRules(
-        showIds.stream().collect(Collectors.toMap(id -> viewerKey(viewer) + "/" + id, _ -> serial)),
+        showIds.stream()
+            .collect(Collectors.toMap(id -> revocationKey(viewer) + "/" + id, _ -> serial)),
         Map.of(),
         Map.of());
   }
@@ -143,6 +166,18 @@ public record AccessRules(
     return same ? this : new AccessRules(allViewers, allShows, allKeys);
   }
 
+  /** The entries of {@code other} that a merge would change these rules by. */
+  AccessRules newsIn(AccessRules other) {
+    return new AccessRules(
+        news(viewers, other.viewers, Math::max),
+        news(shows, other.shows, Listing::merge),
+        news(keys, other.keys, KeyUse::merge));
+  }
+
+  int size() {
+    return entries() + keys.size();
+  }
+
   int entries() {
     return viewers.size() + shows.size();
   }
@@ -179,7 +214,9 @@ public record AccessRules(
     }
     Map<String, Listing> someShows = new TreeMap<>();
     change.shows.keySet().forEach(id -> someShows.put(id, listing(id)));
-    return new AccessRules(someViewers, someShows, Map.of());
+    boolean dated = !change.viewers.isEmpty() && keys.containsKey(DATED_SALES);
+    return new AccessRules(
+        someViewers, someShows, dated ? Map.of(DATED_SALES, keyUse(DATED_SALES)) : Map.of());
   }
 
   /** For the operator, who has no use for the viewers' digests or the secrets. */
@@ -197,6 +234,19 @@ public record AccessRules(
     Map<String, T> all = new TreeMap<>(ours);
     theirs.forEach((key, value) -> all.merge(key, value, larger));
     return all;
+  }
+
+  private static <T> Map<String, T> news(
+      Map<String, T> ours, Map<String, T> theirs, BinaryOperator<T> larger) {
+    Map<String, T> news = new TreeMap<>();
+    theirs.forEach(
+        (key, value) -> {
+          T held = ours.get(key);
+          if (held == null || !held.equals(larger.apply(held, value))) {
+            news.put(key, value);
+          }
+        });
+    return news;
   }
 
   private static <T> Map<String, T> sorted(Map<String, T> map) {

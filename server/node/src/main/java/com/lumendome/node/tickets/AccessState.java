@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.node.tickets.OriginClocks.Reading;
 import java.time.Instant;
 import java.util.Comparator;
@@ -10,16 +11,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node answers when another asks what it knows.
  *
- * @param rules absent if the asker has those of this tag
+ * @param rules what the asker lacks of those of this tag. Absent if that is nothing, or if it is
+ *     much and the asker wanted a brief answer
  * @param oldSiteAgeMs how long ago anybody met a site that takes no passes, if anybody has
- * @param informed false for a site that has only its own disk to go by
+ * @param informed false for a node that may have missed changes while it was down
+ * @param founder true if it is informed only on the guess that the cluster is new
+ * @param signsWith the id of the ticket key that an origin signs with
  */
 public record AccessState(
     String tag,
-    @Nullable AccessRules rules,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessRules rules,
     Map<String, Reading> clocks,
     @Nullable Long oldSiteAgeMs,
-    boolean informed) {
+    boolean informed,
+    @Nullable Boolean founder,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signsWith) {
   /** The earliest of the origins' times. */
   public Optional<Instant> slowestClock() {
     return clocks.values().stream()

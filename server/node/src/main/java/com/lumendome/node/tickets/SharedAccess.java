@@ -4,6 +4,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.Ticket;
@@ -16,8 +17,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,9 @@ public final class SharedAccess implements AutoCloseable {
    */
   static final String BY_SHOW_PATH = "/v1/access/by-show";
 
+  /** Likewise, for a name that is not in Unicode's normal form. */
+  static final String EXACT_PATH = "/v1/access/exact";
+
   /** Acts on the rules. */
   public interface Listener {
     /**
@@ -44,8 +50,32 @@ public final class SharedAccess implements AutoCloseable {
     CompletableFuture<?> carryOut();
   }
 
-  /** The rules, with a digest that is worked out once. */
-  record Tagged(AccessRules rules, String tag) {}
+  /** The rules, with a digest and a text that are each worked out once. */
+  static final class Tagged {
+    private final AccessRules rules;
+    private final String tag;
+    private byte @Nullable [] json;
+
+    Tagged(AccessRules rules) {
+      this.rules = rules;
+      tag = rules.tag();
+    }
+
+    AccessRules rules() {
+      return rules;
+    }
+
+    String tag() {
+      return tag;
+    }
+
+    synchronized byte[] json() {
+      if (json == null) {
+        json = Json.write(rules);
+      }
+      return json;
+    }
+  }
 
   /** A node with an empty disk hears of every change at once. */
   private static final int MOST_LOGGED = 20;
@@ -54,9 +84,10 @@ public final class SharedAccess implements AutoCloseable {
 
   private final AccessRulesFile file;
   private final AccessGossip gossip;
+  private final AccessHistory history = new AccessHistory();
   private final AccessChanges changes = new AccessChanges(this);
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
-  private volatile Tagged current = new Tagged(AccessRules.NONE, AccessRules.NONE.tag());
+  private volatile Tagged current = new Tagged(AccessRules.NONE);
 
   private SharedAccess(Node node) {
     // An origin's own folder holds its shows, and may be shared, read-only or served to others.
@@ -66,8 +97,7 @@ public final class SharedAccess implements AutoCloseable {
             : node.cluster().settings().data().resolve(node.id());
     file = new AccessRulesFile(folder.resolve("access.json"), this::rules, node.parts());
     gossip = new AccessGossip(node, this);
-    AccessRules saved = file.read();
-    current = new Tagged(saved, saved.tag());
+    current = new Tagged(file.read());
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
     node.metrics()
         .gauge(
@@ -88,9 +118,10 @@ public final class SharedAccess implements AutoCloseable {
     SharedAccess access = node.own(new SharedAccess(node));
     node.routes()
         .get(AccessGossip.PATH, Access.NODE, access.gossip::tell)
-        .get(OPERATOR_PATH, Access.OPERATOR, _ -> access.gossip.state("", access.rules().summary()))
+        .get(OPERATOR_PATH, Access.OPERATOR, _ -> access.gossip.summary())
         .post(OPERATOR_PATH, Access.OPERATOR, access::take)
-        .post(BY_SHOW_PATH, Access.OPERATOR, access::take);
+        .post(BY_SHOW_PATH, Access.OPERATOR, access::take)
+        .post(EXACT_PATH, Access.OPERATOR, access::take);
     access.gossip.start();
     return access;
   }
@@ -112,12 +143,19 @@ public final class SharedAccess implements AutoCloseable {
     return rules();
   }
 
-  /**
-   * False for a site that, since it started, has heard no origin, no registrar, and no site that
-   * has. Its disk may be old.
-   */
+  /** False while this node may lack changes that were made before it started. */
   public boolean isInformed() {
     return gossip.isInformed();
+  }
+
+  /** Whether it is not informed, or has heard no other node for a while. */
+  public boolean mayBeBehind() {
+    return !gossip.isInformed() || gossip.isCutOff();
+  }
+
+  /** Tells the operator which ticket key an origin signs with, so that it is not retired. */
+  public void reportSigningKeyWith(Supplier<@Nullable String> keyId) {
+    gossip.reportSigningKeyWith(keyId);
   }
 
   /** Takes effect at once. The future tells whether it is on this node's disk. */
@@ -184,6 +222,10 @@ public final class SharedAccess implements AutoCloseable {
     return current;
   }
 
+  AccessHistory history() {
+    return history;
+  }
+
   CompletableFuture<Void> save() {
     return file.save();
   }
@@ -194,13 +236,16 @@ public final class SharedAccess implements AutoCloseable {
 
   /** Says whether the change was news. */
   synchronized boolean adopt(AccessRules change) {
-    AccessRules merged = rules().merge(change);
-    boolean news = !merged.equals(rules());
-    if (news) {
-      log(rules(), merged);
-      current = new Tagged(merged, merged.tag());
+    AccessRules news = rules().newsIn(change);
+    if (news.size() == 0) {
+      return false;
     }
-    return news;
+    log(rules(), news);
+    Tagged next = new Tagged(rules().merge(news));
+    // The history first: whoever is told the new tag must be sent this step too.
+    history.add(current.tag, news);
+    current = next;
+    return true;
   }
 
   private static void log(AccessRules before, AccessRules now) {

@@ -42,13 +42,16 @@ public record TicketJudge(
           signed,
           passed,
           toExpiry,
-          AccessRules.viewerKey(ticket.viewer()),
+          AccessRules.revocationKey(ticket.viewer()),
           ticket.show().toString());
     }
 
     /** Whether the viewer is revoked, or the show unpublished, by these rules. */
     public Optional<Denial> deniedBy(AccessRules rules) {
-      if (ticket.viewerSerial() < rules.viewerSerial(viewerKey, showId)) {
+      if (ticket.viewerSerial() < rules.viewerSerial(viewerKey, showId)
+          || (ticket.lookalikesCount()
+              && ticket.viewerSerial()
+                  < rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId))) {
         return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
       }
       // A ticket that was sold after the show's return may come before the word of it.
@@ -124,17 +127,34 @@ public record TicketJudge(
     try {
       if (pass.isEmpty()) {
         tickets.checkBeginning(ticket, now);
+        if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
+          checkWithoutIssuersClock(ticket);
+        }
       } else if (!now.isBefore(ticket.ends())) {
         throw new BadInputException("the ticket's viewing ended at " + ticket.ends());
       }
     } catch (BadInputException e) {
       if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
-        throw new Denial(
-            Kind.SITE, e.getMessage() + ", but this site has not heard its origin's clock", ticket);
+        // A revocation holds on any clock.
+        throw new Admitted(ticket, signed, pass.isPresent(), Duration.ZERO)
+            .deniedBy(rules)
+            .orElse(
+                new Denial(
+                    Kind.SITE,
+                    e.getMessage() + ", but this site has not heard its origin's clock",
+                    ticket));
       }
       throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()), ticket);
     }
     return new Admitted(ticket, signed, pass.isPresent(), Duration.between(now, ticket.expires()));
+  }
+
+  /** Any one clock may be wrong, so another origin's and this site's must both allow it. */
+  private void checkWithoutIssuersClock(Ticket ticket) {
+    if (slowestTime.isEmpty()) {
+      throw new BadInputException("the ticket may be good");
+    }
+    ticket.checkWindow(tickets.now());
   }
 
   private Optional<String> secret(Ticket ticket) {

@@ -189,6 +189,18 @@ class KeysTest {
   }
 
   @Test
+  void anExportTakesBackAKeyThatWasWithdrawn(@TempDir Path machine) throws IOException {
+    List<Member> origin = List.of(cluster.member("origin1"));
+    Path bucketKey = Files.writeString(keys.folder().resolve(Keys.STORE_KEY), "a secret");
+    maker.export(origin, machine);
+    Files.delete(bucketKey);
+    Files.delete(keys.digestsFile(Privilege.METRICS));
+    assertThat(maker.export(origin, machine))
+        .containsExactlyInAnyOrder(
+            machine.resolve(Keys.STORE_KEY), machine.resolve(Privilege.METRICS.digestsFile()));
+  }
+
+  @Test
   void issuingBuildsOnSecretsThatWerePutBack() throws IOException {
     String ticket = issue("ann");
     Folders.delete(keys.folder().resolve("public"));

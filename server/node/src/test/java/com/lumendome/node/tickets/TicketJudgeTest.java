@@ -71,6 +71,8 @@ class TicketJudgeTest {
   void aSiteThatHasOnlyItsOwnClockSendsTheViewerOn() {
     String ticket = issue("ann", Ticket.OPEN);
     originHeard = false;
+    assertDenied(ticket, Kind.SITE, "has not heard its origin's clock");
+    otherOrigins.put("origin2", atOrigin);
     assertThat(judge().admit(ticket).passed()).isFalse();
     siteAhead = HOUR;
     assertDenied(ticket, Kind.SITE, "has not heard its origin's clock");
@@ -116,9 +118,38 @@ class TicketJudgeTest {
   }
 
   @Test
-  void aRevocationCoversANameHoweverItsAccentsAreComposed() {
-    String ticket = issue("Zoe\u0308", Ticket.OPEN);
-    rules = rules.merge(AccessRules.ofViewer("Zo\u00eb", 1));
+  void aRevocationTellsNamesOfOneNormalFormApart() {
+    String composed = issue("Zo\u00eb", Ticket.OPEN);
+    String decomposed = issue("Zoe\u0308", Ticket.OPEN);
+    AccessRules before = rules;
+
+    rules = before.merge(AccessRules.ofViewer("Zo\u00eb", 1));
+    assertDenied(composed, Kind.TICKET, "revoked");
+    assertThat(judge().admit(decomposed).passed()).isFalse();
+
+    rules = before.merge(AccessRules.ofViewer("Zoe\u0308", 1));
+    assertDenied(decomposed, Kind.TICKET, "revoked");
+    assertThat(judge().admit(composed).passed()).isFalse();
+  }
+
+  @Test
+  void anEarlierVersionsRevocationStillEndsThatVersionsTicket() {
+    String name = "Zoe\u0308";
+    String ticket =
+        issuer()
+            .sign(
+                new Ticket(
+                    name,
+                    SHOW,
+                    issuer().keyId(),
+                    "origin1",
+                    Ticket.OPEN,
+                    atOrigin.plus(HOUR),
+                    0,
+                    0,
+                    true));
+    rules =
+        rules.merge(new AccessRules(Map.of(AccessRules.viewerKey(name), 1L), Map.of(), Map.of()));
     assertDenied(ticket, Kind.TICKET, "revoked");
   }
 
