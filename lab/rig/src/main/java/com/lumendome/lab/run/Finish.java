@@ -85,6 +85,9 @@ final class Finish {
       FoundViewings found =
           FoundViewings.ask(client, sites, new ViewingQuery("", "", 0, Long.MAX_VALUE));
       Files.write(folder.root().resolve("viewings.jsonl"), found.jsonLines().toList());
+      for (String why : found.failures()) {
+        note("Viewing records are missing: " + why + "\n");
+      }
     }
   }
 
