@@ -10,6 +10,6 @@
 
 **Cost.** After a stop of the whole cluster, sites answer full until two registrars or all origins are back.
 
-**What is left.** An origin and a site that have both lost their disks, and start while every other node is away, cannot be told from a new cluster. They go by no revocations until they hear another node.
+**What is left.** An origin and a site that have both lost their disks, and start while every other node is away, cannot be told from a new cluster. They go by no revocations until they hear another node. `AccessTest.anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket` shows it. Closing it takes a quorum at every first start, so that an origin and a site could no longer run without registrars.
 
 **Test.** `AccessTest.aNodeThatMissedARevocationDoesNotVouchForASiteThatDid`. An older test expected one registrar with an empty disk to be enough, and now starts two.

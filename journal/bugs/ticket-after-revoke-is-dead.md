@@ -10,6 +10,6 @@
 
 **Not chosen.** Refusing the sale: the origin cannot tell this from being the first node of a new cluster.
 
-**What is left.** The ticket is still dead if that origin's clock is behind the operator's by more than the time since the revocation.
+**What is left.** The ticket is still dead if that origin's clock is behind the operator's by more than the time since the revocation. `AccessTest.aTicketFromAnOriginThatMissedARevocationWorksThoughItsClockIsBehind` shows it.
 
 **Test.** `AccessTest.aTicketFromAnOriginThatMissedARevocationWorksUntilTheNextOne`.

@@ -42,6 +42,7 @@ import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -223,6 +224,33 @@ class AccessTest {
 
     revoke("ann", 5); // from a machine whose clock is behind
     assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
+  }
+
+  @Test
+  @KnownBug(journal = "ticket-after-revoke-is-dead", failsWith = "the ticket has been revoked")
+  void aTicketFromAnOriginThatMissedARevocationWorksThoughItsClockIsBehind() throws Exception {
+    start("origin1", "s1");
+    revoke("ann", System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+    stop("origin1", "s1");
+    start("origin2");
+    String ticket = ticket("ann", 600);
+
+    start("origin1", "s1");
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  @KnownBug(journal = "stale-registrar-vouches-for-site", failsWith = "Welcome")
+  void anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket() throws Exception {
+    start("origin1", "registrar1", "registrar2", "s1");
+    String ticket = ticket("ann", 600);
+    revoke("ann", System.currentTimeMillis());
+    stop("origin1", "registrar1", "registrar2", "s1");
+    Folders.delete(folder.resolve("data/origin1"));
+    Folders.delete(folder.resolve("data/s1"));
+
+    start("origin1", "s1");
+    assertThat(answer("s1", ticket)).isNotInstanceOf(Welcome.class);
   }
 
   @Test
