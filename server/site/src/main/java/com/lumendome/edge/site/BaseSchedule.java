@@ -10,6 +10,14 @@ final class BaseSchedule {
   /** A viewer always holds at least this much, which rides out the slowest failover. */
   static final long DUE_US = 3_500_000;
 
+  /**
+   * A viewer that had a lost site as its second source must be served again within 3 s. So for that
+   * long after a loss, every viewer with room gets a segment this often, however much it holds.
+   */
+  private static final long MAX_UNFED_US = 2_000_000;
+
+  private static final long RESUME_US = 3_000_000;
+
   /** What is due may queue this long on a viewer's link, which keeps the slowest link busy. */
   private static final long DUE_QUEUE_US = 100_000;
 
@@ -36,9 +44,15 @@ final class BaseSchedule {
   /** This tick's viewers that are owed a sign of life and have room, the emptiest first. */
   private List<MediaSession> idle = List.of();
 
+  private long feedsAllUntilUs = Long.MIN_VALUE;
+
   BaseSchedule(LinkBudget budget, BaseDemand demand) {
     this.budget = budget;
     this.demand = demand;
+  }
+
+  void failoverUnderWay(long nowUs) {
+    feedsAllUntilUs = nowUs + RESUME_US;
   }
 
   /**
@@ -51,7 +65,8 @@ final class BaseSchedule {
     List<MediaSession> owed = new ArrayList<>();
     for (MediaSession stream : visited) {
       if (stream.baseWanted() > 0) {
-        if (dueInUs(stream) <= 0 && stream.mayDrawDueBase()) {
+        boolean unfed = nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
+        if ((dueInUs(stream) <= 0 || unfed) && stream.mayDrawDueBase()) {
           due.add(stream);
         } else if (stream.session.outbox.idle(nowUs)) {
           owed.add(stream);

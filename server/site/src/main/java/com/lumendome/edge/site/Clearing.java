@@ -36,7 +36,10 @@ final class Clearing implements Market {
    *
    * @param streams those that the tick has visited for their news or their deadlines
    */
-  void run(List<MediaSession> streams, long tickNowUs) {
+  void run(List<MediaSession> streams, boolean failoverUnderWay, long tickNowUs) {
+    if (failoverUnderWay) {
+      base.failoverUnderWay(tickNowUs);
+    }
     // Ticks that were skipped have sent no base layer.
     long sinceUs = Math.clamp(tickNowUs - nowUs, tickUs(), Grid.SEGMENT_US);
     nowUs = tickNowUs;

@@ -35,6 +35,8 @@ final class MediaSession implements Bidder {
   private int announced = -1;
   private long announceAtUs = Long.MIN_VALUE;
   private long nowUs;
+  private int fedTo = -1;
+  private long fedAtUs;
   private boolean dueBaseOnly;
   private @Nullable Bid liveBid;
   private @Nullable Bid reviewedBid;
@@ -88,6 +90,10 @@ final class MediaSession implements Bidder {
    * tick next. It must not be called from within the allocator.
    */
   long review() {
+    if (base.next() != fedTo) {
+      fedTo = base.next();
+      fedAtUs = nowUs;
+    }
     demand.update();
     reviewedBid = liveBid;
     long atUs = listener.review(nowUs);
@@ -134,6 +140,11 @@ final class MediaSession implements Bidder {
 
   long baseSlackUs() {
     return session.clock.slackUs(base.next(), Math.max(nowUs, budget.nowUs()));
+  }
+
+  /** How long ago the viewer last gained a segment of base layer. */
+  long unfedUs() {
+    return base.next() == fedTo ? nowUs - fedAtUs : 0;
   }
 
   boolean needsBase() {

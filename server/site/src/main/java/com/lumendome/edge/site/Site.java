@@ -269,7 +269,8 @@ public final class Site implements PeerMachine {
       return;
     }
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
-    workload.tick(behindUs, nowUs - clearedAtUs, watch.failoverUnderWay());
+    boolean failover = watch.failoverUnderWay();
+    workload.tick(behindUs, nowUs - clearedAtUs, failover);
     clearedAtUs = nowUs;
     capacity.tick(
         behindUs, bookedUs, network.bytesPerSecond(), clearing.baseBytesPerSecond() + supplied);
@@ -287,7 +288,7 @@ public final class Site implements PeerMachine {
         streams.add(session.stream());
       }
     }
-    clearing.run(streams, nowUs);
+    clearing.run(streams, failover, nowUs);
     agenda.close();
     meter.record(budget);
     dispatch.run(agenda.visited(), !shortOfCpu(), nowUs);
