@@ -9,4 +9,4 @@ When they start, the show is on sale. `unpublish` warns of this. In the other or
 
 **What would fix it.** A copy could record the serial that its publisher saw, and an unpublishing the stamps that it saw. An origin would then hold back a copy that neither names. That changes both formats, and was not built.
 
-**Test.** `RepublishIT.aCopyThatWasNeverOnSaleGoesThoughItsClockWasAheadAndNothingCanReadIt`, which is marked as a known bug.
+**Test.** `UnseenCopyTest` shows the second order, and is marked as a known bug.
