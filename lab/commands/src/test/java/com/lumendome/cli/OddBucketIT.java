@@ -263,9 +263,10 @@ class OddBucketIT {
 
   @Test
   void aVersionThatCannotBeReadIsNeitherPassedOverNorCalledUnknown() throws IOException {
-    publish("unread");
+    String first = publish("unread");
+    gateway.manner =
+        request -> request.contains("/manifest") && !request.contains(first) ? BUSY : null;
     String second = publishUnseen("unread");
-    gateway.manner = request -> request.contains(second + "/manifest") ? BUSY : null;
 
     assertThatThrownBy(() -> sold("unread")).hasMessageContaining(second + " cannot be read");
     assertThatThrownBy(() -> sold(second)).hasMessageContaining("cannot be read");

@@ -128,13 +128,17 @@ class RepublishIT {
     startOrigins();
     lumen(0, "shows");
     try (OperatorClient client = new OperatorClient(cluster, WAIT)) {
-      AccessRules all = new AccessClient(cluster, client).survey().rules();
+      AccessClient all = new AccessClient(cluster, client);
       await()
           .atMost(WAIT)
           .until(
               () ->
-                  all.equals(
-                      client.get("registrar1", SharedAccess.OPERATOR_PATH, Held.class).rules()));
+                  all.survey()
+                      .rules()
+                      .equals(
+                          client
+                              .get("registrar1", SharedAccess.OPERATOR_PATH, Held.class)
+                              .rules()));
     }
     while (nodes.size() > 1) {
       nodes.removeLast().close();
