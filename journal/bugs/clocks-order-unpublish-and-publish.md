@@ -8,6 +8,8 @@
 
 **Fix.** Origins put the stamps of the shows on sale in the access rules, and `unpublish` passes those. An origin that hears of an unpublishing only later, and finds a copy newer than the one that it last read, neither deletes nor sells it. `shows` names it, and either command settles it. [One case is open](clocks-order-unseen-copy.md).
 
+**Other ways.** At first the origin also kept a copy whose stamp `unpublish` had read and passed, which a test in `OddBucketIT` caught. A serial just above the stamp now counts as such a reading.
+
 **Cost.** A show that is published again and then unpublished, all while an origin is down, stays on that origin's disk until `unpublish` is repeated.
 
 **Test.** `RepublishIT.aCopyThatWasOnSaleGoesThoughItsClockWasAheadAndNothingCanReadIt` and `aCopyThatOnlyClocksCallOlderThanItsUnpublishingIsKeptAndNamed`.

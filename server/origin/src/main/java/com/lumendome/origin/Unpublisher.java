@@ -226,7 +226,8 @@ final class Unpublisher implements AutoCloseable {
       return false;
     }
     long stamp = marks.stampOf(id);
-    return seen < stamp && stamp < serial;
+    // A serial just above the stamp was picked by a command that had read it.
+    return seen < stamp && stamp + 1 < serial;
   }
 
   /** Tries until the files are gone, or the rules have moved on. */
