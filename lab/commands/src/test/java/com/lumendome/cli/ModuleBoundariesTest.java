@@ -137,7 +137,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(NodeTickets|ViewingDesk|DeletesFeed|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|TraceServer|Warmer)")
+              ".*\\.(NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|TraceServer|Warmer)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()

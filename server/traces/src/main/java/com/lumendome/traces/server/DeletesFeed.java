@@ -10,6 +10,7 @@ import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -66,17 +67,19 @@ public final class DeletesFeed {
 
   private final Node node;
   private final TraceStore store;
+  private final InstantSource clock;
 
   /** Kept, so that the names are not hashed again for each page and each site. */
   private volatile Listing latest = new Listing("", new TreeSet<>());
 
-  private DeletesFeed(Node node, TraceStore store) {
+  private DeletesFeed(Node node, TraceStore store, InstantSource clock) {
+    this.clock = clock;
     this.node = node;
     this.store = store;
   }
 
-  static void install(Node node, TraceStore store) {
-    node.routes().get(PATH, Access.NODE, new DeletesFeed(node, store)::answer);
+  static void install(Node node, TraceStore store, InstantSource clock) {
+    node.routes().get(PATH, Access.NODE, new DeletesFeed(node, store, clock)::answer);
   }
 
   private Response answer(Request request) throws ExecutionException, InterruptedException {
@@ -88,8 +91,7 @@ public final class DeletesFeed {
     Copy copy = held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
     NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
     return Response.json(
-        News.page(
-            copy.tag(), keys, request.query("after").orElse(null), System.currentTimeMillis()));
+        News.page(copy.tag(), keys, request.query("after").orElse(null), clock.millis()));
   }
 
   private NavigableSet<String> keysOf(Copy copy, Listing kept) {

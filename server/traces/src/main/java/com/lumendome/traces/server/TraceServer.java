@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -128,7 +129,7 @@ public final class TraceServer implements PeerMachine {
         .delete(SHOWS_PATH + "{show}/before/{generation}", Access.OPERATOR, server::deleteShow)
         .post(RESTORE_PATH, Access.OPERATOR, server::restore)
         .post(FORGET_PATH, Access.OPERATOR, server::forget);
-    DeletesFeed.install(node, server.store);
+    DeletesFeed.install(node, server.store, InstantSource.system());
     node.readyUnless(server::problem);
     node.describeWith(() -> server.health);
     server.publishMetrics();
