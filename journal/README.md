@@ -1,7 +1,8 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Figures
-here are of their day; the [manual](../README.md#manual) has the current ones.
+here are of their day; the [manual](../README.md#manual) has the current ones. [bugs/](bugs) has one file for each bug: who found it, its cause,
+the fix, what was tried in vain, and its test.
 
 | Entry | Decision |
 |---|---|

@@ -122,21 +122,19 @@ final class Browser implements AutoCloseable {
 
   /**
    * Opens a link that is good for only some seconds, and waits until the expression is true. A busy
-   * machine may take those seconds to load the page, which then gets a link with twice as many.
+   * machine may take much of that time to load the page, which then gets a link with twice as many
+   * before anything is asserted.
    */
   URI openInTime(TimedLink links, String expression) throws Exception {
     for (int seconds = 5; ; seconds *= 2) {
       open(URI.create("about:blank"));
+      long beganNs = System.nanoTime();
       URI link = links.lasting(seconds);
       open(link);
-      try {
-        await(Duration.ofSeconds(seconds), () -> assertTrue(expression));
+      if (seconds > 10
+          || Duration.ofNanos(System.nanoTime() - beganNs).toMillis() < 400L * seconds) {
+        awaitTrue(expression);
         return link;
-      } catch (AssertionError late) {
-        if (seconds > 10) {
-          throw late;
-        }
-        System.err.println("Trying a link that lasts longer. " + late.getMessage());
       }
     }
   }

@@ -19,6 +19,8 @@ class ManualTest {
   private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^```.*?^```");
   private static final Pattern LINK = Pattern.compile("]\\(([^)\\s]+)\\)");
+  private static final Pattern KNOWN_BUG =
+      Pattern.compile("@KnownBug\\(\\s*journal = \"([^\"]+)\"");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
   @Test
@@ -46,6 +48,22 @@ class ManualTest {
             """);
 
     assertThat(brokenLinks(page)).containsExactly("b.md", "#comment");
+  }
+
+  @Test
+  void everyBugThatATestShowsIsAKnownIssue() throws IOException {
+    List<String> shown = new ArrayList<>();
+    for (String folder : List.of("client", "server", "lab")) {
+      try (Stream<Path> files = Files.walk(ROOT.resolve(folder))) {
+        for (Path test :
+            files.filter(file -> file.toString().matches(".*/src/test/.*[.]java")).toList()) {
+          find(KNOWN_BUG, test).forEach(bug -> shown.add("journal/bugs/" + bug + ".md"));
+        }
+      }
+    }
+    assertThat(find(LINK, ROOT.resolve("README.md")))
+        .filteredOn(link -> link.matches("journal/bugs/.+"))
+        .hasSameElementsAs(shown);
   }
 
   private static List<Path> pages(String folder) throws IOException {

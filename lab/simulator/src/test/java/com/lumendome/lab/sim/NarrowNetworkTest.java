@@ -7,6 +7,7 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +67,23 @@ class NarrowNetworkTest {
         assertThat(startsS[startsS.length - 1] - startsS[0]).isLessThan(0.001);
       }
     }
+  }
+
+  @Test
+  @KnownBug(journal = "narrow-network-misses", failsWith = "broken: ")
+  void aRushWhoseBaseLayersJustFitIsOnTime() throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("rush.yaml"),
+            """
+            name: t
+            seed: 3
+            duration_s: 10
+            generate: {viewers: 40, history: 0, rtt_ms: [20, 80], network_share: 0.30, queue_ms: 1000, join_over_s: 1}
+            """);
+    Simulation.Checked result = play(ScenarioReader.read(file));
+
+    assertThat(result.verdict().held()).as(result.verdict().summary()).isTrue();
   }
 
   /** On a clean link. */

@@ -3,8 +3,10 @@ package com.lumendome.lab.sim;
 import static com.lumendome.lab.sim.Story.lines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +49,17 @@ class SlowStartTest {
     Simulation.Checked result = joining(mbps, rttS, intoSegmentS).simulation().check(folder);
 
     assertThat(result.verdict().promises().get("base_deadline").violations()).isEqualTo(late);
+  }
+
+  /** The bytes can arrive 11 ms before they are due. */
+  @Test
+  @KnownBug(journal = "slow-link-starts-late", failsWith = "late base layers")
+  void aStartThatTheLinkJustAllowsIsInTime() throws IOException {
+    Simulation.Checked result = joining(1.6, 0.2, 0.81).simulation().check(folder);
+
+    assertThat(result.verdict().promises().get("base_deadline").violations())
+        .as("late base layers")
+        .isZero();
   }
 
   /** Viewers that join at every phase of the site's tick, once its cache has the show. */

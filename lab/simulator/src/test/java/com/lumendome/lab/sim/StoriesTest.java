@@ -143,9 +143,11 @@ class StoriesTest {
             .then(new Wipe(us(12), "registrar2")));
 
     double majorityBackS = 12 + Host.BOOT_US / 1e6;
-    assertThat(lines(folder, "a0", "grant"))
-        .noneMatch(grant -> grant.atS() > 6.3 && grant.atS() < majorityBackS)
-        .anyMatch(grant -> grant.atS() > majorityBackS && grant.atS() < majorityBackS + 2);
+    for (int i = 0; i < 4; i++) {
+      assertThat(lines(folder, "a" + i, "grant"))
+          .noneMatch(grant -> grant.atS() > 6.3 && grant.atS() < majorityBackS)
+          .anyMatch(grant -> grant.atS() > majorityBackS && grant.atS() < majorityBackS + 2);
+    }
   }
 
   @Test

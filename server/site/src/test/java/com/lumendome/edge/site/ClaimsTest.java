@@ -87,6 +87,17 @@ class ClaimsTest {
     assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(10);
   }
 
+  @Test
+  @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "share of sharp bytes kept")
+  void falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles() {
+    report("s3", Condition.WELL, Room.NEWCOMERS, List.of());
+    List<Viewer> residents = admitted("v", 20, NEWCOMER);
+    double before = granted(residents);
+    admitted("liar", 50, LAST_RESORT);
+
+    assertThat(granted(residents) / before).as("share of sharp bytes kept").isGreaterThan(0.7);
+  }
+
   /** Nothing tells these viewers from those above, whose claims are false. */
   @Test
   @KnownBug(journal = "cut-before-anybody-came", failsWith = "Expected size: 19 but was: 10")
