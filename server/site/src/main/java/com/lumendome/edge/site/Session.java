@@ -96,6 +96,11 @@ public final class Session {
 
   private long watchedUntilUs;
 
+  /**
+   * A start may have waited for seconds on its way, or be a hedge of a player that bids elsewhere.
+   */
+  private boolean followsStandby;
+
   Session(
       String viewer,
       Digest show,
@@ -141,6 +146,7 @@ public final class Session {
   Session followedBy(Hello latest, long nowUs) {
     Session following = new Session(viewer, show, latest, link, site, path, nowUs);
     following.pace = pace;
+    following.followsStandby = true;
     following.starts = starts;
     following.owedPass = owedPass;
     following.rested = rested || stream != null;
@@ -375,7 +381,7 @@ public final class Session {
 
   /** Whether its player has shown that it is alive and playing now. */
   boolean isWatched(long nowUs) {
-    return nowUs < watchedUntilUs;
+    return nowUs < watchedUntilUs && (bid != null || !followsStandby);
   }
 
   /** One that plays beats one that is paused or silent. Counters decide only between equals. */

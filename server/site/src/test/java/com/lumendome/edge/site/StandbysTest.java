@@ -138,6 +138,21 @@ class StandbysTest {
   }
 
   @Test
+  void aStartSupersedesNobodyUntilItHasBid() {
+    SiteRig.Viewer playing = rig.join("ann", Need.NEWCOMER);
+    Client standby = new Client("ann", STAND_BY);
+    rig.run(3_000);
+    standby.say(new Start(PLAY));
+    Hello lower = new Hello(2, 1, Need.DISPLACED, 10, PLAYING, LINK);
+
+    assertThat(playing.got(Goodbye.class)).extracting(Goodbye::reason).containsExactly(Reason.IDLE);
+    assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.IDLE);
+    rig.run(100);
+    standby.say(new Bid(1, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
+    assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.SUPERSEDED);
+  }
+
+  @Test
   void aPausedPlayerClaimsTheSeatOnlyWhenItPlays() {
     Client client = new Client("ann", new Hello(9, 1, Need.DISPLACED, 10, PAUSED, LINK));
     client.say(new Bid(1, false, PAUSED, LINK, 5, Pose.FRONT, List.of()));
