@@ -10,4 +10,6 @@
 
 **Limit.** A transport stream states no length, and a loss of under 1.5 s looks like a held last frame.
 
+**The first fix refused a whole AVI** that had been written to a pipe, whose count of frames is a placeholder. An independent model tester of it found that; the test is the film `not-seekable.avi`.
+
 **Test.** `WrongFilmsTest.aFileThatIsCutShortIsRefused`.

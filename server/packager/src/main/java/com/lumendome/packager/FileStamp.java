@@ -8,7 +8,7 @@ import java.util.Map;
 /** Shows whether a path still leads to the same bytes, since each run of ffmpeg opens it anew. */
 record FileStamp(Path file, Map<String, Object> attributes) {
   static FileStamp of(Path file) throws IOException {
-    return new FileStamp(file, Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime"));
+    return new FileStamp(file, Files.readAttributes(file, "unix:ino,size,lastModifiedTime"));
   }
 
   void requireUnchanged() throws IOException {

@@ -1,7 +1,6 @@
 package com.lumendome.packager;
 
 import static com.lumendome.media.VideoFormat.SOUND_PACKETS_A_SEGMENT;
-import static java.util.stream.Collectors.joining;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
@@ -64,11 +63,10 @@ record SoundTrack(Path file, String errors) {
   }
 
   private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {
-    String inputs = sound.streams().stream().map("[0:%s]"::formatted).collect(joining());
     return Ffmpeg.ffmpeg()
         .options("-t %d", maxSeconds + 1)
         .input(video.file())
-        .options("-filter_complex %s%s[sound] -map [sound]", inputs, sound.downmix())
+        .options("-filter_complex %s[sound] -map [sound]", sound.graph(video.times()))
         .options("-c:a pcm_f32le -f nut pipe:1")
         .options(SourceDecoder.KEEP_IN_STEP, video.picture().stream());
   }

@@ -43,6 +43,21 @@ record SourceSound(List<Integer> streams, String downmix) {
             : "aresample=ochl=stereo:rematrix_maxval=1");
   }
 
+  /** The filters from the file's streams to stereo. */
+  String graph(PacketTimes times) {
+    if (streams.size() == 1) {
+      return "[0:" + streams.getFirst() + "]" + downmix;
+    }
+    // Joining ignores timestamps and stops with the shorter track, so both are filled out first.
+    double endSeconds =
+        streams.stream().mapToDouble(it -> times.extent(it).endSeconds()).max().orElseThrow();
+    String filled =
+        "aresample=async=1:min_hard_comp=0.02:first_pts=0,apad=whole_dur="
+            + (long) Math.ceil(endSeconds);
+    return "[0:%1$s]%3$s[left];[0:%2$s]%3$s[right];[left][right]%4$s"
+        .formatted(streams.getFirst(), streams.getLast(), filled, downmix);
+  }
+
   /** One that faces left or right, from AmbiX's W, Y, Z and X, with any head-locked channel. */
   private static String cardioid(int ear, int channels, SphereTurn turn) {
     boolean pair = Math.sqrt(channels - 2) % 1 == 0;

@@ -125,7 +125,9 @@ record SourceVideo(
       // ffprobe scales an AVI's length to the bytes that are left, but not its count of frames.
       String[] tick = tracks.picture().path("time_base").asString("0/1").split("/", -1);
       double frameSeconds = Double.parseDouble(tick[0]) / Double.parseDouble(tick[1]);
-      requireLength(tracks.picture().path("nb_frames").asDouble(0) * frameSeconds, lastEnd);
+      double counted = tracks.picture().path("nb_frames").asDouble(0) * frameSeconds;
+      // A writer that cannot go back to the header leaves a huge count in it.
+      requireLength(counted > Manifest.MAX_SEGMENTS ? 0 : counted, lastEnd);
     } else if (endsBadly || tracks.container().equals("mxf")) {
       requireLength(statedSeconds, lastEnd);
       if (tracks.container().equals("mov")) {

@@ -15,6 +15,10 @@ import tools.jackson.databind.JsonNode;
  * @param sound none, one, or the left and the right channel
  */
 record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
+  /** Being disabled is no such mark, since ffmpeg enables only the first track of a pair. */
+  private static final Set<String> SIDE_TRACKS =
+      Set.of("comment", "descriptions", "dub", "hearing_impaired", "visual_impaired");
+
   static Tracks choose(JsonNode facts) {
     String container = facts.path("format").path("format_name").asString("").replaceAll(",.*", "");
     JsonNode picture = picture(facts);
@@ -40,7 +44,7 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
   private static JsonNode picture(JsonNode facts) {
     List<JsonNode> pictures =
         streams(facts, "video")
-            .filter(stream -> stream.path("disposition").path("attached_pic").asInt(0) == 0)
+            .filter(stream -> !isMarked(stream, "attached_pic"))
             .sorted(Comparator.comparingLong(stream -> -width(stream) * height(stream)))
             .toList();
     if (pictures.isEmpty()) {
@@ -58,6 +62,7 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
     List<JsonNode> parts =
         sounds.stream()
             .filter(it -> it.path("channels").asInt(0) == 1 && language(it).equals(language(first)))
+            .filter(it -> SIDE_TRACKS.stream().noneMatch(mark -> isMarked(it, mark)))
             .toList();
     if (!parts.contains(first)) {
       return List.of(first);
@@ -89,7 +94,11 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
   }
 
   private static boolean isDefault(JsonNode stream) {
-    return stream.path("disposition").path("default").asInt(0) != 0;
+    return isMarked(stream, "default");
+  }
+
+  private static boolean isMarked(JsonNode stream, String disposition) {
+    return stream.path("disposition").path(disposition).asInt(0) != 0;
   }
 
   private static String language(JsonNode stream) {

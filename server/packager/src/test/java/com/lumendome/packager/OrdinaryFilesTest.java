@@ -159,6 +159,15 @@ class OrdinaryFilesTest {
             "-map 0 -map 1 -map 2 -c:a pcm_s16le",
             PLAIN),
         film(
+            "short-right-track.mov",
+            30,
+            PICTURE,
+            TestFilms.sound("TONE", "mono"),
+            "-t 0.5 " + TestFilms.sound("0", "mono"),
+            "-map 0 -map 1 -map 2 -c:a pcm_s16le",
+            PLAIN),
+        film("not-seekable.avi", 30, PICTURE, SOUND, "-seekable 0 -c:a pcm_s16le", PLAIN),
+        film(
             "display-p3.mp4",
             30,
             PICTURE.replace("0xC08040", "0xB78350"),

@@ -132,18 +132,51 @@ class WrongFilmsTest {
   }
 
   @Test
+  void aCommentaryIsNoChannelOfTheConcert() throws IOException {
+    String tracks = "-t 1 -map 0 -map 1 -map 1 -disposition:a:0 default -disposition:a:1 comment";
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, SOUND, tracks, H264);
+
+    assertThat(SourceVideo.probe(film).sound().orElseThrow().streams()).containsExactly(1);
+  }
+
+  @Test
+  void aNewLinkToTheFilmIsNoChange() throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, "-t 1", H264);
+    VideoShow show = new VideoShow("encore", film, _ -> {});
+    var recipe = show.recipe();
+    Files.createLink(folder.resolve("backup.mp4"), film);
+
+    assertThat(show.recipe()).isEqualTo(recipe);
+  }
+
+  @Test
   void loudSurroundStaysWithinFullScale() throws IOException {
     String sound = TestFilms.sound("TONE|TONE|TONE|0|TONE|TONE", "5.1");
-    SourceVideo video =
-        SourceVideo.probe(
-            TestFilms.make(folder.resolve("film.mov"), PICTURE, sound, "-t 1.5", H264));
-    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 2, folder);
-    List<ByteBuffer> packets =
-        Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
-    FloatBuffer samples = TestFilms.samples(folder, packets);
+    FloatBuffer samples = soundOf(sound, "-t 1.5", H264);
 
     assertThat(IntStream.range(0, samples.limit()).mapToDouble(samples::get).max().orElseThrow())
         .isBetween(0.4, 0.7);
+  }
+
+  @Test
+  void aRightTrackThatStartsLateStaysInStep() throws IOException {
+    String tone = TestFilms.sound("TONE", "mono");
+    FloatBuffer samples =
+        soundOf(tone, "-itsoffset 0.25", tone, "-t 2 -map 0 -map 1 -map 2", STREAMED);
+
+    assertThat(TestFilms.onset(samples, 0)).isBetween(0.97, 1.03);
+    assertThat(TestFilms.onset(samples, 1)).isBetween(1.22, 1.28);
+  }
+
+  /** The first two seconds. */
+  private FloatBuffer soundOf(String... options) throws IOException {
+    SourceVideo video =
+        SourceVideo.probe(
+            TestFilms.make(folder.resolve("film.mov"), PICTURE, String.join(" ", options)));
+    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 2, folder);
+    List<ByteBuffer> packets =
+        Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
+    return TestFilms.samples(folder, packets);
   }
 
   private SourceVideo halvedAfterItsProbe() throws IOException {
