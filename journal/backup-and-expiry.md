@@ -44,7 +44,7 @@ Chunks carry no date, and their format is released.
 | Each store cuts the streams by its own clock | Not built. A clock that leaps a year ahead would pass its erasures on to its peers |
 | **Each store votes by its own clock, and the second highest vote counts** | One wrong clock or cluster file deletes nothing (`ExpiryTest`) |
 
-Cutting streams was [rejected for a show's delete](show-delete.md#a-delete-that-bans-nobody), since a chunk can lie in two. Here that is harmless: it goes with the older.
+Cutting streams was [rejected for a show's delete](show-delete.md#a-delete-that-bans-nobody), since a chunk can lie in two. Here that seemed harmless: it went with the older. That [erased restored chunks](bugs/restored-chunks-on-one-store.md), so it now goes with the newer.
 Stores leave their daily marks even with no setting, so turning it on later goes by true ages. The price is a purge a day, and about nine small tombstones a day for each group.
 
 ### Disks that are replaced
