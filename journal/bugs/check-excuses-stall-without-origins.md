@@ -8,6 +8,8 @@
 
 **Wrong guess.** The first version counted the moment after an origin's return as time to copy, which turned the 3 s of recovery into a violation for a short show. An existing test caught it.
 
-**Limit.** A site that had copied only a part of a long show, with the stalled segment in it, is still excused.
+**A false alarm.** An independent model tester of the fix showed that a site copies only ahead of its playheads, and shares the rate among its shows. So the time now counts from the stalled viewer's own start or seek at that site, and for all shows there.
+
+**Limit.** The checker does not know the size of a site's disk, so a site with too small a one gets no excuse either. A site that had copied only a part of a long show, with the stalled segment in it, is still excused.
 
 **Test.** `OriginOutageTest`.

@@ -2,8 +2,6 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Spans.FOREVER;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,14 +24,18 @@ final class OriginOutages {
 
   private final Queue<Stall> stalls = new ConcurrentLinkedQueue<>();
 
-  /** A stall on the run clock, with the sites that could have ended it. */
+  /**
+   * A stall on the run clock.
+   *
+   * @param sites those that could have ended it, and since when each had followed this playhead
+   */
   record Stall(
       String words,
       OriginShow show,
       int segment,
       long fromUs,
       long untilUs,
-      List<Incarnation> sites) {}
+      Map<Incarnation, Long> sites) {}
 
   private record Copy(Incarnation site, OriginShow show) {}
 
@@ -64,7 +66,8 @@ final class OriginOutages {
 
   void judgeStalls(Findings findings) {
     for (Stall stall : stalls) {
-      if (stall.sites.stream().anyMatch(site -> hadSegment(site, stall))) {
+      if (stall.sites.entrySet().stream()
+          .anyMatch(it -> hadSegment(it.getKey(), it.getValue(), stall))) {
         findings.broken(Promise.BASE_DEADLINE, stall.words + ", though its site needed no origin");
       } else {
         findings.excusedStall(Excuse.NO_ORIGIN, stall.untilUs - stall.fromUs);
@@ -72,17 +75,18 @@ final class OriginOutages {
     }
   }
 
-  /** Whether the site had sent the segment before, or had had the time to copy the whole show. */
-  private boolean hadSegment(Incarnation site, Stall stall) {
+  /** Whether the site had sent the segment before, or had had the time to copy all its shows. */
+  private boolean hadSegment(Incarnation site, long watchedSinceUs, Stall stall) {
     Map<Integer, Long> first = deliveredUs.getOrDefault(new Copy(site, stall.show), Map.of());
-    if (first.isEmpty()) {
-      return false;
-    }
-    long watchedSinceUs = Collections.min(first.values());
+    long segments =
+        deliveredUs.keySet().stream()
+            .filter(copy -> copy.site.equals(site))
+            .mapToLong(copy -> copy.show.segments())
+            .sum();
     Spans idle = noOrigin.or(faults.impaired(site.site().name())).prolonged(Whereabouts.RESUME_US);
     long copyingUs =
         stall.fromUs - watchedSinceUs - idle.lengthWithinUs(watchedSinceUs, stall.fromUs);
     return first.getOrDefault(stall.segment, FOREVER) < stall.fromUs
-        || copyingUs * COPIED_SEGMENTS_A_SECOND >= stall.show.segments() * 1_000_000L;
+        || copyingUs * COPIED_SEGMENTS_A_SECOND >= segments * 1_000_000;
   }
 }

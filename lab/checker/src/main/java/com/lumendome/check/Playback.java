@@ -195,7 +195,7 @@ final class Playback {
                 deadline.segment,
                 fromUs,
                 untilUs,
-                whereabouts.servedThroughout(fromUs, untilUs)));
+                whereabouts.servedThroughout(deadline.entry.atUs, fromUs, untilUs)));
       } else {
         findings.broken(BASE_DEADLINE, stall);
       }

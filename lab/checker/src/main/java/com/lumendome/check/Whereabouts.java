@@ -2,8 +2,8 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Spans.FOREVER;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -84,17 +84,23 @@ final class Whereabouts {
         : Excuse.SLOW_LINK;
   }
 
-  /** The sites that had admitted the player by then, and could reach it for all of that time. */
-  List<Incarnation> servedThroughout(long fromUs, long untilUs) {
-    if (unreachable().touches(fromUs, untilUs)) {
-      return List.of();
+  /**
+   * The sites that had admitted the player by then, and could reach it for all of that time. Each
+   * has the run time of its first base layer after {@code enteredUs} on the player's clock, or else
+   * {@code fromUs}.
+   */
+  Map<Incarnation, Long> servedThroughout(long enteredUs, long fromUs, long untilUs) {
+    Map<Incarnation, Long> sites = new HashMap<>();
+    for (Connection it : connections.values()) {
+      if (runUs(it.welcomedUs) <= fromUs
+          && runUs(it.closedUs) >= fromUs
+          && !unreachable().or(run.faults().impaired(it.site.name())).touches(fromUs, untilUs)) {
+        long firstUs = Objects.requireNonNullElse(it.flowsUs.ceiling(enteredUs), FOREVER);
+        long sinceUs = Math.min(runUs(firstUs), fromUs);
+        it.log().ifPresent(log -> sites.merge(log.incarnation(), sinceUs, Math::min));
+      }
     }
-    return connections.values().stream()
-        .filter(it -> runUs(it.welcomedUs) <= fromUs && runUs(it.closedUs) >= fromUs)
-        .filter(it -> !run.faults().impaired(it.site.name()).touches(fromUs, untilUs))
-        .flatMap(it -> it.log().stream())
-        .map(RecordedGrants::incarnation)
-        .toList();
+    return sites;
   }
 
   /**
