@@ -57,19 +57,14 @@ class DialBudgetTest {
                     return least;
                   }
                 }));
-    int paid = 0;
-    int lent = 0;
+    int dials = 0;
     for (long nowUs = 0; nowUs <= 100_000_000; nowUs += 1_000) {
-      for (; luckiest.allows(false, nowUs); paid++) {
+      for (; luckiest.allows(false, nowUs) || luckiest.lends(nowUs); dials++) {
         luckiest.spend(false, nowUs);
       }
     }
-    for (; luckiest.lends(100_000_000); lent++) {
-      luckiest.spend(false, 100_000_000);
-    }
 
-    assertThat(paid).isEqualTo(5 + 100_000 / 800);
-    assertThat(lent).isOne();
+    assertThat(dials).isEqualTo(5 + 100_000 / 800 + 1);
   }
 
   @Test

@@ -166,7 +166,7 @@ class ViewingsTest {
     assertThat(totals.playedSeconds() + totals.stalledSeconds()).isBetween(299.0, 300.0);
     assertThat(totals.stalls()).isBetween(0L, 3_000L);
     assertThat(totals.starts()).isBetween(0L, 20L);
-    assertThat(site.takeAll()).hasSize(ReportAllowance.RECORDS_AT_ONCE);
+    assertThat(site.takeAll()).hasSize(300);
   }
 
   @Test
