@@ -8,6 +8,6 @@
 
 **Fix.** The date is now a serial: a publisher picks one after every version of the title in its storage or known to the nodes. The file's format is the same, so earlier origins agree.
 
-**Cost.** A publish reads two small files of every stored show, and fails if one cannot be read.
+**Cost.** A publish reads two small files of each stored show that may have its title. At first it failed if any show could not be read, which was [a regression](unreadable-show-blocks-publish.md).
 
 **Test.** `RepairTest.aNewVersionIsDatedAfterOneFromAClockThatWasAhead` and `OwnFoldersIT.aVersionComesAfterOneThatOnlyAnotherOriginHasFromAFastClock`.

@@ -8,6 +8,6 @@
 
 **Fix.** A sale by title is status 503 while a show that has this title, or whose title nobody knows, cannot be read. A title's only version is still sold.
 
-**Cost.** An unreadable show that no origin has ever read stops all sales by title, until it is mended or unpublished. The error names it.
+**Cost.** An unreadable show that no origin has ever read stops sales by title, until it is mended or unpublished. The error names it. [A later fix](unreadable-show-blocks-publish.md) narrowed that to the titles that it may have replaced.
 
 **Test.** `OddBucketIT.aVersionThatCannotBeReadIsNeitherPassedOverNorCalledUnknown`.

@@ -18,14 +18,12 @@ import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.SyntheticShow;
-import com.lumendome.origin.VersionOrder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.store.S3Storage;
 import com.lumendome.store.ShowUpload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
@@ -102,12 +100,11 @@ final class PublishCommand implements Callable<Integer> {
                     .map(c -> new AccessClient(cluster, c).survey().rules())
                     .orElse(AccessRules.NONE));
     LongSupplier stamp = () -> Math.max(startMs, rules.join().highestShowSerial());
-    Supplier<Instant> newest = () -> VersionOrder.newestDate(rules.join(), title);
     try {
       Digest id =
           bucket.isPresent()
-              ? upload(cluster, bucket.get(), maker, stamp, newest)
-              : write(maker, new Publisher(shows, stamp, newest, this::note));
+              ? upload(cluster, bucket.get(), maker, stamp, rules::join)
+              : write(maker, new Publisher(shows, stamp, rules::join, this::note));
       nodes.join().ifPresent(client -> announce(new OriginClient(cluster, client), id));
       spec.commandLine().getOut().println(id);
     } finally {
@@ -184,7 +181,7 @@ final class PublishCommand implements Callable<Integer> {
       Bucket bucket,
       ShowMaker maker,
       LongSupplier stamp,
-      Supplier<Instant> newest)
+      Supplier<AccessRules> rules)
       throws IOException {
     FolderStorage waiting = new FolderStorage(LocalLeftovers.uploadFolder(cluster));
     try (S3Storage store = S3Storage.patient(bucket, new Keys(cluster.settings().keys()))) {
@@ -196,7 +193,7 @@ final class PublishCommand implements Callable<Integer> {
       try (Progress progress = new Progress("Uploading")) {
         result =
             new ShowUpload(waiting.folder(id), store)
-                .run(stamp.getAsLong(), newest.get(), done -> progress.show(done, segments));
+                .run(stamp.getAsLong(), rules.get(), done -> progress.show(done, segments));
       } catch (IOException e) {
         throw new IOException(
             e.getMessage() + "; run the command again to resume, or unpublish " + id, e);

@@ -83,24 +83,33 @@ public record FolderStorage(Path path) implements ShowStorage {
         .toList();
   }
 
-  /** Without its stamp. Throws {@link BadInputException} if the show is damaged. */
-  static Show describe(ShowStorage storage, Digest id) throws IOException {
+  /** Throws {@link BadInputException} if it is damaged. */
+  static Manifest manifest(ShowStorage storage, Digest id) throws IOException {
     Manifest manifest = Manifest.decode(ByteBuffer.wrap(storage.read(id + "/manifest")));
     if (!manifest.id().equals(id)) {
       throw new BadInputException("its manifest does not match its name");
     }
+    return manifest;
+  }
+
+  /** Throws {@link BadInputException} if the date is damaged or missing. */
+  static Instant published(ShowStorage storage, Digest id) throws IOException {
     try {
-      Instant published = Instant.parse(new String(storage.read(id + "/published"), UTF_8).strip());
-      return new Show(
-          id.toString(),
-          manifest.title(),
-          manifest.segments(),
-          manifest.byteScale(),
-          published,
-          null);
+      return Instant.parse(new String(storage.read(id + "/published"), UTF_8).strip());
     } catch (DateTimeParseException | NoSuchFileException e) {
       throw new BadInputException("its time of publishing cannot be read", e);
     }
+  }
+
+  /** Without its stamp. Throws {@link BadInputException} if the show is damaged. */
+  static Show describe(ShowStorage storage, Manifest manifest) throws IOException {
+    return new Show(
+        manifest.id().toString(),
+        manifest.title(),
+        manifest.segments(),
+        manifest.byteScale(),
+        published(storage, manifest.id()),
+        null);
   }
 
   List<ShowFolder> folders() throws IOException {

@@ -12,6 +12,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.tickets.AccessRules;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -19,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +29,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +47,7 @@ public final class Publisher {
 
   private final FolderStorage shows;
   private final LongSupplier lowestStamp;
-  private final Supplier<Instant> newestElsewhere;
+  private final Supplier<AccessRules> rules;
   private final Consumer<String> notes;
 
   public Publisher(Path shows) {
@@ -54,19 +55,16 @@ public final class Publisher {
   }
 
   public Publisher(Path shows, LongSupplier lowestStamp, Consumer<String> notes) {
-    this(shows, lowestStamp, () -> Instant.EPOCH, notes);
+    this(shows, lowestStamp, () -> AccessRules.NONE, notes);
   }
 
   /**
    * {@code lowestStamp} covers the unpublishings that have left no {@link UnpublishMarks mark}, and
-   * {@code newestElsewhere} the {@link VersionOrder versions} that are not in this folder.
+   * {@code rules} the {@link VersionOrder versions} that are not in this folder.
    */
   public Publisher(
-      Path shows,
-      LongSupplier lowestStamp,
-      Supplier<Instant> newestElsewhere,
-      Consumer<String> notes) {
-    this.newestElsewhere = newestElsewhere;
+      Path shows, LongSupplier lowestStamp, Supplier<AccessRules> rules, Consumer<String> notes) {
+    this.rules = rules;
     this.notes = notes;
     this.shows = new FolderStorage(shows);
     this.lowestStamp = lowestStamp;
@@ -211,19 +209,21 @@ public final class Publisher {
     }
 
     private Optional<Catalog> findEarlier() throws IOException {
-      for (ShowFolder folder : shows.folders()) {
-        try {
-          if (hasRecipe(folder)) {
-            Catalog catalog = folder.readCatalog();
-            if (folder.equals(shows.folder(catalog.manifest().id()))) {
-              return Optional.of(catalog);
-            }
-          }
-        } catch (IOException | BadInputException unreadable) {
-          // It is about to be written anew.
-        }
+      return shows.folders().stream()
+          .gather(Gatherers.mapConcurrent(TimedRead.AT_ONCE, this::asEarlier))
+          .flatMap(Optional::stream)
+          .findFirst();
+    }
+
+    private Optional<Catalog> asEarlier(ShowFolder folder) {
+      try {
+        return TimedRead.within(TimedRead.BRIEF, () -> hasRecipe(folder))
+            ? Optional.of(folder.readCatalog())
+                .filter(catalog -> folder.equals(shows.folder(catalog.manifest().id())))
+            : Optional.empty();
+      } catch (IOException | BadInputException unreadable) {
+        return Optional.empty(); // If it is this show, it is about to be written anew.
       }
-      return Optional.empty();
     }
 
     private Manifest create() throws IOException {
@@ -236,7 +236,7 @@ public final class Publisher {
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
       stamp(DRAFT, catalog.manifest().id());
-      date(DRAFT);
+      date(DRAFT, catalog.manifest());
       putInPlace(catalog);
       return catalog.manifest();
     }
@@ -264,9 +264,8 @@ public final class Publisher {
       return new UnpublishMarks(shows).findStamp(id.toString()).isPresent();
     }
 
-    private void date(String copy) throws IOException {
-      VersionOrder.date(
-          shows, copy, VersionOrder.nextDate(shows, maker.title(), newestElsewhere.get()));
+    private void date(String copy, Manifest show) throws IOException {
+      VersionOrder.date(shows, copy, VersionOrder.nextDate(shows, show, rules.get()));
     }
 
     /** The whole segments that an interrupted publish of this show left. */
@@ -301,7 +300,7 @@ public final class Publisher {
       } finally {
         Folders.delete(mended.path());
       }
-      date(catalog.manifest().id().toString());
+      date(catalog.manifest().id().toString(), catalog.manifest());
       return Files.exists(show.manifest());
     }
   }

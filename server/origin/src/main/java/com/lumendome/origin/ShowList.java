@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.MachineLoop;
@@ -41,6 +42,9 @@ final class ShowList {
   private final Unpublisher unpublisher;
   private final FailingParts parts;
   private final Map<Digest, Show> known = new ConcurrentHashMap<>();
+
+  /** Also of the shows of which only the manifest could be read. */
+  private final Map<Digest, String> titles = new ConcurrentHashMap<>();
 
   /** What is wrong with each of these, whose publish did finish. */
   private final Map<Digest, String> damaged = new ConcurrentHashMap<>();
@@ -104,18 +108,20 @@ final class ShowList {
     AccessRules rules = access.rules();
     List<Show> versions =
         newestFirst(ids).stream().filter(show -> show.title().equals(title)).toList();
+    Optional<Show> newest = versions.stream().findFirst();
     unread.forEach(
         (id, why) -> {
-          String its = rules.listing(id.toString()).title();
+          String its = titles.getOrDefault(id, rules.listing(id.toString()).title());
           boolean isTheOnlyOne = versions.size() == 1 && known.containsKey(id);
-          if ((its.equals(title) || its.isEmpty()) && !isTheOnlyOne) {
+          if (VersionOrder.mayBeTitled(its, title)
+              && !isTheOnlyOne
+              && newest.filter(show -> isOlder(id, show)).isEmpty()) {
             throw new HttpError(
                 503,
                 "show %s cannot be read, and may be the title's newest version: %s"
                     .formatted(id, why));
           }
         });
-    Optional<Show> newest = versions.stream().findFirst();
     Optional<String> newer = newest.flatMap(show -> VersionOrder.successor(rules, show));
     if (newer.isPresent()) {
       throw new HttpError(
@@ -124,6 +130,17 @@ final class ShowList {
               .formatted(newer.get()));
     }
     return newest;
+  }
+
+  /** False if its date cannot be read either. */
+  private boolean isOlder(Digest unread, Show than) {
+    try {
+      return threads
+          .call(unread.toString(), () -> FolderStorage.published(storage, unread))
+          .isBefore(than.published());
+    } catch (IOException | BadInputException | HttpError e) {
+      return false;
+    }
   }
 
   /** Those that are stored and not listed. */
@@ -171,6 +188,7 @@ final class ShowList {
         .forEach(parts::works);
     stored = ids;
     known.keySet().retainAll(Set.copyOf(ids));
+    titles.keySet().retainAll(Set.copyOf(ids));
     damaged.keySet().retainAll(Set.copyOf(ids));
     known.keySet().removeIf(this::isUnpublished);
     ids.stream()
@@ -234,7 +252,9 @@ final class ShowList {
   private Show read(Digest id) throws IOException {
     readingSinceUs.putIfAbsent(id, MachineLoop.nowUs());
     try {
-      Show show = FolderStorage.describe(storage, id);
+      Manifest manifest = FolderStorage.manifest(storage, id);
+      titles.put(id, manifest.title());
+      Show show = FolderStorage.describe(storage, manifest);
       // On slow storage, a new show is on sale one read sooner.
       known.merge(id, show, (before, _) -> before.dated(show.published()));
       long stamp = new UnpublishMarks(storage).stampOf(show.id());

@@ -81,10 +81,18 @@ final class StorageThreads implements Executor, AutoCloseable {
     Semaphore turn = turnsOf(show);
     try {
       if (take(turn)) {
-        return start(turn, work).get(waitMs, TimeUnit.MILLISECONDS);
+        return result(start(turn, work), waitMs);
       }
     } catch (TimeoutException | RejectedExecutionException e) {
       // Counted below.
+    }
+    throw refusal();
+  }
+
+  /** Throws what the work threw. */
+  static <T> T result(Future<T> work, long waitMs) throws IOException, TimeoutException {
+    try {
+      return work.get(waitMs, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
@@ -95,7 +103,6 @@ final class StorageThreads implements Executor, AutoCloseable {
         case null, default -> throw new IOException(e);
       }
     }
-    throw refusal();
   }
 
   private Semaphore turnsOf(String show) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.KeyUse;
@@ -12,6 +13,7 @@ import com.lumendome.origin.FolderStorage.Show;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -32,21 +34,27 @@ public final class VersionOrder {
    */
   private static final String KEY = "published/";
 
-  private static final int READS_AT_ONCE = 32;
+  /** The publish fails after it, so it is long enough for a bucket that throttles. */
+  private static final Duration DATE_WAIT = Duration.ofSeconds(60);
 
   private VersionOrder() {}
 
-  /** Now, unless a stored version of the title, or the newest that the nodes know, is as late. */
-  public static Instant nextDate(ShowStorage storage, String title, Instant newestElsewhere)
+  /**
+   * Now, unless a stored show that may have the same title, or a version that the nodes know, is as
+   * late. Fails if the date of such a show cannot be read, since it might then be sold in place of
+   * this one.
+   */
+  public static Instant nextDate(ShowStorage storage, Manifest show, AccessRules rules)
       throws IOException {
     try {
       Instant newest =
           FolderStorage.ids(storage).stream()
-              .gather(Gatherers.mapConcurrent(READS_AT_ONCE, (Digest id) -> whole(storage, id)))
+              .filter(id -> mayBeTitled(rules.listing(id.toString()).title(), show.title()))
+              .gather(
+                  Gatherers.mapConcurrent(
+                      TimedRead.AT_ONCE, (Digest id) -> dateToFollow(storage, id, show)))
               .flatMap(Optional::stream)
-              .filter(show -> show.title().equals(title))
-              .map(Show::published)
-              .reduce(newestElsewhere, VersionOrder::later);
+              .reduce(newestDate(rules, show.title()), VersionOrder::later);
       return later(Instant.now(), newest.plusMillis(1));
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -58,7 +66,7 @@ public final class VersionOrder {
   }
 
   /** The latest date of any version of the title that an origin has read. */
-  public static Instant newestDate(AccessRules rules, String title) {
+  private static Instant newestDate(AccessRules rules, String title) {
     return versions(rules, title)
         .map(id -> dateOf(rules, id))
         .reduce(Instant.EPOCH, VersionOrder::later);
@@ -89,6 +97,11 @@ public final class VersionOrder {
                 AccessRules.ofKeys(Map.of(KEY + show.id(), new KeyUse("", date.toEpochMilli())))));
   }
 
+  /** {@code known} is empty for a show whose title nobody has read. */
+  static boolean mayBeTitled(String known, String title) {
+    return known.isEmpty() || known.equals(title);
+  }
+
   private static Stream<String> versions(AccessRules rules, String title) {
     return rules.shows().keySet().stream().filter(id -> rules.listing(id).title().equals(title));
   }
@@ -101,17 +114,34 @@ public final class VersionOrder {
     return one.isAfter(other) ? one : other;
   }
 
-  private static Optional<Show> whole(ShowStorage storage, Digest id) {
+  /** To come after a show of another title does no harm, so a date is enough. */
+  private static Optional<Instant> dateToFollow(ShowStorage storage, Digest id, Manifest next) {
     try {
-      return Optional.of(FolderStorage.describe(storage, id));
+      return mayBeTitled(storedTitle(storage, id), next.title())
+          ? Optional.of(TimedRead.within(DATE_WAIT, () -> FolderStorage.published(storage, id)))
+          : Optional.empty();
     } catch (NoSuchFileException | BadInputException notOnSale) {
       return Optional.empty();
     } catch (IOException e) {
+      if (id.equals(next.id())) {
+        return Optional.empty(); // That date is about to be replaced.
+      }
       throw new UncheckedIOException(
           new IOException(
               "show %s cannot be read, and may be a version of this title: %s"
                   .formatted(id, Causes.describe(e)),
               e));
+    }
+  }
+
+  /** Empty if the storage fails or hangs. */
+  private static String storedTitle(ShowStorage storage, Digest id) throws NoSuchFileException {
+    try {
+      return TimedRead.within(TimedRead.BRIEF, () -> FolderStorage.manifest(storage, id)).title();
+    } catch (NoSuchFileException unfinished) {
+      throw unfinished;
+    } catch (IOException unreadable) {
+      return "";
     }
   }
 }

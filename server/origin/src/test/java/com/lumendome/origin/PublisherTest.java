@@ -77,7 +77,11 @@ class PublisherTest {
     assertThat(Files.getAttribute(folder.pack(2, 5), "unix:ctime")).isEqualTo(untouched);
 
     Files.write(folder.manifest(), new byte[3]);
-    assertThatThrownBy(() -> FolderStorage.describe(new FolderStorage(shows), manifest.id()))
+    assertThatThrownBy(
+            () ->
+                FolderStorage.describe(
+                    new FolderStorage(shows),
+                    FolderStorage.manifest(new FolderStorage(shows), manifest.id())))
         .isInstanceOf(BadInputException.class);
     assertThat(checkedTiles(publish("encore", 1))).isEqualTo(tiles);
   }
@@ -125,7 +129,9 @@ class PublisherTest {
   private String idOf(String idOrTitle) throws IOException {
     List<FolderStorage.Show> all = new ArrayList<>();
     for (Digest id : FolderStorage.ids(new FolderStorage(shows))) {
-      all.add(FolderStorage.describe(new FolderStorage(shows), id));
+      all.add(
+          FolderStorage.describe(
+              new FolderStorage(shows), FolderStorage.manifest(new FolderStorage(shows), id)));
     }
     all.sort(FolderStorage.NEWEST_FIRST);
     return FolderStorage.find(all, idOrTitle).orElseThrow().id();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
+import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.origin.UnpublishMarks;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -50,11 +50,10 @@ public final class ShowUpload {
    * Uploads what is missing.
    *
    * @param lowestStamp covers the unpublishings that have left no mark in the bucket
-   * @param newestElsewhere see {@link VersionOrder#nextDate}
+   * @param rules see {@link VersionOrder#nextDate}
    * @param progress is told how many segments are done, on the calling thread
    */
-  public Result run(long lowestStamp, Instant newestElsewhere, IntConsumer progress)
-      throws IOException {
+  public Result run(long lowestStamp, AccessRules rules, IntConsumer progress) throws IOException {
     UnpublishMarks marks = new UnpublishMarks(store);
     long stamp = marks.nextStamp(id, lowestStamp);
     new BucketClaim(store, id).make(stamp, BucketClaim.PATIENCE);
@@ -74,8 +73,7 @@ public final class ShowUpload {
       throw e.getCause();
     }
     checkAllAreThere();
-    VersionOrder.date(
-        store, id.toString(), VersionOrder.nextDate(store, manifest.title(), newestElsewhere));
+    VersionOrder.date(store, id.toString(), VersionOrder.nextDate(store, manifest, rules));
     sent += send(List.of(folder.manifest()), Map.of());
     marks.announce();
     store.delete(title);
