@@ -338,6 +338,35 @@ class TraceStoresIT {
   }
 
   @Test
+  void aBackupWithoutIntentsKnowsTheDeletesThatItHoldsAndNoLaterOne() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    Path backup = folder.resolve("backup");
+    deleteOverHttp(SHOW);
+    assertThat(save(chunk("ann", 0)).join()).isEqualTo(UploadResult.SAVED);
+    said("traces", "backup", cluster, "--out", backup.toString());
+    dropIntents(backup);
+    assertThat(said("traces", "restore", cluster, backup.toString())).contains("Restored 1 chunks");
+
+    // The rebuilt stores give this delete the generation that the backup knows.
+    loseEveryDisk();
+    deleteOverHttp(SHOW);
+    said("traces", "restore", cluster, backup.toString());
+    assertThat(viewers()).isEmpty();
+  }
+
+  /** Makes it a backup as version 0.4.0 wrote them. */
+  private static void dropIntents(Path backup) throws IOException {
+    Path summary = backup.resolve("backup.json");
+    Digest before = Digest.of(Files.readAllBytes(summary));
+    Files.writeString(
+        summary, Files.readString(summary).replaceAll(",\\s*\"intents\"\\s*:\\s*\\[[^]]*]", ""));
+    Digest after = Digest.of(Files.readAllBytes(summary));
+    Path sums = backup.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replace(before.toString(), after.toString()));
+    assertThat(Backup.open(backup).summary().intents()).isNull();
+  }
+
+  @Test
   void aSiteRemembersADeleteThatEveryStoreHasLost() throws Exception {
     String cluster = rig.clusterFile().toString();
     List.of(chunk("ann", 0), chunk("bob", 0)).forEach(c -> save(c).join());

@@ -151,6 +151,11 @@ public final class Node implements AutoCloseable {
     return peers;
   }
 
+  /** Makes the peers dial this node's id again, at the address in their cluster files. */
+  public void hangUpOnPeers() {
+    peers.hangUp();
+  }
+
   public NodeClient client() {
     return client;
   }

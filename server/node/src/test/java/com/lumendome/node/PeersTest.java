@@ -78,6 +78,17 @@ class PeersTest {
   }
 
   @Test
+  void aProcessThatHangsUpLeavesItsIdToTheOneThatListens() throws IOException {
+    Node registrar = cluster.start("registrar1");
+    try (Node notListening = new Node(cluster.path, "s1", Role.EDGE)) {
+      reach(notListening, "registrar1", Inbox.on(registrar), "request");
+      Inbox listening = Inbox.on(cluster.start("s1"));
+      notListening.hangUpOnPeers();
+      reach(registrar, "s1", listening, "reply");
+    }
+  }
+
+  @Test
   void aRestartedPeerIsReachedAgain() throws IOException {
     Node site = cluster.start("s1");
     Node first = cluster.start("registrar1");

@@ -86,6 +86,12 @@ final class PeerLink {
     }
   }
 
+  synchronized void hangUp() {
+    if (current != null) {
+      current.close();
+    }
+  }
+
   private void write(Channel channel, byte[] message) {
     if (channel.isWritable()) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(message), channel.voidPromise());

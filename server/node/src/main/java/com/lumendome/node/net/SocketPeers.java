@@ -78,6 +78,11 @@ public final class SocketPeers implements Peers {
     }
   }
 
+  /** Closes the newest connection with each peer. The next message opens another. */
+  public void hangUp() {
+    links.values().forEach(PeerLink::hangUp);
+  }
+
   void accept(Channel channel) {
     if (network.membership().isNode(channel)) {
       prepare(channel, null);

@@ -169,11 +169,6 @@ public final class Backup {
     return summary;
   }
 
-  /** Whether the stores had this when they were backed up. */
-  boolean knows(DeleteIntent intent) {
-    return summary.intents != null && summary.intents.contains(intent.tombstone().viewer());
-  }
-
   Set<Entry> deletes() throws IOException {
     List<Entry> entries = Entry.readAll(checked(DELETES));
     if (!entries.stream().allMatch(DeleteLog::isPortable)) {

@@ -178,10 +178,19 @@ public final class Restore {
 
   /** Rebuilt stores can use a generation again, but its intent then has another time. */
   private boolean isOfOtherStores(List<DeleteIntent> intents) {
-    return !intents.isEmpty() && intents.stream().noneMatch(backup::knows);
+    return !intents.isEmpty() && intents.stream().noneMatch(this::isInBackup);
   }
 
-  /** Clocks only decide whether the operator is asked. They never bring a chunk back. */
+  /** A backup of version 0.4.0 lists no intents. It has the delete's record, and its own time. */
+  private boolean isInBackup(DeleteIntent intent) {
+    List<String> listed = backup.summary().intents();
+    return listed != null
+        ? listed.contains(intent.tombstone().viewer())
+        : backedUp.contains(intent.delete().record())
+            && intent.at().isBefore(backup.summary().began());
+  }
+
+  /** Here clocks only decide whether the operator is asked. */
   private boolean cameBeforeElsewhere(List<DeleteIntent> intents) {
     return isOfOtherStores(intents)
         && intents.stream().allMatch(intent -> intent.at().isBefore(backup.summary().began()));

@@ -104,7 +104,9 @@ public final class TraceServer implements PeerMachine {
                 new SecureRandom().nextLong(),
                 node.cluster().settings().crowdMapViewers(),
                 node.membership().self().address().canonical() + " " + node.dataFolder(),
-                NotedTraceGroups.problem(node.cluster())),
+                NotedTraceGroups.problem(node.cluster()),
+                id ->
+                    node.cluster().find(id).map(member -> member.address().canonical().toString())),
             storage,
             node.own(new SharedMemoryWitness(node.dataFolder())),
             node.peers(),
@@ -151,6 +153,10 @@ public final class TraceServer implements PeerMachine {
     if (nowUs >= nextExpiryUs) {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
+      if (store.isMisplaced()) {
+        // Peers answer on the newest connection, so the store that they expect would hear nothing.
+        node.hangUpOnPeers();
+      }
     }
     if (nowUs >= nextCommitUs) {
       store.expire(Instant.now(), node.cluster().settings().keepTraces());

@@ -46,10 +46,11 @@ final class Replica {
   }
 
   private final String name;
+  private final TraceStore.Config config;
   private final long ownStream;
   private final long groupHash;
   private final long ownDisk;
-
+  private final long ownAddress;
   private final Ledger ledger;
   private final Peers peers;
   private final Map<Long, Cursor> cursors = new HashMap<>();
@@ -64,12 +65,13 @@ final class Replica {
   /** What it had at some moment when it let no other disk vote under this store's id. */
   private @Nullable Map<Long, Long> takeOverTarget;
 
-  Replica(String name, long ownStream, Enrolment enrolment, Ledger ledger, Peers peers) {
+  Replica(String name, TraceStore.Config config, Enrolment enrolment, Ledger ledger, Peers peers) {
     this.name = name;
-    this.ownStream = ownStream;
+    this.config = config;
+    this.ownStream = config.incarnation();
     this.groupHash = StoreGroups.hash(enrolment.group());
     this.ownDisk = enrolment.disk();
-
+    this.ownAddress = config.addressHash(config.name());
     this.ledger = ledger;
     this.peers = peers;
   }
@@ -165,6 +167,15 @@ final class Replica {
   @Nullable Standing standing() {
     Vote vote = last.vote();
     return vote == null ? null : vote.standing();
+  }
+
+  /** Whether the peer knows another disk under this store's id, and another address for it. */
+  boolean expectsUsElsewhere() {
+    Standing theirs = standing();
+    return theirs != null
+        && theirs.yourAddress() != 0
+        && theirs.yourAddress() != ownAddress
+        && !admitsOwnDisk();
   }
 
   private boolean admitsOwnDisk() {
@@ -295,7 +306,11 @@ final class Replica {
                   ledger.lastOwnTombstone(),
                   ledger.deletes().fingerprint(),
                   new Standing(
-                      ledger.origin(), ownDisk, ledger.deletes().claimOn(name).disk(), clock)));
+                      ledger.origin(),
+                      ownDisk,
+                      ledger.deletes().claimOn(name).disk(),
+                      clock,
+                      config.addressHash(name))));
       peers.send(name, TraceCodec.encode(status));
     }
   }

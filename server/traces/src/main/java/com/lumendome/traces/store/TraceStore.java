@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class TraceStore implements PeerMachine {
    * @param mapViewerPrefix only viewers whose names start with this feed crowd maps
    * @param place its address and folder, which change when it is moved
    * @param lostGroup why its group must not begin from nothing, if it must not
+   * @param addresses gives a store's address in the cluster file as it is now
    */
   public record Config(
       String name,
@@ -78,11 +80,24 @@ public final class TraceStore implements PeerMachine {
       long incarnation,
       String mapViewerPrefix,
       String place,
-      Optional<String> lostGroup) {
+      Optional<String> lostGroup,
+      Function<String, Optional<String>> addresses) {
     /** For a simulation in which no store moves. */
     public Config(
         String name, List<List<String>> groups, long incarnation, String mapViewerPrefix) {
-      this(name, groups, incarnation, mapViewerPrefix, name, Optional.empty());
+      this(
+          name,
+          groups,
+          incarnation,
+          mapViewerPrefix,
+          name,
+          Optional.empty(),
+          _ -> Optional.empty());
+    }
+
+    /** As a status carries it. */
+    long addressHash(String store) {
+      return addresses.apply(store).map(StoreGroups::hash).orElse(0L);
     }
   }
 
@@ -159,8 +174,8 @@ public final class TraceStore implements PeerMachine {
     this.peers = peers;
     this.ledger = new Ledger(storage, config.incarnation(), config.mapViewerPrefix());
     this.enrolment = new Enrolment(config, group, ledger, witness);
-    this.left = new Replica(others.getFirst(), config.incarnation(), enrolment, ledger, peers);
-    this.right = new Replica(others.getLast(), config.incarnation(), enrolment, ledger, peers);
+    this.left = new Replica(others.getFirst(), config, enrolment, ledger, peers);
+    this.right = new Replica(others.getLast(), config, enrolment, ledger, peers);
     this.stores = config.groups().stream().flatMap(List::stream).toList();
     List<List<String>> otherGroups =
         config.groups().stream().filter(other -> !other.equals(group)).toList();
@@ -179,6 +194,9 @@ public final class TraceStore implements PeerMachine {
     }
     try {
       TraceMessage message = TraceCodec.decode(bytes);
+      if (!(message instanceof Status) && isMisplaced()) {
+        return;
+      }
       if (message instanceof Upload upload) {
         Digest id = Digest.of(bytes);
         Digest show = upload.chunk().show();
@@ -207,6 +225,10 @@ public final class TraceStore implements PeerMachine {
   public void tick(long nowUs) {
     if (isReplaced()) {
       enrolment.synced();
+      pending.turnAllAway();
+      return;
+    }
+    if (isMisplaced()) {
       pending.turnAllAway();
       return;
     }
@@ -438,6 +460,20 @@ public final class TraceStore implements PeerMachine {
     return caughtUp && !enrolment.holdsId();
   }
 
+  /**
+   * Whether it has started where a peer does not expect it, as the former process of a moved store
+   * does. It then makes no claim, and is silent until that peer's cluster file changes.
+   */
+  public boolean isMisplaced() {
+    return misplacedBy().isPresent();
+  }
+
+  private Optional<Replica> misplacedBy() {
+    return caughtUp
+        ? Optional.empty()
+        : Stream.of(left, right).filter(Replica::expectsUsElsewhere).findFirst();
+  }
+
   private Optional<String> lostGroup() {
     return config.lostGroup().filter(_ -> ledger.knownGroups().names().isEmpty());
   }
@@ -474,6 +510,11 @@ public final class TraceStore implements PeerMachine {
   private @Nullable String obstacle(long nowUs) {
     if (isReplaced()) {
       return REPLACED;
+    }
+    Optional<Replica> misplacedBy = misplacedBy();
+    if (misplacedBy.isPresent()) {
+      return "the cluster file of %s gives it another address. Stop it if the store has moved away, or else copy the file there"
+          .formatted(misplacedBy.get().name());
     }
     if (!hasRoom) {
       return exchange.unwrittenDeletes() > 0 ? HOLDS_DELETED : "its disk is full";

@@ -69,8 +69,9 @@ public sealed interface TraceMessage {
    * @param origin of the sender's disk, or 0 if it has none yet
    * @param disk the sender's
    * @param yourDisk the one that the sender lets vote under the receiver's id, or 0 for any
+   * @param yourAddress a hash of the receiver's in the sender's cluster file, or 0 if it has none
    */
-  record Standing(long origin, long disk, long yourDisk, ClockReading clock) {}
+  record Standing(long origin, long disk, long yourDisk, ClockReading clock, long yourAddress) {}
 
   /** A moment in the life of one store: its start, and the commits since. */
   record Stamp(long incarnation, long commit) {

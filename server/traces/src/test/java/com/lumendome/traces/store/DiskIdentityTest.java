@@ -64,6 +64,43 @@ class DiskIdentityTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void theFormerProcessOfAMovedStoreDoesNotTakeItsIdBack(boolean wiped) {
+    MemoryStorage oldFolder = wiped ? new MemoryStorage() : group.disks.get("a");
+    group.move("a", "elsewhere", new MemoryStorage());
+    group.run(2);
+    TraceStore moved = group.stores.remove("a");
+    group.disks.remove("a");
+
+    List.of("b>a", "c>a").forEach(file -> group.staleAddresses.put(file, "elsewhere"));
+    group.move("a", "a", oldFolder);
+    group.run(3);
+    String formerSaid = group.health("a").obstacle();
+
+    group.stores.put("a", moved);
+    group.run(2);
+    group.crash("b");
+    assertThat(group.await(group.saveAt("c", ANN))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+    assertThat(formerSaid).contains("gives it another address");
+  }
+
+  @Test
+  void aMovedStoreWaitsForThePeerThatHasTheOldFile() {
+    group.staleAddresses.put("c>a", "a");
+    group.move("a", "elsewhere", new MemoryStorage());
+    group.run(2);
+    assertThat(group.health("a").obstacle()).contains("the cluster file of c");
+    assertThat(group.result(ANN)).isEqualTo(SAVED);
+
+    group.staleAddresses.clear();
+    group.run(2);
+    group.crash("b");
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+    assertThat(group.held("a")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void aDiskFromBeforeARebuildErasesNothing(boolean ofAnEarlierVersion) {
     group.await(group.saveAt("a", new ShowDelete(Chunks.SHOW, 7).tombstone()));
     group.run(1);

@@ -42,6 +42,9 @@ final class Group {
   /** Lost directions, as "a>b". */
   final Set<String> cut = new HashSet<>();
 
+  /** Under "a>b", where the cluster file of a has b, if that is not where b runs. */
+  final Map<String, String> staleAddresses = new HashMap<>();
+
   final Map<String, Long> bytesTo = new HashMap<>();
   Optional<String> lostGroup = Optional.empty();
   TraceRelay relay;
@@ -94,7 +97,14 @@ final class Group {
     files.put(store, groups);
     String place = placeOf(store);
     var config =
-        new TraceStore.Config(store, groups, random.nextLong(), mapViewerPrefix, place, lostGroup);
+        new TraceStore.Config(
+            store,
+            groups,
+            random.nextLong(),
+            mapViewerPrefix,
+            place,
+            lostGroup,
+            id -> Optional.of(staleAddresses.getOrDefault(store + ">" + id, placeOf(id))));
     ProgressWitness witness = witnesses.computeIfAbsent(place, _ -> new MemoryWitness());
     stores.put(
         store, new TraceStore(config, disks.get(store), witness, peersOf(store), Runnable::run));
