@@ -104,6 +104,22 @@ class SiteMonitoringTest {
   }
 
   @Test
+  void aSiteThatHasHeardNoOriginsClockWarnsAndStaysReadyForPasses() throws Exception {
+    start("registrar1", "registrar2", "s1");
+    await()
+        .untilAsserted(
+            () -> assertThat(status().warnings()).anyMatch(it -> it.contains("origin's clock")));
+    assertThat(metrics()).containsPattern("lumen_part_failing.*clock.* 1");
+    await().until(() -> status().problem() == null);
+
+    start("origin1");
+    await()
+        .untilAsserted(
+            () -> assertThat(metrics()).containsPattern("lumen_part_failing.*clock.* 0"));
+    assertThat(status().warnings()).noneMatch(it -> it.contains("clock"));
+  }
+
+  @Test
   void aViewerThatIsKeptWaitingCountsAsStalledAndAsOnlyTrying() throws Exception {
     start("origin1", "registrar1");
     String ticket = ticket();

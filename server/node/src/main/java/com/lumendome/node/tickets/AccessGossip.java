@@ -45,6 +45,7 @@ final class AccessGossip {
   private static final long CUT_OFF_MS = 10_000;
 
   private static final String NEWS = "the news of revocations";
+  private static final String CLOCK = "the clock for new tickets";
 
   private static final long NEVER = Long.MIN_VALUE;
 
@@ -225,6 +226,14 @@ final class AccessGossip {
           .fails(NEWS, "no other node answers, so viewers who are revoked now play on here");
     } else {
       node.parts().works(NEWS);
+    }
+    if (slowestOriginTime().isPresent()) {
+      node.parts().works(CLOCK);
+    } else if (nowMs() - startedMs > CUT_OFF_MS) {
+      // It stays ready: viewers who hold passes need a site, and all sites may be in this state.
+      node.parts()
+          .isSilent(
+              CLOCK, "it has heard no origin's clock since it started, and admits only passes");
     }
   }
 
