@@ -10,7 +10,6 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
 import com.lumendome.traces.store.TraceStore;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,6 +37,7 @@ import picocli.CommandLine.Spec;
         "Ends one node after another, and waits until 'up' or systemd has it ready again.")
 final class RestartCommand implements Callable<Integer> {
   private static final String PATH = "/v1/restart";
+  private static final String NOT_ENDED = "it has not ended";
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
   /** For the answer to leave before the process does. */
@@ -60,6 +60,18 @@ final class RestartCommand implements Callable<Integer> {
   private int timeoutS;
 
   @Spec private CommandSpec spec;
+
+  /** A node's process before its restart, and when its status had arrived. */
+  private record Former(NodeStatus status, long seenNs) {
+    /**
+     * In a container each process may have the same id, but a new one is younger than this one
+     * would be by now. A hundredth is allowed for clocks that run at different rates.
+     */
+    boolean hasGivenWayTo(NodeStatus now, long askedNs) {
+      long passedS = TimeUnit.NANOSECONDS.toSeconds((askedNs - seenNs) / 100 * 99);
+      return now.pid() != status.pid() || now.uptimeS() < status.uptimeS() + passedS;
+    }
+  }
 
   /** The node ends as it does for SIGTERM, so a site drains first. */
   static void addRoute(Node node, Path file) {
@@ -99,7 +111,7 @@ final class RestartCommand implements Callable<Integer> {
     }
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       Deque<String> later = new ArrayDeque<>(nodes.stream().map(Member::id).toList());
-      Map<String, NodeStatus> restarted = new LinkedHashMap<>();
+      Map<String, Former> restarted = new LinkedHashMap<>();
       for (String id; (id = later.poll()) != null; ) {
         try {
           restarted.put(id, restart(client, id));
@@ -115,9 +127,9 @@ final class RestartCommand implements Callable<Integer> {
 
   /** Those that cannot be ready before a later node has restarted stay in {@code restarted}. */
   private void reportReady(
-      OperatorClient client, Map<String, NodeStatus> restarted, Collection<String> later)
+      OperatorClient client, Map<String, Former> restarted, Collection<String> later)
       throws IOException, InterruptedException {
-    for (Map.Entry<String, NodeStatus> node : Map.copyOf(restarted).entrySet()) {
+    for (Map.Entry<String, Former> node : Map.copyOf(restarted).entrySet()) {
       NodeStatus now = awaitReturn(client, node.getKey(), node.getValue(), later);
       if (now.problem() == null) {
         restarted.remove(node.getKey());
@@ -128,14 +140,14 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns its status from before. */
-  private static NodeStatus restart(OperatorClient client, String id) throws IOException {
+  private static Former restart(OperatorClient client, String id) throws IOException {
     NodeStatus before = client.get(id, NodeStatus.PATH, NodeStatus.class);
+    Former former = new Former(before, System.nanoTime());
     if (before.version() == null) {
       throw new IOException("its version is too old for this, so restart it on its machine");
     }
     client.call(id, "POST", PATH, new byte[0]);
-    return before;
+    return former;
   }
 
   /** A trace store whose group has a new member waits for its old peer to restart too. */
@@ -144,22 +156,21 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   private NodeStatus awaitReturn(
-      OperatorClient client, String id, NodeStatus before, Collection<String> later)
+      OperatorClient client, String id, Former former, Collection<String> later)
       throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
-    String state = "it has not ended";
+    String state = NOT_ENDED;
     for (boolean ended = false; System.nanoTime() - deadlineNs < 0; ) {
       Thread.sleep(POLL_PERIOD);
       try {
+        long askedNs = System.nanoTime();
         NodeStatus now = client.get(id, NodeStatus.PATH, NodeStatus.class);
-        // In a container, each process may have the same id.
-        ended = ended || now.pid() != before.pid() || now.uptimeS() < before.uptimeS();
+        ended = ended || former.hasGivenWayTo(now, askedNs);
         if (ended && (now.problem() == null || waitsFor(later, now.problem()))) {
           return now;
         }
-        state = ended ? String.valueOf(now.problem()) : state;
+        state = ended ? String.valueOf(now.problem()) : NOT_ENDED;
       } catch (IOException | HttpError down) {
-        ended = ended || down.getCause() instanceof ConnectException;
         state = "nothing has started it again (" + down.getMessage() + ")";
       }
     }
