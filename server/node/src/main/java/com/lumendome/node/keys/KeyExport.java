@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Copies some nodes' keys to a folder, and deletes there only what an earlier export wrote. */
+/** Copies some nodes' keys to a folder, and deletes or replaces there only its own copies. */
 record KeyExport(Keys keys, Path target) {
   /** The digests of the copies of keys that the operator supplies, which nothing else tells. */
   private static final String NOTE = ".exported";
@@ -45,6 +45,8 @@ record KeyExport(Keys keys, Path target) {
       if (!needed.contains(target.relativize(file))) {
         checkIsCopy(file, noted);
         deleted.add(file);
+      } else if (!holdsOurEarlierTicketKeys(file)) {
+        checkIsCopy(file, noted);
       }
     }
     for (Privilege privilege : List.of(Privilege.METRICS, Privilege.TICKETS)) {
@@ -105,6 +107,14 @@ record KeyExport(Keys keys, Path target) {
               + keys.folder()
               + "; move it away, or export to another folder");
     }
+  }
+
+  /** All of them may have been retired since, so the authority beside them tells whose they are. */
+  private boolean holdsOurEarlierTicketKeys(Path file) throws IOException {
+    Path authorities = target.resolve(Keys.AUTHORITIES);
+    return file.endsWith(Keys.TICKET_SIGNING_KEYS)
+        && Files.exists(authorities)
+        && Files.mismatch(authorities, keys.authoritiesFile()) < 0;
   }
 
   private boolean isOfThisAuthority(Path file) {

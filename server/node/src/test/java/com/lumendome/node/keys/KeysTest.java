@@ -189,6 +189,45 @@ class KeysTest {
   }
 
   @Test
+  void anExportOverwritesNoForeignKey(@TempDir Path other, @TempDir Path machines)
+      throws IOException {
+    Path foreign = clusterIn(other).settings().keys();
+    for (Path each : List.of(foreign, keys.folder())) {
+      Files.writeString(each.resolve(Keys.STORE_KEY), "the secret of " + each);
+    }
+    for (String name : List.of("nodes/origin1.pem", Keys.TICKET_SIGNING_KEYS, Keys.STORE_KEY)) {
+      Path machine = Files.createTempDirectory(machines, "keys");
+      Files.createDirectories(machine.resolve(name).getParent());
+      Path only = Files.copy(foreign.resolve(name), machine.resolve(name));
+
+      assertThatThrownBy(() -> maker.export(List.of(cluster.member("origin1")), machine))
+          .hasMessageContaining(name + " is no copy");
+      assertThat(only).hasSameBinaryContentAs(foreign.resolve(name));
+      assertThat(files(machine)).containsExactly(name);
+    }
+  }
+
+  @Test
+  void anExportReplacesItsOwnOutdatedCopies(@TempDir Path machine, @TempDir Path other)
+      throws IOException {
+    List<Member> origin = List.of(cluster.member("origin1"));
+    Path bucketKey = Files.writeString(keys.folder().resolve(Keys.STORE_KEY), "a secret");
+    maker.export(origin, machine);
+    Files.writeString(bucketKey, "a new secret");
+    maker.issue(cluster.member("origin1"));
+    // No ticket key is left of those that were exported.
+    Path fresh = clusterIn(other).settings().keys();
+    for (String name : List.of(Keys.TICKET_SIGNING_KEYS, Keys.TICKET_KEYS)) {
+      Files.write(keys.folder().resolve(name), Files.readAllBytes(fresh.resolve(name)));
+    }
+
+    maker.export(origin, machine);
+    for (String name : List.of("nodes/origin1.pem", Keys.TICKET_SIGNING_KEYS, Keys.STORE_KEY)) {
+      assertThat(machine.resolve(name)).hasSameBinaryContentAs(keys.folder().resolve(name));
+    }
+  }
+
+  @Test
   void anExportTakesBackAKeyThatWasWithdrawn(@TempDir Path machine) throws IOException {
     List<Member> origin = List.of(cluster.member("origin1"));
     Path bucketKey = Files.writeString(keys.folder().resolve(Keys.STORE_KEY), "a secret");
