@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
+import com.lumendome.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +125,34 @@ class RivalSessionsTest {
 
     assertThat(playing.covers(rig.nowUs - 2_900_000, rig.nowUs)).isTrue();
     assertThat(paused.got(TilePiece.class)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(journal = "late-dial-of-dead-player", failsWith = "told to the living player")
+  void theHelloOfAPlayerThatNeverBidsStopsNobody() {
+    Viewer dead = rig.new Viewer("ann", 9, Need.DISPLACED);
+    dead.bidding = false;
+    rig.run(5_000);
+
+    assertThat(goodbyes(ann)).as("told to the living player").doesNotContain(Reason.SUPERSEDED);
+  }
+
+  @Test
+  @KnownBug(journal = "two-sites-play-one-link", failsWith = "players that still get base layer")
+  void onePlayerOfAViewerPlaysWhileTheRegistrarsAreDown() {
+    SiteRig other = new SiteRig(new Auction());
+    rig.registrarUp = false;
+    other.registrarUp = false;
+    List<Viewer> players = List.of(ann, other.new Viewer("ann", 9, Need.NEWCOMER));
+    rig.run(10_000);
+    other.run(10_000);
+    players.forEach(player -> player.received.clear());
+    rig.run(3_000);
+    other.run(3_000);
+
+    assertThat(players.stream().filter(player -> !player.got(BasePiece.class).isEmpty()).count())
+        .as("players that still get base layer")
+        .isLessThan(2);
   }
 
   private boolean isWonWithin(Seat seat, int ms) {
