@@ -52,6 +52,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three trace stores as processes, with TLS and the real engine. */
 @Timeout(120)
@@ -173,10 +175,13 @@ class TraceStoresIT {
     }
   }
 
-  @Test
-  void aWholeShowGoesByItsTitleAfterItIsUnpublishedAndNobodyIsBanned() throws Exception {
+  /** The second title looks like a show's id. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"encore", "abababababababababababababababababababababababababababababababab"})
+  void aWholeShowGoesByItsTitleAfterItIsUnpublishedAndNobodyIsBanned(String title)
+      throws Exception {
     String cluster = rig.clusterFile().toString();
-    String title = "ab".repeat(32);
     Digest show = Digest.parse(said("publish", cluster, title, "--seconds", "1").strip());
     Digest other = Digest.parse(said("publish", cluster, "other", "--seconds", "2").strip());
     for (String viewer : List.of("ann", "bob")) {

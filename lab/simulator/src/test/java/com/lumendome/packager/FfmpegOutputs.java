@@ -28,7 +28,7 @@ public final class FfmpegOutputs {
     // A file's tags must not be able to add an option or a filter.
     SourcePicture.SphereTurn turn = SourcePicture.SphereTurn.of(stream);
     assertThat(SourceSound.of(List.of(stream), Mp4Tags.NONE, turn).downmix())
-        .matches("[a-z0-9_=:|*.+-]+");
+        .matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1");
     SourcePicture picture = SourcePicture.of(stream, stream);
     int width = LadderCalibration.forSource(picture.detail()).widths().getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);

@@ -66,6 +66,12 @@ class StoriesTest {
     for (int i = 0; i < 10; i++) {
       if (!sitesOf(folder, "a" + i).equals(List.of("A", "B", "A"))) {
         stillAway.add("a" + i);
+      } else {
+        Story.Line home = lines(folder, "a" + i, "welcome").getFirst();
+        double backS = lines(folder, "a" + i, "welcome").getLast().atS();
+        assertThat(lines(folder, "a" + i, "grant"))
+            .filteredOn(grant -> grant.fields().getFirst().equals(home.fields().getFirst()))
+            .noneMatch(grant -> grant.atS() > 7.1 && grant.atS() < backS + 1);
       }
     }
     assertThat(stillAway).hasSizeGreaterThanOrEqualTo(8);

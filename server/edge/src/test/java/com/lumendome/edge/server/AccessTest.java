@@ -181,7 +181,7 @@ class AccessTest {
     assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
     String after = ticket("ann", 600);
     // Until it has heard the origin, whose clock it lacks, the site sends viewers on.
-    await().atMost(WAIT).until(() -> !(answer("s1", after) instanceof Neighbors));
+    await().atMost(Duration.ofSeconds(6)).until(() -> !(answer("s1", after) instanceof Neighbors));
     assertThat(answer("s1", after)).isInstanceOf(Welcome.class);
   }
 
@@ -356,7 +356,7 @@ class AccessTest {
     operator.post(
         "s1",
         SharedAccess.OPERATOR_PATH,
-        AccessRules.ofViewer("ann", Long.MAX_VALUE),
+        AccessRules.ofViewer("ann", System.currentTimeMillis()),
         Object.class);
 
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");

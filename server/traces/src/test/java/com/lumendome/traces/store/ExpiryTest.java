@@ -2,6 +2,7 @@ package com.lumendome.traces.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.ChunkAges;
@@ -76,6 +77,13 @@ class ExpiryTest {
       day(10, KEEP, ALL);
     }
     assertAllHold(old, young, Chunks.of("a", 0), Chunks.of("b", 0));
+  }
+
+  @Test
+  @KnownBug(journal = "two-wrong-clocks-expire-early", failsWith = "could not find the following")
+  void twoClocksThatAreWrongTogetherDeleteNothing() {
+    day(1_000, KEEP, List.of("a", "b"));
+    assertAllHold(old, young);
   }
 
   @Test
@@ -208,8 +216,12 @@ class ExpiryTest {
     group.run(1);
     assertThat(group.mapAfter(3)).isNotNull();
     day(11, KEEP, ALL);
-    day(41, KEEP, ALL);
+    day(41, KEEP, ALL, 0);
+    for (int second = 0; second < 128 && !group.held("a").isEmpty(); second++) {
+      group.run(1);
+    }
 
+    assertAllHold();
     assertThat(group.mapAfter(125)).isNull();
   }
 
