@@ -21,6 +21,6 @@ No message has changed. Safety does not rest on counters, so the seat model is a
 Having the loser try once more would stop a newer player of 0.4.0, which gives way at once. One was tried: a hello alone did not count as watched, and `SiteTest.aViewersNewestConnectionWins` showed that its loser was no longer told.
 
 **Cost.** A player that another site's claim has beaten hears so about 1.5 s later. A second device that starts at another site may therefore wait that much longer for sharp tiles.
-A playing hello in a dial counts as alive for 1 s, so one that is held up after its handshake, past its player's death, can [still stop](late-dial-of-dead-player.md) a player that began at the same site meanwhile. A [*start*](late-start-of-dead-player.md) cannot.
+A late [*start*](late-start-of-dead-player.md) and a late [hello](late-dial-of-dead-player.md) were mended afterwards.
 
 **Test.** `RivalSessionsTest`, of which `aClaimThatIsNotRenewedStopsNobody` and `aSilentSessionLosesItsSeatToALowerCounterAtAnotherSite` are this case, and `RivalPlayersTest`.

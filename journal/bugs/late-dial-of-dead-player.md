@@ -1,13 +1,15 @@
 # The delayed hello of a player that has been ended stops the one in use
 
-**Open.**
+**Found by** reading the fix for [a dead player that stops a living one](dead-player-supersedes.md). An independent model tester of that fix read the same of a hedge by a fresh dial.
 
-**Found by** reading the fix for [a dead player that stops a living one](dead-player-supersedes.md).
+**How it showed.** A player dials a site, its hello is held up in the network, and its app is ended. Another player of the viewer begins at that site. When the hello arrived with a higher counter, the site told the living player *superseded*, and it stopped. The tests show the site's part; it was not seen on real processes.
 
-**How it shows.** A player dials a site, its hello is held up in the network, and its app is ended. Another player of the viewer begins at that site. When the hello arrives with a higher counter, the site tells the living player *superseded*, and it stops. The test shows the site's part; it has not been seen on real processes.
+**Cause.** A playing hello counted as a living player for 1 s, before any bid had proved it.
 
-**Cause.** A playing hello counts as a living player for 1 s, before any bid has proved it.
+**Fix.** No session is watched until it has bid, which a player does only after its welcome. The loser's session still ends at once, but its goodbye is held back: it is *superseded* when the winner bids, and *idle* if the winner has ended or has not bid within 1 s.
 
-**Why it is open.** Waiting for a bid, as [a *start* does](late-start-of-dead-player.md), was tried for hellos too, and the loser of two living players was then no longer told. A fix must hold the loser's goodbye back until the winner has bid, and a site keeps only one session for a viewer.
+**Wrong turns.** Telling the loser *idle* at once was tried earlier. It then dials again with a higher counter, and two living players take turns. Serving the loser until the winner bids was given up on paper: every player that rejoins its own site would wait a round trip more for its base layer.
 
-**Test.** `RivalSessionsTest.theHelloOfAPlayerThatNeverBidsStopsNobody`.
+**Cost.** A loser hears a round trip later. After a dead player's hello, the living one plays from its buffer for 1 s, and reconnects.
+
+**Test.** `RivalSessionsTest.theHelloOfAPlayerThatNeverBidsStopsNobody`, and the three after it.

@@ -6,8 +6,8 @@
 
 **Cause.** The [first fix](dead-player-supersedes.md) took every playing hello for a living player.
 
-**Fix.** A session that began with *start* counts as watched only once it has bid. Until then, whoever loses to it is told to reconnect.
+**Fix.** A session that began with *start* counts as watched only once it has bid. If it never does, whoever has lost to it is told to reconnect.
 
 **Cost.** The player in use reconnects once.
 
-**Test.** `StandbysTest.aStartSupersedesNobodyUntilItHasBid`.
+**Test.** `StandbysTest.aStartSupersedesNobodyUntilItHasBid` and `aStartThatNeverBidsHasTheLoserReconnect`.

@@ -1,13 +1,15 @@
 # One link plays at two sites while the registrars are down
 
-**Open.**
-
 **Found by** reading the fix for [two windows at one site](two-windows-without-registrars.md).
 
-**How it shows.** While no majority of the registrars answers, two players of one viewer that never meet at one site both get the base layer. The manual says that a link plays in one window at a time. Neither gets a grant, so the promises about grants hold.
+**How it showed.** While no registrar answered, two players of one viewer that never met at one site both got the base layer. Neither got a grant.
 
-**Cause.** Only the registrars know of both players, and a site sends the base layer without a seat so that play outlasts them.
+**Cause.** Only the registrars knew of both players, and a site sends the base layer without a seat so that play outlasts them.
 
-**Why it is open.** Refusing the base layer without a seat would stop every viewer whenever the registrars are down. Otherwise sites would have to tell each other whom they serve, which needs a new message and still fails when they are cut off from each other.
+**Fix.** A site without its registrars sends its watched claims to the sites near it four times a second. Those are its neighbors, their neighbors, and the sites whose neighbor it is. Each answers with the claims of its own that beat them, so it is enough that one of the two has lost the registrars. A session that has been beaten for 1.5 s without a break is superseded. A dead player's claims, or a backlog of them, do not last that long.
 
-**Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysWhileTheRegistrarsAreDown`.
+**Rejected.** The sites' reports already list their viewers, but by a 32-bit hash and with no counter, and a collision would stop a stranger. Asking every site needs connections that operators were never told to allow.
+
+**Cost.** A new message between sites, which earlier releases ignore: 96 bytes a second for each viewer and nearby site, only during such an outage. Sites that do not hear each other [still both serve](cut-off-sites-play-one-link.md).
+
+**Test.** `RivalSessionsTest.neighborsWithoutRegistrarsLetOnlyTheNewerPlayerPlay`, and the three after it.

@@ -8,6 +8,6 @@
 
 **Fix.** A player also gives way once its site has said that it cannot reach the registrars.
 
-**Cost.** None. Two players that never meet at one site [still both get the base layer](two-sites-play-one-link.md) until the registrars are back, since only those know of both.
+**Cost.** None. [Players at two sites](two-sites-play-one-link.md), and [which of the two goes on](new-player-stops-without-registrars.md), were mended afterwards.
 
 **Test.** `RivalPlayersTest.itGivesWayWhileTheRegistrarsAreDown`.

@@ -105,8 +105,7 @@ export class Player {
       return failover.connections.close(...failover.connections.all);
     }
     playhead.advance(nowMs);
-    // The viewer has pressed play or come back here, which makes this the newest player.
-    if (this.#rested && !playhead.resting) failover.established = false;
+    if (this.#rested && !playhead.resting) failover.rivalry.resumed();
     this.#rested = playhead.resting;
     if (playhead.state === 'playing') trace.record(playhead.positionMs, this.#gaze);
     else trace.cut();
@@ -126,6 +125,7 @@ export class Player {
       }
     }
     this.reporter.tick(this.#gaze, nowMs);
+    failover.content = playhead.resting && (complete || playhead.bufferedMs > 0) && trace.isSaved;
     if (!this.#skipped) failover.search(nowMs);
   }
 
@@ -134,6 +134,7 @@ export class Player {
     this.trace.cut();
     this.playhead.seek(positionMs, nowMs);
     this.deadline.sought(nowMs);
+    this.failover.rivalry.displaced = false;
   }
 
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */

@@ -110,7 +110,7 @@ export class Receiver {
       case 'beat': {
         const roundTripMs = from.beat(message, nowMs);
         if (playing && roundTripMs !== undefined) meter.roundTrip(roundTripMs);
-        failover.established ||= playing && message.standing !== 'waiting';
+        if (playing) failover.rivalry.stands(message.standing, nowMs);
         return;
       }
       case 'head':

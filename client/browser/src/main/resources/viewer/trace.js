@@ -42,6 +42,10 @@ export class Trace {
     return this.#waiting.map(({ chunk }) => toBase64Url(chunk));
   }
 
+  get isSaved() {
+    return this.#waiting.length === 0;
+  }
+
   /** @param {number} mediaMs @param {import('./sphere.js').Pose} gaze */
   record(mediaMs, gaze) {
     if (Math.abs(mediaMs - this.#sampledMs) < SAMPLE_MS) return;

@@ -1,6 +1,9 @@
 /** Two players share a mark once in 16 million, and then take turns until one is closed. */
 const MARKS = 2 ** 24;
 
+/** A rival's count rises with each dial, and must not catch up before it has been told. */
+const LEAD = 64;
+
 /** Numbers the player's hellos, and tells its own from another player's. The high bits count, and the low ones are the sitting's mark. */
 export class Counters {
   #mark = Math.floor(Math.random() * MARKS);
@@ -23,7 +26,7 @@ export class Counters {
 
   /** Later hellos outrank this counter. @param {number} counter */
   pass(counter) {
-    this.#count = Math.max(this.#count, Math.floor(Math.min(counter, 2 ** 52) / MARKS));
+    this.#count = Math.max(this.#count, Math.floor(Math.min(counter, 2 ** 52) / MARKS) + LEAD);
   }
 
   /** @param {number} counter */

@@ -6,6 +6,7 @@ import { SAFE_MS } from './deadline.js';
 import { Errands } from './errands.js';
 import { Objections } from './objections.js';
 import { MovePolicy } from './policy.js';
+import { Rivalry } from './rivalry.js';
 import { BaseSearch } from './search.js';
 import { DEAD_MS, KnownSites } from './sites.js';
 import { StandbyKeeper } from './standby.js';
@@ -19,8 +20,10 @@ import { StandbyKeeper } from './standby.js';
 export class Failover {
   moves = -1;
 
-  /** Whether a site has had its seat, or could not ask for it, since it began or was last told to play. */
-  established = false;
+  rivalry = new Rivalry();
+
+  /** Whether the player is paused or at the end, and needs nothing of a site. */
+  content = false;
 
   /** @type {ViewerError | undefined} why play must stop for good */
   verdict;
@@ -72,7 +75,7 @@ export class Failover {
       if (barren || nowMs - it.heardAtMs >= DEAD_MS) this.failed(it, nowMs);
     }
     this.verdict ??= this.#objections.verdict(this.serving(nowMs).length > 0, this.sites.addresses.length, nowMs);
-    if (this.verdict) return;
+    if (this.verdict || (this.content && this.rivalry.displaced)) return;
     this.#search.tick(nowMs);
     this.#standby.tick(!this.#policy.isInTrouble && this.#policy.motive === 'none' && deadline.isSafe, nowMs);
   }
@@ -144,9 +147,12 @@ export class Failover {
       // The sites' clock decides when a ticket opens, and it may be behind the one that the page counted down on.
       if (objection.kind !== 'not-open') this.#objections.add(connection.address, objection, nowMs);
       this.failed(connection, nowMs);
-    } else if (reason === 'superseded' && !connection.isSpare && !this.connections.counters.isOwn(counter)) {
+    } else if (counter === 0 || connection.isSpare || this.connections.counters.isOwn(counter)) {
+      this.#drop(connection, nowMs);
+    } else if (reason === 'superseded') {
       this.#meetRival(connection, counter, nowMs);
     } else {
+      this.rivalry.displaced ||= (this.playing ?? connection) === connection;
       this.#drop(connection, nowMs);
     }
   }
@@ -157,10 +163,10 @@ export class Failover {
    * @param {Connection} loser @param {number} winningCounter @param {number} nowMs
    */
   #meetRival(loser, winningCounter, nowMs) {
-    if (this.established && (this.playing ?? loser) === loser) {
+    if (this.rivalry.established && (this.playing ?? loser) === loser) {
       this.verdict = new ViewerError('watching-elsewhere', "A newer player has this viewer's seat.");
       this.connections.close(loser);
-    } else if (!this.established && winningCounter >= loser.hello.counter) {
+    } else if (!this.rivalry.established && winningCounter >= loser.hello.counter) {
       this.connections.counters.pass(winningCounter);
       this.connections.close(loser);
     } else {
@@ -217,6 +223,7 @@ export class Failover {
     policy.moved();
     policy.tick(nowMs);
     this.moves++;
+    this.rivalry.displaced = false;
   }
 
   /** A site that drops each connection at once must not be dialed in a tight loop. @param {Connection} connection @param {number} nowMs */

@@ -13,6 +13,9 @@ final class Counters {
   /** Two players share a mark once in 16 million, and then take turns until one is closed. */
   private static final long MARKS = 1 << 24;
 
+  /** A rival's count rises with each dial, and must not catch up before it has been told. */
+  private static final long LEAD = 64;
+
   private final LongSupplier sitting;
   private long count;
   private long claimed;
@@ -37,7 +40,7 @@ final class Counters {
 
   /** Later hellos outrank this counter. */
   void pass(long counter) {
-    count = Math.max(count, clamp(counter, 0, Hello.MAX_COUNTER / 2) / MARKS);
+    count = Math.max(count, clamp(counter, 0, Hello.MAX_COUNTER / 2) / MARKS + LEAD);
   }
 
   boolean isOwn(long counter) {

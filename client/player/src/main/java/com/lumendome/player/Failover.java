@@ -31,9 +31,10 @@ final class Failover {
   private final BaseSearch search;
   private final StandbyKeeper standby;
   private final Objections objections = new Objections();
+  private final Rivalry rivalry = new Rivalry();
 
-  /** Whether it has been the viewer's player since it began, or was last told to play. */
-  private boolean established;
+  /** Whether the player is paused or at the end, and needs nothing of a site. */
+  private boolean content;
 
   private long servedAtUs = Long.MAX_VALUE;
   private @Nullable String lastFailure;
@@ -78,7 +79,10 @@ final class Failover {
     if (verdict == null && objections.pending()) {
       verdict = objections.verdict(isWelcome(nowUs), book.size(), nowUs);
     }
-    if (verdict == null) {
+    if (content && rivalry.isDisplaced()) {
+      servedAtUs = nowUs;
+      lastFailure = null;
+    } else if (verdict == null) {
       search.tick(nowUs);
       boolean troubled = policy.isInTrouble();
       standby.tick(!troubled && policy.motive() == Motive.NONE && deadline.isSafe(), nowUs);
@@ -133,14 +137,12 @@ final class Failover {
     }
   }
 
-  /** The playing site has the seat, or cannot reach the registrars to ask for it. */
-  void established() {
-    established = true;
+  Rivalry rivalry() {
+    return rivalry;
   }
 
-  /** The viewer has pressed play here, which makes this the newest player. */
-  void resumed() {
-    established = false;
+  void content(boolean latest) {
+    content = latest;
   }
 
   /**
@@ -196,7 +198,7 @@ final class Failover {
   void goodbye(SiteConnection connection, Goodbye goodbye, long nowUs) {
     switch (goodbye.reason()) {
       case FULL -> refused(connection, goodbye, nowUs);
-      case IDLE -> drop(connection, goodbye.cause(), nowUs);
+      case IDLE -> idle(connection, goodbye, nowUs);
       case BAD_TICKET -> objected(connection, PlayerException.Kind.BAD_TICKET, goodbye, nowUs);
       case UNKNOWN_SHOW -> objected(connection, PlayerException.Kind.UNKNOWN_SHOW, goodbye, nowUs);
       case BAD_MESSAGE -> objected(connection, PlayerException.Kind.PROTOCOL, goodbye, nowUs);
@@ -272,6 +274,7 @@ final class Failover {
       connections.close(old);
     }
     connections.play(connection);
+    rivalry.wantsSite();
     errands.moved(connection, nowUs);
     standby.moved(nowUs);
     policy.moved();
@@ -300,12 +303,27 @@ final class Failover {
     failed(connection, goodbye.cause(), nowUs);
   }
 
+  private void idle(SiteConnection connection, Goodbye goodbye, long nowUs) {
+    SiteConnection playing = connections.playing();
+    if (isRival(connection, goodbye) && (playing == null || playing.equals(connection))) {
+      rivalry.displaced();
+    }
+    drop(connection, goodbye.cause(), nowUs);
+  }
+
+  private boolean isRival(SiteConnection loser, Goodbye goodbye) {
+    return goodbye.counter() > 0
+        && !loser.isSpare()
+        && !connections.counters().isOwn(goodbye.counter());
+  }
+
   /**
    * A player that has just started passes its predecessor. An established one gives way, unless it
    * still bids at another site, which will say so if the other player lasts.
    */
   private void superseded(SiteConnection connection, Goodbye goodbye, long nowUs) {
-    boolean rival = !connection.isSpare() && !connections.counters().isOwn(goodbye.counter());
+    boolean rival = isRival(connection, goodbye);
+    boolean established = rivalry.isEstablished();
     SiteConnection playing = connections.playing();
     if (rival && established && (playing == null || playing.equals(connection))) {
       verdict = new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause());

@@ -103,6 +103,8 @@ public final class Player {
       }
     }
     reporter.tick(failover.playing(), receiver.moves(), leaving, nowUs);
+    boolean still = clock.ended() || (clock.paused() && bufferedUs() > 0);
+    failover.content(still && !leaving && uploader.pending() == 0);
     PlayerException failure = failover.search(nowUs);
     if (failure != null) {
       close();
@@ -180,7 +182,7 @@ public final class Player {
 
   public void resume(long nowUs) {
     if (clock.paused()) {
-      failover.resumed();
+      failover.rivalry().resumed();
     }
     clock.resume(nowUs);
     bidding.changed();
@@ -198,6 +200,7 @@ public final class Player {
     uploader.cut();
     bidding.sought();
     deadline.sought(nowUs);
+    failover.rivalry().wantsSite();
     tick(nowUs);
   }
 

@@ -16,7 +16,6 @@ import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
-import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
 
@@ -142,9 +141,7 @@ final class Receiver {
         connection.burst, bytes, message instanceof Piece, connection.socket.recordBytes(), nowUs);
     if (message instanceof Beat beat && playing) {
       connection.beat(beat, nowUs).ifPresent(meter::roundTrip);
-      if (beat.standing() != Standing.WAITING) {
-        failover.established();
-      }
+      failover.rivalry().stands(beat.standing(), nowUs);
     } else if (message instanceof Beat beat) {
       connection.beat(beat, nowUs);
     } else if (message instanceof SegmentHead head) {

@@ -2,11 +2,15 @@ package com.lumendome.player;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.media.Digest;
 import com.lumendome.player.PlayerRig.Socket;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
+import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.ViewerMessage.Upload;
 import org.junit.jupiter.api.Test;
 
 /** When a player that hears that it is superseded stops, and when it goes on. */
@@ -50,11 +54,57 @@ class RivalPlayersTest {
   void itGivesWayWhileTheRegistrarsAreDown() {
     PlayerRig unseated = new PlayerRig(1, "home");
     unseated.last().welcome().base(0, 10).standing = Standing.CUT_OFF;
-    unseated.runTo(3_000);
-    unseated.last().say(RIVAL);
+    unseated.runTo(5_010);
+    unseated.sockets.getFirst().say(RIVAL);
 
     assertThat(unseated.failures)
         .extracting(PlayerException::kind)
         .containsExactly(PlayerException.Kind.SUPERSEDED);
+  }
+
+  @Test
+  void oneThatHasJustBegunWithoutRegistrarsPassesItsPredecessor() {
+    PlayerRig unseated = new PlayerRig(1, "home");
+    unseated.last().welcome().base(0, 10).standing = Standing.CUT_OFF;
+    unseated.runTo(5_000);
+    unseated.sockets.getFirst().say(RIVAL);
+
+    assertThat(unseated.failures).isEmpty();
+    assertThat(unseated.last().hello.counter()).isGreaterThan(RIVAL.counter());
+  }
+
+  @Test
+  void aPausedPlayerLeavesItsSiteToAnotherPausedOneUntilItIsResumed() {
+    pauseAndHear(new Goodbye(Reason.IDLE, RIVAL.counter(), "another"));
+    assertThat(rig.sockets).containsExactly(home);
+    assertThat(rig.player.trouble(rig.nowUs)).isEmpty();
+
+    rig.player.resume(rig.nowUs);
+    assertThat(rig.sockets).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aPausedPlayerThatHasLeftItsSiteComesBackForASeek() {
+    pauseAndHear(new Goodbye(Reason.IDLE, RIVAL.counter(), "another"));
+    assertThat(rig.sockets).containsExactly(home);
+    rig.player.seek(4_000_000, rig.nowUs, rig.nowUs);
+
+    assertThat(rig.sockets).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aPausedPlayerThatWasOnlyUnheardReconnects() {
+    pauseAndHear(Goodbye.of(Reason.IDLE, "nothing was heard"));
+
+    assertThat(rig.sockets).hasSizeGreaterThan(1);
+  }
+
+  private void pauseAndHear(Goodbye goodbye) {
+    rig.player.pause(rig.nowUs);
+    for (Upload upload : home.sent(Upload.class)) {
+      home.say(new Receipt(Digest.of(upload.chunk()), Outcome.SAVED));
+    }
+    home.say(goodbye);
+    rig.runTo(30_000);
   }
 }

@@ -238,6 +238,34 @@ class BrowserRulesIT {
   }
 
   @Test
+  void aPausedPageLeavesItsSiteToAnotherPausedOneUntilItNeedsIt() {
+    String script =
+        """
+        failover.content = true;
+        failover.goodbye(home, { reason: 'idle', counter: 2 ** 40, cause: '' }, now);
+        run(20_000);
+        const meanwhile = dialed.length;
+        failover.content = false;
+        run(10);
+        return [meanwhile, dialed.length > meanwhile];
+        """;
+    assertThat(run(PLAYING + script, 0)).isEqualTo(List.of(2L, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4_990, 5_000})
+  void aPageWithoutRegistrarsGivesWayOnlyOnceItIsNoLongerNew(int cutOffMs) {
+    String script =
+        """
+        failover.rivalry.stands('cut-off', now - arguments[0]);
+        failover.rivalry.stands('cut-off', now);
+        failover.goodbye(home, { reason: 'superseded', counter: 2 ** 40, cause: '' }, now);
+        return failover.verdict !== undefined;
+        """;
+    assertThat(run(PLAYING + script, cutOffMs)).isEqualTo(cutOffMs == 5_000);
+  }
+
+  @Test
   void aRateThatWasOnlyProbedJustifiesNoSecondCopy() {
     String script =
         """

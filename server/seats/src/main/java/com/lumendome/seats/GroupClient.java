@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A site's dealings with one group of registrars: what to ask when, and what the answers mean. */
@@ -67,6 +68,10 @@ final class GroupClient {
 
   @Nullable Seat seatOf(long key) {
     return seats.get(key);
+  }
+
+  Stream<Seat> renewing() {
+    return seats.values().stream().filter(Seat::renewing);
   }
 
   void add(Seat seat, long nowUs) {

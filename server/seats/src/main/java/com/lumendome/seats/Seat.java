@@ -9,6 +9,12 @@ import java.util.Arrays;
 public final class Seat {
   static final long NEVER = Long.MAX_VALUE;
 
+  /** A claim is watched for 1 s after its player has died, and a backlog takes a moment more. */
+  private static final long RIVAL_PROVEN_US = 1_500_000;
+
+  /** Three of a site's lists of claims are missing after this. */
+  private static final long RIVAL_FORGOTTEN_US = 800_000;
+
   final long key;
   final long counter;
   final long nonce;
@@ -31,6 +37,13 @@ public final class Seat {
 
   /** Since when each registrar has named a newer connection in all its answers. */
   private final long[] outrankedSinceUs;
+
+  /**
+   * Since when other sites have named a newer connection without a break, and when they last did.
+   */
+  private long rivalSinceUs;
+
+  private long rivalHeardUs = Long.MIN_VALUE / 2;
 
   private boolean outlasted;
 
@@ -117,6 +130,16 @@ public final class Seat {
   void outranked(int member, long sinceUs, long nowUs) {
     outlasted |= outrankedSinceUs[member] < sinceUs;
     outrankedSinceUs[member] = Math.min(outrankedSinceUs[member], nowUs);
+  }
+
+  /** Takes another site's word that it has a newer connection, which is watched. */
+  void outrankedAtSite(long winningCounter, long nowUs) {
+    rivalSinceUs = nowUs - rivalHeardUs > RIVAL_FORGOTTEN_US ? nowUs : rivalSinceUs;
+    rivalHeardUs = nowUs;
+    if (nowUs - rivalSinceUs >= RIVAL_PROVEN_US) {
+      supersede(winningCounter, nowUs + RIVAL_FORGOTTEN_US);
+      outlasted = true;
+    }
   }
 
   void notOutranked(int member) {

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,6 +111,15 @@ public final class SeatKeeper implements PeerMachine {
     for (GroupClient group : groups) {
       group.tick(nowUs);
     }
+  }
+
+  @Nullable Seat seatOf(long key) {
+    return groups.get(map.groupOf(key)).seatOf(key);
+  }
+
+  /** The claims that no majority of their own group compares with other sites'. */
+  Stream<Seat> withoutRegistrars(long nowUs) {
+    return groups.stream().filter(it -> it.unreachable(nowUs)).flatMap(GroupClient::renewing);
   }
 
   /** Seats that are claimed, or dropped but not yet lapsed. */

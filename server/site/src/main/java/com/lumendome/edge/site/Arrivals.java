@@ -56,7 +56,7 @@ final class Arrivals {
     if (other != null && other.outranks(hello, nowUs)) {
       roster.dismiss(session, Roster.displaced(other.hello.counter(), other.isWatched(nowUs)));
     } else if (other != null) {
-      roster.dismiss(other, Roster.displaced(hello.counter(), session.isWatched(nowUs)));
+      roster.displace(other, session, nowUs);
       session.admit(other.place());
       session.reside(other.residence());
       roster.add(session);

@@ -5,6 +5,7 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,6 +163,17 @@ final class BurstBuilder {
       burst.add(charged(message));
     }
     write(burst, true);
+  }
+
+  /** For a session that ends. The next site would count again what this one has not confirmed. */
+  void sendConfirmations() {
+    SiteMessage[] owed =
+        notices.stream()
+            .filter(it -> it instanceof ReportTaken(int number) && number > 0)
+            .toArray(SiteMessage[]::new);
+    if (owed.length > 0) {
+      sendNow(owed);
+    }
   }
 
   void close() {

@@ -174,6 +174,11 @@ final class NeighborWatch {
     return !sites.isEmpty();
   }
 
+  /** Its neighbors, and the sites whose neighbor it is. */
+  List<String> all() {
+    return where(_ -> true);
+  }
+
   /** The sites that this one hears, and whose viewers can reach them as far as it knows. */
   List<String> vouchedFor() {
     return where(

@@ -27,6 +27,7 @@ final class Roster {
   private final List<Session> sessions = new ArrayList<>();
   private final List<MediaSession> streams = new ArrayList<>();
   private final LinkedHashMap<String, Allowances> allowances = new LinkedHashMap<>();
+  private final HeldGoodbyes goodbyes = new HeldGoodbyes();
   private boolean untidy;
 
   record Allowances(BaseAllowance base, UploadAllowance uploads) {}
@@ -111,16 +112,28 @@ final class Roster {
 
   /** Ends a session that its viewer has given up, to bid elsewhere. */
   void rest(Session session) {
+    session.outbox.sendConfirmations();
     handOver(session);
     end(session);
   }
 
   void dismiss(Session session, Goodbye goodbye) {
     if (session.open()) {
-      session.outbox.sendNow(goodbye);
-      session.outbox.close();
+      session.outbox.sendConfirmations();
+      session.sayGoodbye(goodbye);
       end(session);
     }
+  }
+
+  /** Ends a session for another of its viewer, which has just come. */
+  void displace(Session loser, Session winner, long nowUs) {
+    loser.outbox.sendConfirmations();
+    end(loser);
+    goodbyes.add(loser, winner, nowUs);
+  }
+
+  void tick(long nowUs) {
+    goodbyes.tick(nowUs);
   }
 
   private void end(Session session) {
@@ -157,7 +170,7 @@ final class Roster {
   static Goodbye displaced(long winningCounter, boolean watched) {
     return watched
         ? new Goodbye(Reason.SUPERSEDED, winningCounter, "this viewer has a newer connection")
-        : Goodbye.of(Reason.IDLE, "this viewer has another connection");
+        : new Goodbye(Reason.IDLE, winningCounter, "this viewer has another connection");
   }
 
   private static boolean isSent(Session session) {

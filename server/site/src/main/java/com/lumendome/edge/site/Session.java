@@ -94,12 +94,11 @@ public final class Session {
   /** When its last long silence ended. */
   private long backAtUs = Long.MIN_VALUE / 2;
 
-  private long watchedUntilUs;
+  /** Until when its last word, that it plays, holds. */
+  private long playsUntilUs;
 
-  /**
-   * A start may have waited for seconds on its way, or be a hedge of a player that bids elsewhere.
-   */
-  private boolean followsStandby;
+  /** Whether that word is known to be fresh. A hello's is not, nor a backlog's. */
+  private boolean proven;
 
   Session(
       String viewer,
@@ -126,7 +125,7 @@ public final class Session {
     this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
     this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
-    this.watchedUntilUs = playhead.paused() ? nowUs : nowUs + LIVE_US;
+    this.playsUntilUs = playhead.paused() ? nowUs : nowUs + LIVE_US;
     clock.report(playhead, hello.link(), nowUs);
     // A hello does not say what has been received, so it shows no queue.
     LinkReport report = hello.link();
@@ -146,7 +145,6 @@ public final class Session {
   Session followedBy(Hello latest, long nowUs) {
     Session following = new Session(viewer, show, latest, link, site, path, nowUs);
     following.pace = pace;
-    following.followsStandby = true;
     following.starts = starts;
     following.owedPass = owedPass;
     following.rested = rested || stream != null;
@@ -217,9 +215,10 @@ public final class Session {
     }
     playhead = latest;
     backAtUs = clock.silentUs(nowUs) >= LIVE_US ? nowUs : backAtUs;
-    watchedUntilUs = latest.paused() || nowUs - backAtUs < BACKLOG_US ? nowUs : nowUs + LIVE_US;
+    playsUntilUs = latest.paused() ? nowUs : nowUs + LIVE_US;
+    proven = bid != null && nowUs - backAtUs >= BACKLOG_US;
     if (seat != null) {
-      seat.watchedUntil(watchedUntilUs);
+      seat.watchedUntil(isWatched(nowUs) ? playsUntilUs : nowUs);
     }
     clock.report(playhead, report, nowUs);
     path.report(report, nowUs);
@@ -229,8 +228,8 @@ public final class Session {
     if (seat == null && !(latest.playhead().paused() && latest.windows().isEmpty())) {
       seat = site.seats().claim(viewer, hello.counter(), hello.nonce(), nowUs);
     }
-    follow(latest.playhead(), latest.link(), nowUs);
     bid = latest;
+    follow(latest.playhead(), latest.link(), nowUs);
     bidAtUs = nowUs;
     if (latest.link().bytesPerSecond() > 0) {
       usableRate.report(latest.link().bytesPerSecond() / place.baseBytesPerSecond, nowUs);
@@ -285,6 +284,11 @@ public final class Session {
                 && !askedToLeave
                 && !residence.isMoving());
     entry.visitBy(settled && !path.busy() ? atUs : nowUs);
+  }
+
+  void sayGoodbye(SiteMessage.Goodbye goodbye) {
+    outbox.sendNow(goodbye);
+    outbox.close();
   }
 
   void end() {
@@ -379,16 +383,20 @@ public final class Session {
     return bid == null ? Pose.FRONT : bid.pose();
   }
 
+  /** Whether it is neither paused nor silent. */
+  boolean plays(long nowUs) {
+    return nowUs < playsUntilUs;
+  }
+
   /** Whether its player has shown that it is alive and playing now. */
   boolean isWatched(long nowUs) {
-    return nowUs < watchedUntilUs && (bid != null || !followsStandby);
+    return plays(nowUs) && proven;
   }
 
   /** One that plays beats one that is paused or silent. Counters decide only between equals. */
   boolean outranks(Hello other, long nowUs) {
-    boolean plays = !playhead.paused() && clock.silentUs(nowUs) < LIVE_US;
-    if (plays == other.playhead().paused()) {
-      return plays;
+    if (plays(nowUs) == other.playhead().paused()) {
+      return plays(nowUs);
     }
     return hello.counter() != other.counter()
         ? hello.counter() > other.counter()

@@ -16,11 +16,13 @@ import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import com.lumendome.protocol.ViewerMessage.Upload;
+import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
 public final class Site implements PeerMachine {
@@ -42,6 +44,7 @@ public final class Site implements PeerMachine {
   private final LinkBudget budget;
   private final Admission admission;
   private final SeatKeeper seats;
+  private final ClaimExchange claims;
   private final TraceRelay relay;
   private final TraceDesk traces;
   private final Neighborhood neighborhood;
@@ -110,6 +113,7 @@ public final class Site implements PeerMachine {
                     && !warming
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
+    claims = new ClaimExchange(seats, ports.peers(), this::nearbySites);
     arrivals =
         new Arrivals(
             config, ports, roster, admission, baseRates, steering, standbys, neighborhood, paces);
@@ -243,6 +247,8 @@ public final class Site implements PeerMachine {
       steering.receive(from, message, nowUs);
     } else if (NeighborWatch.handles(message)) {
       watch.receive(from, message);
+    } else {
+      claims.receive(from, message, nowUs);
     }
   }
 
@@ -300,7 +306,9 @@ public final class Site implements PeerMachine {
     agenda.forgetVisits();
     cutOff = counts.mostlyCutOff();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
+    roster.tick(nowUs);
     seats.tick(nowUs);
+    claims.tick(nowUs);
     relay.tick(nowUs);
     if (watch.tick(nowUs)) {
       long lateUs = Math.max(behindUs, watch.heldUpUs());
@@ -350,6 +358,10 @@ public final class Site implements PeerMachine {
   /** Whether a neighbor says that it cannot reach its registrars. */
   public boolean neighborIsCutOff() {
     return watch.neighborIsCutOff();
+  }
+
+  private List<String> nearbySites() {
+    return Stream.concat(watch.all().stream(), steering.reach().stream()).distinct().toList();
   }
 
   /** How many more displaced viewers the site offers to take. */

@@ -125,8 +125,7 @@ final class Standbys {
   }
 
   private void dismiss(Session session, Reason reason, String cause) {
-    session.outbox.sendNow(Goodbye.of(reason, cause));
-    session.outbox.close();
+    session.sayGoodbye(Goodbye.of(reason, cause));
     end(session);
   }
 

@@ -70,6 +70,11 @@ public final class Steering implements PeerMachine {
     sends = how.mode() != SteeringMode.OFF && !how.reach().hostsOf(site.id()).isEmpty();
   }
 
+  /** The sites that may host this one's viewers, whether or not it steers. */
+  public Set<String> reach() {
+    return config.reach().hostsOf(site.id()).keySet();
+  }
+
   /** Takes in a viewer that says it was sent here. Returns null if no place was kept for it. */
   public @Nullable Residence arrive(String viewer, long nowUs) {
     Residence residence = inbound.arrive(viewer, nowUs);

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Psnrs;
+import com.lumendome.protocol.SiteMessage.ReportTaken;
+import com.lumendome.protocol.ViewerMessage.Report;
+import com.lumendome.protocol.ViewerMessage.Rest;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +41,34 @@ class ReportNoticesTest {
     viewer.wantsSharp = true;
     rig.run(3_000);
     assertThat(viewer.got(Psnrs.class).getLast().segment()).isEqualTo(9);
+  }
+
+  @Test
+  void aReportJustBeforeAMoveIsConfirmed() {
+    rig.abilities = Set.of(Ability.REPORT, Ability.HEDGE);
+    Viewer viewer = rig.join(1).getFirst();
+    rig.run(3_000);
+
+    rig.site.receive(viewer.session, report(7), rig.nowUs);
+    rig.site.receive(viewer.session, new Rest(), rig.nowUs);
+
+    assertThat(viewer.got(ReportTaken.class)).extracting(ReportTaken::number).containsExactly(0, 7);
+  }
+
+  @Test
+  void aReportJustBeforeAnotherConnectionComesIsConfirmed() {
+    rig.abilities = Set.of(Ability.REPORT);
+    Viewer viewer = rig.join("ann", Need.NEWCOMER);
+    rig.run(3_000);
+
+    rig.site.receive(viewer.session, report(7), rig.nowUs);
+    rig.new Viewer("ann", 2, Need.DISPLACED);
+
+    assertThat(viewer.got(ReportTaken.class)).extracting(ReportTaken::number).containsExactly(0, 7);
+  }
+
+  private static Report report(int number) {
+    return new Report(1, number, 3_000, false, false, Experience.NONE, Experience.NONE);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
@@ -14,7 +15,10 @@ import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two connections of one viewer: only one that is alive and playing supersedes the other. */
 class RivalSessionsTest {
@@ -32,6 +36,7 @@ class RivalSessionsTest {
     rig.run(500);
 
     assertThat(rig.new Viewer("ann", 1, Need.DISPLACED).closed).isFalse();
+    rig.run(25);
     assertThat(goodbyes(ann)).containsExactly(Reason.SUPERSEDED);
   }
 
@@ -128,21 +133,100 @@ class RivalSessionsTest {
   }
 
   @Test
-  @KnownBug(journal = "late-dial-of-dead-player", failsWith = "told to the living player")
   void theHelloOfAPlayerThatNeverBidsStopsNobody() {
     Viewer dead = rig.new Viewer("ann", 9, Need.DISPLACED);
     dead.bidding = false;
-    rig.run(5_000);
+    rig.run(1_000);
 
-    assertThat(goodbyes(ann)).as("told to the living player").doesNotContain(Reason.SUPERSEDED);
+    assertThat(goodbyes(ann)).containsExactly(Reason.IDLE);
+    assertThat(ann.closed).isTrue();
+    assertThat(rig.new Viewer("ann", 6, Need.DISPLACED).closed).isFalse();
   }
 
   @Test
-  @KnownBug(journal = "two-sites-play-one-link", failsWith = "players that still get base layer")
-  void onePlayerOfAViewerPlaysWhileTheRegistrarsAreDown() {
-    SiteRig other = new SiteRig(new Auction());
-    rig.registrarUp = false;
-    other.registrarUp = false;
+  void theHelloOfAPlayerThatNeverBidsStopsNobodyWhoComesLater() {
+    rig.new Viewer("bob", 9, Need.DISPLACED).bidding = false;
+    rig.run(100);
+
+    assertThat(goodbyes(rig.new Viewer("bob", 1, Need.DISPLACED))).containsExactly(Reason.IDLE);
+  }
+
+  @Test
+  void theLoserIsSentNothingUntilTheWinnerHasBid() {
+    Viewer winner = rig.new Viewer("ann", 9, Need.DISPLACED);
+    winner.bidding = false;
+    ann.received.clear();
+    rig.run(900);
+    assertThat(ann.received).isEmpty();
+    winner.bid(false);
+    rig.run(25);
+
+    assertThat(ann.got(Goodbye.class))
+        .extracting(Goodbye::reason, Goodbye::counter)
+        .containsExactly(tuple(Reason.SUPERSEDED, 9L));
+    assertThat(ann.closed).isTrue();
+  }
+
+  @Test
+  void aHedgeByAFreshDialThatIsTakenBackStopsNobody() {
+    Viewer hedge = rig.new Viewer("ann", 9, Need.DISPLACED);
+    hedge.bidding = false;
+    rig.run(100);
+    hedge.want();
+    rig.run(100);
+    rig.site.closed(hedge.session);
+    rig.run(25);
+
+    assertThat(goodbyes(ann)).containsExactly(Reason.IDLE);
+  }
+
+  @ParameterizedTest(name = "registrar up for the older: {0}, for the newer: {1}")
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void neighborsWithoutRegistrarsLetOnlyTheNewerPlayerPlay(boolean upHere, boolean upThere) {
+    SiteRig other = neighbor(upHere, upThere);
+    Viewer newer = other.new Viewer("ann", 9, Need.NEWCOMER);
+    runTogether(other, 2_250);
+
+    assertThat(goodbyes(ann)).containsExactly(Reason.SUPERSEDED);
+    assertThat(newer.closed).isFalse();
+  }
+
+  @Test
+  void aPlayerThatDiesAtASiteWithoutRegistrarsStopsNobody() {
+    SiteRig other = neighbor(false, false);
+    Viewer dead = other.new Viewer("ann", 9, Need.NEWCOMER);
+    runTogether(other, 250);
+    dead.bidding = false;
+    runTogether(other, 3_500);
+
+    assertThat(goodbyes(ann)).isEmpty();
+  }
+
+  @Test
+  void aBacklogOfANeighborsClaimsStopsNobody() {
+    SiteRig other = neighbor(false, false);
+    other.new Viewer("ann", 9, Need.NEWCOMER);
+    other.run(5_000);
+    other.toNeighbors.forEach(message -> rig.site.receive("s2", message, rig.nowUs));
+    rig.run(3_000);
+
+    assertThat(goodbyes(ann)).isEmpty();
+  }
+
+  @Test
+  void aPausedPlayerAtASiteWithoutRegistrarsStopsNobody() {
+    SiteRig other = neighbor(false, false);
+    other.startsPaused = true;
+    other.new Viewer("ann", 9, Need.NEWCOMER);
+    runTogether(other, 5_000);
+
+    assertThat(goodbyes(ann)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(journal = "cut-off-sites-play-one-link", failsWith = "players that get base layer")
+  void onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther() {
+    SiteRig other = neighbor(false, false);
     List<Viewer> players = List.of(ann, other.new Viewer("ann", 9, Need.NEWCOMER));
     rig.run(10_000);
     other.run(10_000);
@@ -151,8 +235,31 @@ class RivalSessionsTest {
     other.run(3_000);
 
     assertThat(players.stream().filter(player -> !player.got(BasePiece.class).isEmpty()).count())
-        .as("players that still get base layer")
+        .as("players that get base layer")
         .isLessThan(2);
+  }
+
+  /** Each site knows the other as s2, and has a registrar of its own. */
+  private SiteRig neighbor(boolean registrarUpHere, boolean registrarUpThere) {
+    SiteRig other = new SiteRig(new Auction());
+    List.of(rig, other).forEach(it -> it.site.neighbors(Map.of("s2", "ws://s2")));
+    rig.registrarUp = registrarUpHere;
+    other.registrarUp = registrarUpThere;
+    runTogether(other, 3_000);
+    return other;
+  }
+
+  private void runTogether(SiteRig other, int ms) {
+    for (int doneMs = 0; doneMs < ms; doneMs += 25) {
+      runAndDeliver(rig, other);
+      runAndDeliver(other, rig);
+    }
+  }
+
+  private static void runAndDeliver(SiteRig from, SiteRig to) {
+    from.run(25);
+    from.toNeighbors.forEach(message -> to.site.receive("s2", message, to.nowUs));
+    from.toNeighbors.clear();
   }
 
   private boolean isWonWithin(Seat seat, int ms) {

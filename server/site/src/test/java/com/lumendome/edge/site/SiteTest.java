@@ -143,10 +143,13 @@ class SiteTest {
   @Test
   void aViewersNewestConnectionWins() {
     Viewer first = rig.new Viewer("ann", 5, Need.NEWCOMER);
+    rig.run(250);
     Viewer stale = rig.new Viewer("ann", 4, Need.NEWCOMER);
-    assertThat(stale.got(Goodbye.class)).extracting(Goodbye::counter).containsExactly(5L);
+    assertThat(stale.got(Goodbye.class)).containsExactly(Roster.displaced(5, true));
     assertThat(first.closed).isFalse();
     Viewer newest = rig.new Viewer("ann", 6, Need.NEWCOMER);
+    rig.run(25);
+    assertThat(first.got(Goodbye.class)).containsExactly(Roster.displaced(6, true));
     assertThat(first.closed).isTrue();
     assertThat(newest.closed).isFalse();
     assertThat(rig.site.status().viewers()).isOne();

@@ -145,11 +145,22 @@ class StandbysTest {
     standby.say(new Start(PLAY));
     Hello lower = new Hello(2, 1, Need.DISPLACED, 10, PLAYING, LINK);
 
-    assertThat(playing.got(Goodbye.class)).extracting(Goodbye::reason).containsExactly(Reason.IDLE);
     assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.IDLE);
     rig.run(100);
+    assertThat(playing.got(Goodbye.class)).isEmpty();
     standby.say(new Bid(1, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
     assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.SUPERSEDED);
+  }
+
+  @Test
+  void aStartThatNeverBidsHasTheLoserReconnect() {
+    SiteRig.Viewer playing = rig.join("ann", Need.NEWCOMER);
+    Client standby = new Client("ann", STAND_BY);
+    rig.run(3_000);
+    standby.say(new Start(PLAY));
+    rig.run(1_000);
+
+    assertThat(playing.got(Goodbye.class)).extracting(Goodbye::reason).containsExactly(Reason.IDLE);
   }
 
   @Test
