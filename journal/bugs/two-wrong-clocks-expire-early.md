@@ -1,11 +1,15 @@
-# Two clocks that are wrong together expire traces early (open)
+# Two clocks that are wrong together expire traces early
 
-**Found by** the model that mended [clocks that slip at different times](two-clock-slips-expire-early.md), by reading. It is shown on the stores' logic, and not on real processes.
+**Found by** the model that mended [clocks that slip at different times](two-clock-slips-expire-early.md), by reading.
 
-**How it shows.** With `keep_traces_days` set, two stores whose wall clocks run far ahead for over a minute at the same time, as behind one wrong time server, delete chunks that are not due.
+**How it showed.** With `keep_traces_days` set, two stores whose wall clocks ran far ahead for over a minute at the same time, as behind one wrong time server, deleted chunks that were not due. Two that were behind together dated new chunks early.
 
-**Cause.** Expiry needs two stores' clocks to agree, and nothing else.
+**Cause.** A chunk's age was a difference of wall clocks.
 
-**Not tried yet.** A store could let its cutoff advance only a little faster than its monotonic clock. Chunks would then expire late after a long stop.
+**Fix.** Each disk has a `MeasuredTime`, which passes only as a monotonic clock does. It is saved with the monotonic clocks of all three machines, so any of them that has not rebooted measures a stop. Peers hand over their marks as ages.
 
-**Test.** `ExpiryTest.twoClocksThatAreWrongTogetherDeleteNothing`, which is expected to fail.
+**Rejected.** A cutoff that may gain a little on the monotonic clock, and believing a leap once it has stood for a day: both still delete early under a clock that stays wrong. Taking a peer's measured time for a stop counts that peer's own correction twice.
+
+**Cost.** If all three machines of a group reboot at once, nobody knows for how long, and the chunks of that moment expire later by the length of the stop and up to a minute. A store writes 64 bytes a minute, and a status has 32 more.
+
+**Test.** `ExpiryTest.clocksThatLeapAheadTogetherDeleteNothing` and the four after it, and `RandomMovesAndClocksTest`.

@@ -13,6 +13,7 @@ import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.server.DeletesFeed;
+import com.lumendome.traces.wire.ClockReading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,7 +84,8 @@ final class NodeTargets {
   private static void marks(byte[] input) {
     MemoryStorage disk = new MemoryStorage();
     ChunkAges ages = new ChunkAges("t1", new Ledger(disk, 1, ""), disk);
-    var honest = new ChunkAges.Marks(new TreeMap<>(Map.of(7L, Map.of(-7L, 2L))));
+    var honest = new ChunkAges.Marks(new TreeMap<>(Map.of(7L, Map.of(-7L, 2L))), 9L);
+    ages.advance(new ClockReading(9, 1, 0, ClockReading.FOR_EVER));
     ages.learn(Json.read(input, ChunkAges.Marks.class), honest, Optional.empty());
     assertThat(ages.marks().heads().headMap(7L)).isEmpty();
     assertThat(ages.marks().heads().values())

@@ -5,22 +5,24 @@ import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.ExpiryVote;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks carry no date, so a store notes now and then how far each stream has come. Whatever lies
  * before such a mark is at least as old as the mark.
  *
- * <p>No mark and no vote rests on one clock: each needs a peer that says the same at that moment.
+ * <p>Marks are dated in {@link MeasuredTime}. A vote needs a peer whose setting is as short.
  */
 public final class ChunkAges {
   /**
@@ -28,13 +30,21 @@ public final class ChunkAges {
    */
   private static final Duration LONGEST_STEP = Duration.ofDays(1).minusMinutes(5);
 
-  /** A vote is final, so it waits out a clock that slips or a cluster file that is half saved. */
+  /** A vote is final, so it waits out a cluster file that is half saved. */
   private static final int MOST_LOOKS = 60;
 
   private static final int FEWEST_LOOKS = 3;
 
-  /** How far each stream had come, by the wall clock in ms. */
-  public record Marks(NavigableMap<Long, Map<Long, Long>> heads) {
+  /** So much of its chunks' age is lost, besides the stop itself, if a whole group reboots. */
+  private static final long SAVE_MS = 60_000;
+
+  /**
+   * How far each stream had come.
+   *
+   * @param heads by the store's wall clock as it is now, in ms
+   * @param nowMs that clock; null from version 0.4.0
+   */
+  public record Marks(NavigableMap<Long, Map<Long, Long>> heads, @Nullable Long nowMs) {
     public Marks {
       Json.requirePresent(heads);
       heads.values().forEach(Json::requirePresent);
@@ -45,7 +55,9 @@ public final class ChunkAges {
   private final String store;
   private final Ledger ledger;
   private final Storage storage;
-  private Instant markedAt = Instant.EPOCH;
+  private final MeasuredTime time;
+  private long markedMs = Long.MIN_VALUE;
+  private long savedMs = Long.MIN_VALUE;
   private Map<Long, Long> marked = Map.of();
   private int looks;
   private long lowestCutoffMs;
@@ -54,6 +66,12 @@ public final class ChunkAges {
     this.store = store;
     this.ledger = ledger;
     this.storage = storage;
+    this.time = new MeasuredTime(storage);
+  }
+
+  /** Call often, and before all else. */
+  public void advance(ClockReading own) {
+    time.advance(own);
   }
 
   /**
@@ -63,58 +81,86 @@ public final class ChunkAges {
    * @param peers the readings of those that answer now
    * @param mayWrite is asked only when there is something to write
    */
-  public void tick(ClockReading own, List<ClockReading> peers, BooleanSupplier mayWrite) {
-    if (own.equals(ClockReading.NONE) || peers.isEmpty()) {
+  public void tick(List<ClockReading> peers, boolean hasRoom, BooleanSupplier mayWrite) {
+    if (!time.isKnown()) {
+      return;
+    }
+    time.compare(peers);
+    ClockReading own = time.reading();
+    markIfDue(own.keep(), mayWrite);
+    if (time.nowMs() - SAVE_MS >= savedMs && hasRoom && mayWrite.getAsBoolean()) {
+      writeDated(List.of());
+    }
+    long peersKeepMs =
+        peers.stream().mapToLong(ClockReading::keepMs).min().orElse(ClockReading.FOR_EVER);
+    long keepMs = Math.max(own.keepMs(), peersKeepMs);
+    if (keepMs == ClockReading.FOR_EVER) {
       looks = 0;
       return;
     }
-    // A mark that is dated too late only keeps chunks longer.
-    long peersMs = peers.stream().mapToLong(ClockReading::nowMs).min().orElseThrow();
-    markIfDue(Instant.ofEpochMilli(Math.max(own.nowMs(), peersMs)), own.keep(), mayWrite);
-
-    long peersCutoffMs = peers.stream().mapToLong(ClockReading::cutoffMs).max().orElseThrow();
-    long cutoffMs = Math.min(own.cutoffMs(), peersCutoffMs);
+    long cutoffMs = time.nowMs() - keepMs;
     lowestCutoffMs = looks == 0 ? cutoffMs : Math.min(lowestCutoffMs, cutoffMs);
-    if (cutoffMs == ClockReading.NEVER) {
-      looks = 0;
-    } else if (++looks
-        >= Math.clamp(own.keep().orElseThrow().toSeconds() / 20, FEWEST_LOOKS, MOST_LOOKS)) {
+    if (++looks >= Math.clamp(own.keepMs() / 20_000, FEWEST_LOOKS, MOST_LOOKS)) {
       looks = 0;
       voteOnMarksUntil(lowestCutoffMs, mayWrite);
     }
   }
 
-  private void markIfDue(Instant now, Optional<Duration> keep, BooleanSupplier mayWrite) {
-    if (Duration.between(markedAt, now).abs().compareTo(step(keep)) >= 0
+  private void markIfDue(Optional<Duration> keep, BooleanSupplier mayWrite) {
+    if (time.nowMs() - step(keep).toMillis() >= markedMs
         && !marked.equals(ledger.heads())
         && mayWrite.getAsBoolean()) {
-      ledger.apply(List.of(mark(now.toEpochMilli(), ledger.heads())));
-      markedAt = now;
+      writeDated(List.of(mark(time.nowMs(), ledger.heads())));
+      markedMs = time.nowMs();
       marked = Map.copyOf(ledger.heads());
     }
   }
 
+  private void writeDated(List<Storage.Change> marks) {
+    ledger.apply(Stream.concat(marks.stream(), Stream.of(time.save())).toList());
+    savedMs = time.nowMs();
+  }
+
   /** Those that have not yet led to a vote. */
   public Marks marks() {
-    return marksUntil(Long.MAX_VALUE);
+    long wallMs = time.reading().wallMs();
+    return new Marks(
+        time.isKnown()
+            ? shifted(marksUntil(Long.MAX_VALUE), wallMs - time.nowMs())
+            : new TreeMap<>(),
+        wallMs);
+  }
+
+  private NavigableMap<Long, Map<Long, Long>> inOwnTime(Marks marks) {
+    long theirNowMs = Objects.requireNonNullElse(marks.nowMs(), time.reading().wallMs());
+    return shifted(marks.heads(), time.nowMs() - theirNowMs);
+  }
+
+  private static NavigableMap<Long, Map<Long, Long>> shifted(
+      NavigableMap<Long, Map<Long, Long>> marks, long byMs) {
+    NavigableMap<Long, Map<Long, Long>> moved = new TreeMap<>();
+    marks.forEach((atMs, heads) -> moved.put(atMs + byMs, heads));
+    return moved;
   }
 
   /**
    * Fills the gaps in this store's marks, or the chunks that it has copied would count their age
-   * anew. It takes only what both peers say, so one wrong clock still deletes nothing. Throws
-   * {@link Storage.WriteFailedException}.
+   * anew. It takes only what both peers say, since one of version 0.4.0 may have a wrong clock.
+   * Throws {@link Storage.WriteFailedException}.
    */
   public void learn(Marks left, Marks right, Optional<Duration> keep) {
-    NavigableMap<Long, Map<Long, Long>> own = marks().heads();
-    Set<Long> times = new TreeSet<>(left.heads().keySet());
-    times.addAll(right.heads().keySet());
+    NavigableMap<Long, Map<Long, Long>> own = marksUntil(Long.MAX_VALUE);
+    NavigableMap<Long, Map<Long, Long>> ofLeft = inOwnTime(left);
+    NavigableMap<Long, Map<Long, Long>> ofRight = inOwnTime(right);
+    Set<Long> times = new TreeSet<>(ofLeft.keySet());
+    times.addAll(ofRight.keySet());
     Map<Long, Long> byLeft = new TreeMap<>();
     Map<Long, Long> byRight = new TreeMap<>();
     Map<Long, Long> taken = Map.of();
     List<Storage.Change> changes = new ArrayList<>();
     for (long atMs : times) {
-      raise(byLeft, left.heads().getOrDefault(atMs, Map.of()));
-      raise(byRight, right.heads().getOrDefault(atMs, Map.of()));
+      raise(byLeft, ofLeft.getOrDefault(atMs, Map.of()));
+      raise(byRight, ofRight.getOrDefault(atMs, Map.of()));
       Map<Long, Long> byBoth = new TreeMap<>(byLeft);
       byBoth.keySet().retainAll(byRight.keySet());
       byBoth.replaceAll((stream, head) -> Math.min(head, byRight.getOrDefault(stream, 0L)));
@@ -125,7 +171,7 @@ public final class ChunkAges {
       }
     }
     if (!changes.isEmpty()) {
-      ledger.apply(changes);
+      writeDated(changes);
     }
   }
 
@@ -149,16 +195,13 @@ public final class ChunkAges {
     more.forEach((stream, head) -> heads.merge(stream, head, Math::max));
   }
 
-  private Marks marksUntil(long untilMs) {
+  private NavigableMap<Long, Map<Long, Long>> marksUntil(long untilMs) {
     NavigableMap<Long, Map<Long, Long>> found = new TreeMap<>();
     storage.scan(
         Layout.MARKS,
         Layout.MARKS,
         (key, value) -> {
           long atMs = ByteBuffer.wrap(key).getLong(1);
-          if (atMs > untilMs) {
-            return false;
-          }
           Map<Long, Long> heads = new TreeMap<>();
           for (ByteBuffer in = ByteBuffer.wrap(value); in.hasRemaining(); ) {
             heads.put(in.getLong(), in.getLong());
@@ -166,11 +209,11 @@ public final class ChunkAges {
           found.put(atMs, heads);
           return true;
         });
-    return new Marks(found);
+    return found.headMap(untilMs, true);
   }
 
   private void voteOnMarksUntil(long untilMs, BooleanSupplier mayWrite) {
-    Map<Long, Map<Long, Long>> due = marksUntil(untilMs).heads();
+    Map<Long, Map<Long, Long>> due = marksUntil(untilMs);
     if (!due.isEmpty() && mayWrite.getAsBoolean()) {
       Map<Long, Long> old = new TreeMap<>();
       due.values().forEach(heads -> raise(old, heads));

@@ -22,7 +22,8 @@ import java.util.Arrays;
  * 'd'                                              this disk's id u64
  * 'p'                                              how many deletes are purged u32
  * 'h' stream u64                                   the stream's last number u64
- * 'm' wall clock ms u64                            each stream's last position at that time
+ * 't'                                              measured ms | wall ms | (boot | uptime ms) ..., each i64
+ * 'm' measured ms i64                              each stream's last position at that time
  * 'l' stream u64 | number u64                      the 'e' key of that entry, or of its tombstone
  * 'x' position                                     the position that the same chunk had before
  * 'e' 0 | show 32 | viewer                         position                  (a tombstone)
@@ -34,8 +35,8 @@ import java.util.Arrays;
  * </pre>
  *
  * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'u',
- * 'o', 'd' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first erases a
- * whole show or an expired chunk.
+ * 'o', 'd', 't' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first
+ * erases a whole show or an expired chunk.
  */
 public final class Layout {
   static final int FORMAT = 1;
@@ -46,6 +47,7 @@ public final class Layout {
   static final byte[] ORIGIN_KEY = {'o'};
   static final byte[] DISK_KEY = {'d'};
 
+  static final byte[] TIME_KEY = {'t'};
   static final byte[] BATONS = {'u'};
 
   static final byte[] LOGS = {'l'};

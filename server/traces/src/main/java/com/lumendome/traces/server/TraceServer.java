@@ -16,12 +16,14 @@ import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.RocksStorage;
 import com.lumendome.traces.disk.SharedMemoryWitness;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.store.TraceStore.Health;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -32,6 +34,8 @@ import io.micrometer.core.instrument.Timer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -66,6 +70,7 @@ public final class TraceServer implements PeerMachine {
    */
   private static final int MAX_NAME_BYTES = 3 * Ticket.MAX_VIEWER_BYTES;
 
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long EXPIRY_CHECK_US = 1_000_000;
   private static final long TICK_US = 25_000;
   private static final long MAX_GATHER_US = 100_000;
@@ -81,6 +86,7 @@ public final class TraceServer implements PeerMachine {
   private final TraceStore store;
   private final AgesFeed ages;
   private final Timer commits;
+  private final long boot = StoreGroups.hash(Files.readString(BOOT_ID));
   private long nextCommitUs = MachineLoop.nowUs();
   private long nextExpiryUs = MachineLoop.nowUs();
   private volatile Health health;
@@ -159,7 +165,12 @@ public final class TraceServer implements PeerMachine {
       }
     }
     if (nowUs >= nextCommitUs) {
-      store.expire(Instant.now(), node.cluster().settings().keepTraces());
+      store.expire(
+          ClockReading.of(
+              Instant.now(),
+              boot,
+              MachineLoop.nowUs() / 1_000,
+              node.cluster().settings().keepTraces()));
       store.tick(nowUs);
       report(store.health(nowUs));
       long tookUs = MachineLoop.nowUs() - nowUs;

@@ -31,7 +31,6 @@ import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -243,7 +242,7 @@ public final class TraceStore implements PeerMachine {
       }
       if (nowUs >= agesDueUs) {
         agesDueUs = nowUs + AGES_US;
-        ages.tick(clock, peersClocks(nowUs), () -> mayMark(clock.keep()));
+        ages.tick(peersClocks(nowUs), hasRoom, () -> mayMark(clock.keep()));
       }
       if (caughtUp && !enrolment.done() && exchange.unjoinedGroup().isEmpty()) {
         enrolment.advance(storage::makeRoomToErase);
@@ -289,9 +288,10 @@ public final class TraceStore implements PeerMachine {
     }
   }
 
-  /** Call before each tick, with the wall clock and how long traces are kept, if not for ever. */
-  public void expire(Instant now, Optional<Duration> keep) {
-    clock = ClockReading.of(now, keep);
+  /** Call before each tick, if traces are to expire. */
+  public void expire(ClockReading reading) {
+    clock = reading;
+    ages.advance(reading);
   }
 
   public ChunkAges.Marks marks() {
@@ -301,7 +301,7 @@ public final class TraceStore implements PeerMachine {
   /** Takes both peers' {@link #marks}, and returns false if it cannot yet. */
   public boolean learnAges(ChunkAges.Marks one, ChunkAges.Marks other, Optional<Duration> keep) {
     try {
-      if (mayMark(keep)) {
+      if (!clock.equals(ClockReading.NONE) && mayMark(keep)) {
         ages.learn(one, other, keep);
         return true;
       }

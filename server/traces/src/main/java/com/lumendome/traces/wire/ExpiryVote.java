@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * One store's word that a stream's entries up to a number are older than traces are kept. They
- * expire once two stores have said so, so one wrong clock or cluster file deletes nothing.
+ * expire once two stores have said so, so one wrong store or cluster file deletes nothing.
  *
  * <p>It travels as a tombstone in a show that cannot exist, and so reaches every store as those do.
  */

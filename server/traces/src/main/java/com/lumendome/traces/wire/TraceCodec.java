@@ -50,7 +50,8 @@ import java.util.stream.LongStream;
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
- * standing: origin, disk, your disk, now ms, cutoff ms and your address, each an i64 followed by -5 i64
+ * standing: origin, disk, your disk, wall ms, boot, uptime ms, keep ms and your address,
+ *           each an i64 followed by -5 i64
  * </pre>
  *
  * <p>A store of version 0.2.0 sends no vote. It reads one as three streams with heads below zero,
@@ -226,8 +227,10 @@ public final class TraceCodec {
                   standing.origin(),
                   standing.disk(),
                   standing.yourDisk(),
-                  standing.clock().nowMs(),
-                  standing.clock().cutoffMs(),
+                  standing.clock().wallMs(),
+                  standing.clock().boot(),
+                  standing.clock().uptimeMs(),
+                  standing.clock().keepMs(),
                   standing.yourAddress())
               .forEach(field -> pairs.add(Map.entry(field, STANDING)));
         }
@@ -269,7 +272,7 @@ public final class TraceCodec {
         field(in),
         field(in),
         field(in),
-        new ClockReading(field(in), field(in)),
+        new ClockReading(field(in), field(in), field(in), field(in)),
         in.hasRemaining() ? field(in) : 0);
   }
 

@@ -2,7 +2,6 @@ package com.lumendome.traces.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.ChunkAges;
@@ -18,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three stores that keep traces for 30 days. Their wall clocks are set by hand. */
+/** Three stores that keep traces for 30 days. Their clocks are set by hand. */
 class ExpiryTest {
   private static final Optional<Duration> KEEP = Optional.of(Duration.ofDays(30));
   private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
@@ -60,7 +59,7 @@ class ExpiryTest {
 
   @Test
   void oneClockThatLeapsAheadDeletesNothing() {
-    day(1_000, KEEP, List.of("a"));
+    slip(1_000, List.of("a"));
     day(11, KEEP, List.of("b", "c"));
     assertAllHold(old, young);
     day(30, KEEP, List.of("b", "c"));
@@ -73,17 +72,76 @@ class ExpiryTest {
     for (String store : List.of("a", "b")) {
       assertThat(group.result(Chunks.of(store, 0))).isEqualTo(UploadResult.SAVED);
       group.run(1);
-      day(wrongDay, KEEP, List.of(store));
+      slip(wrongDay, List.of(store));
       day(10, KEEP, ALL);
     }
     assertAllHold(old, young, Chunks.of("a", 0), Chunks.of("b", 0));
   }
 
-  @Test
-  @KnownBug(journal = "two-wrong-clocks-expire-early", failsWith = "could not find the following")
-  void twoClocksThatAreWrongTogetherDeleteNothing() {
-    day(1_000, KEEP, List.of("a", "b"));
+  @ParameterizedTest
+  @ValueSource(strings = {"while they run", "over a restart", "over a reboot"})
+  void clocksThatLeapAheadTogetherDeleteNothing(String when) {
+    if (!when.equals("while they run")) {
+      ALL.forEach(group::crash);
+    }
+    ALL.forEach(store -> group.setWallClock(store, at(1_000), KEEP));
+    switch (when) {
+      case "over a restart" -> ALL.forEach(group::restart);
+      case "over a reboot" -> ALL.forEach(group::reboot);
+      default -> {}
+    }
+    group.run(128);
     assertAllHold(old, young);
+    slip(10, ALL);
+    day(29.99, KEEP, ALL);
+    assertAllHold(old, young);
+    day(30.01, KEEP, ALL);
+    assertAllHold(young);
+  }
+
+  @Test
+  void clocksThatAreBehindTogetherDateNothingEarly() {
+    Entry.Chunk third = Chunks.of("ann", 2);
+    assertThat(group.result(third)).isEqualTo(UploadResult.SAVED);
+    slip(-1_000, ALL);
+    ALL.forEach(group::restart);
+    group.run(10);
+    day(11, KEEP, ALL);
+    assertAllHold(old, young, third);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aStopCountsIfAnyMachineHasMeasuredIt(int reboots) {
+    ALL.forEach(group::crash);
+    day(30, KEEP, ALL, 0);
+    ALL.subList(0, reboots).forEach(group::reboot);
+    ALL.subList(reboots, 3).forEach(group::restart);
+    day(30, KEEP, ALL, 140);
+    assertAllHold(young);
+  }
+
+  @Test
+  void aStopThatNoMachineHasMeasuredDelaysExpiryByItsLength() {
+    ALL.forEach(group::crash);
+    day(15, KEEP, ALL, 0);
+    ALL.forEach(group::reboot);
+    day(34.99, KEEP, ALL, 140);
+    assertAllHold(old, young);
+    day(35, KEEP, ALL);
+    assertAllHold(young);
+  }
+
+  @Test
+  void anEmptyDiskLearnsAgesFromPeersWhoseClocksAreBehind() {
+    slip(-1_000, List.of("a", "b"));
+    restart("c", new MemoryStorage());
+    group.setTime("a", at(10), KEEP);
+    restart("b", new MemoryStorage());
+    day(29.99, KEEP, ALL);
+    assertAllHold(old, young);
+    day(30, KEEP, List.of("b", "c"));
+    assertAllHold(young);
   }
 
   @Test
@@ -105,7 +163,7 @@ class ExpiryTest {
 
   @Test
   void aChunkThatIsRestoredBetweenItsExpiryAndItsErasureStays() {
-    ALL.forEach(store -> group.stores.get(store).expire(START.plus(KEEP.orElseThrow()), KEEP));
+    ALL.forEach(store -> group.setTime(store, at(30), KEEP));
     for (int tick = 0; tick < 5_000 && group.health("a").unpurgedDeletes() == 0; tick++) {
       group.run(0.025);
     }
@@ -163,7 +221,7 @@ class ExpiryTest {
     Entry.Chunk misdated = Chunks.of("ann", 2);
     assertThat(group.result(misdated)).isEqualTo(UploadResult.SAVED);
     group.run(1);
-    day(-1_000, KEEP, List.of("a"));
+    slip(-1_000, List.of("a"));
     day(11, KEEP, List.of("b"));
     restart("c", new MemoryStorage());
 
@@ -176,7 +234,11 @@ class ExpiryTest {
     for (int number = 2; number < 5; number++) {
       assertThat(group.result(Chunks.of("ann", number))).isEqualTo(UploadResult.SAVED);
       group.run(1);
-      day(10 + number / 2.0, KEEP, number == 3 ? List.of("b") : List.of("a", "c"));
+      day(9.5 + number / 2.0, KEEP, ALL);
+      if (number == 2) {
+        // From now on b leaves its marks half a day after the others.
+        restart("b", group.disks.get("b"));
+      }
     }
     ChunkAges.Marks before = group.stores.get("b").marks();
     restart("b", group.disks.get("b"));
@@ -242,9 +304,17 @@ class ExpiryTest {
   }
 
   private void day(double day, Optional<Duration> keep, List<String> stores, double seconds) {
-    stores.forEach(
-        store -> group.stores.get(store).expire(START.plusSeconds(Math.round(day * 86_400)), keep));
+    stores.forEach(store -> group.setTime(store, at(day), keep));
     group.run(seconds);
+  }
+
+  private void slip(int toDay, List<String> stores) {
+    stores.forEach(store -> group.setWallClock(store, at(toDay), KEEP));
+    group.run(128);
+  }
+
+  private static Instant at(double day) {
+    return START.plusSeconds(Math.round(day * 86_400));
   }
 
   private void assertAllHold(Entry.Chunk... chunks) {

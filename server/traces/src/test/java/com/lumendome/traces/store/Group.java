@@ -12,7 +12,10 @@ import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
 import com.lumendome.traces.disk.ProgressWitness;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -64,6 +67,10 @@ final class Group {
   /** The groups in each store's cluster file. */
   private final Map<String, List<List<String>>> files = new HashMap<>();
 
+  /** What each machine's clocks and cluster file say, once a test has set them. */
+  private final Map<String, ClockReading> clocks = new HashMap<>();
+
+  private final Map<String, Integer> reboots = new HashMap<>();
   private long packets;
 
   Group() {
@@ -108,10 +115,35 @@ final class Group {
     ProgressWitness witness = witnesses.computeIfAbsent(place, _ -> new MemoryWitness());
     stores.put(
         store, new TraceStore(config, disks.get(store), witness, peersOf(store), Runnable::run));
+    showClock(store);
+  }
+
+  /** Time passes on the store's machine until both its clocks are at this. */
+  void setTime(String store, Instant now, Optional<Duration> keep) {
+    clocks.put(store, ClockReading.of(now, 0, now.toEpochMilli(), keep));
+    showClock(store);
+  }
+
+  /** No time passes, and the wall clock says this until the next {@link #setTime}. */
+  void setWallClock(String store, Instant wrong, Optional<Duration> keep) {
+    clocks.put(store, ClockReading.of(wrong, 0, clocks.get(store).uptimeMs(), keep));
+    showClock(store);
+  }
+
+  private void showClock(String store) {
+    ClockReading clock = clocks.get(store);
+    if (clock != null && stores.containsKey(store)) {
+      // Each boot's monotonic clock has a beginning of its own.
+      int boot = (store + " " + reboots.get(store)).hashCode();
+      stores
+          .get(store)
+          .expire(new ClockReading(clock.wallMs(), boot, clock.uptimeMs() + boot, clock.keepMs()));
+    }
   }
 
   void reboot(String store) {
     witnesses.remove(placeOf(store));
+    reboots.merge(store, 1, Integer::sum);
     restart(store);
   }
 

@@ -73,7 +73,9 @@ class RandomMovesAndClocksTest {
     assertThat(STORES).allSatisfy(store -> assertThat(group.held(store)).isEqualTo(saved));
   }
 
-  /** One clock at a time is wrong for long, or all stores read a wrong setting for a moment. */
+  /**
+   * Clocks are wrong for long, also over restarts, or all stores read a wrong setting for a moment.
+   */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void aChunkStaysItsTimeAfterEachSavingAndThenGoes(long seed) {
@@ -93,7 +95,12 @@ class RandomMovesAndClocksTest {
       mend();
       switch (group.random.nextInt(4)) {
         case 0, 1 -> {
-          setClocks(List.of(any(STORES)), day + any(List.of(-100, 100)), KEEP_DAYS);
+          Instant wrong = START.plus(Duration.ofDays(day + any(List.of(-100, 100))));
+          List<String> slipping = any(List.of(List.of(any(STORES)), List.of("a", "b"), STORES));
+          slipping.forEach(store -> group.setWallClock(store, wrong, keep(KEEP_DAYS)));
+          if (group.random.nextBoolean()) {
+            slipping.forEach(group.random.nextBoolean() ? group::reboot : group::restart);
+          }
           group.run(125);
         }
         case 2 -> {
@@ -130,15 +137,11 @@ class RandomMovesAndClocksTest {
   }
 
   private void setClocks(List<String> stores, int day, int keepDays) {
-    stores.stream()
-        .filter(group.stores::containsKey)
-        .forEach(
-            store ->
-                group
-                    .stores
-                    .get(store)
-                    .expire(
-                        START.plus(Duration.ofDays(day)), Optional.of(Duration.ofDays(keepDays))));
+    stores.forEach(store -> group.setTime(store, START.plus(Duration.ofDays(day)), keep(keepDays)));
+  }
+
+  private static Optional<Duration> keep(int days) {
+    return Optional.of(Duration.ofDays(days));
   }
 
   private void mend() {

@@ -36,7 +36,11 @@ class TraceCodecTest {
             true,
             Map.of(-5L, 9L),
             new TraceMessage.Vote(
-                -5, true, 9, -8L, new TraceMessage.Standing(1, -2, 3, new ClockReading(5, 4), 6))),
+                -5,
+                true,
+                9,
+                -8L,
+                new TraceMessage.Standing(1, -2, 3, new ClockReading(5, -7, 8, 4), 6))),
         new TraceMessage.Status(
             new Stamp(1, 2),
             Stamp.NONE,
