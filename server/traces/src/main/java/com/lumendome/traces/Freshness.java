@@ -21,6 +21,10 @@ public final class Freshness {
     checkedUs = nowUs;
   }
 
+  boolean checkedAfter(long atUs) {
+    return checked && checkedUs > atUs;
+  }
+
   public boolean due(long nowUs) {
     return !checked || nowUs - checkedUs >= waitUs;
   }

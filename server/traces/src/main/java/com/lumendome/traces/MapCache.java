@@ -6,8 +6,10 @@ import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A site's copies of the crowd maps that its viewers are near. */
@@ -23,6 +25,12 @@ final class MapCache {
     long version;
     @Nullable String askedStore;
     long askedUs;
+
+    /**
+     * When each store was first asked since its last reply. A reply is taken to be that old, since
+     * it may have waited in a socket while this site was paused.
+     */
+    final Map<String, Long> unansweredUs = new HashMap<>();
   }
 
   private final StoreGroups groups;
@@ -46,9 +54,10 @@ final class MapCache {
     return map.length == 0 ? null : map;
   }
 
-  void receive(MapReply reply, long nowUs) {
+  void receive(String store, MapReply reply) {
     Copy copy = leastRecentFirst.get(reply.window());
-    if (copy == null) {
+    Long askedUs = copy == null ? null : copy.unansweredUs.remove(store);
+    if (copy == null || askedUs == null || copy.freshness.checkedAfter(askedUs)) {
       return;
     }
     boolean changed = reply.version() != copy.version;
@@ -59,7 +68,7 @@ final class MapCache {
       return;
     }
     copy.askedStore = null;
-    copy.freshness.checked(changed, nowUs);
+    copy.freshness.checked(changed, askedUs);
   }
 
   private Copy refresh(MapWindow window, long nowUs) {
@@ -74,6 +83,7 @@ final class MapCache {
     if (copy.askedStore == null && copy.freshness.due(nowUs)) {
       copy.askedStore = chooser.choose(groups.forWindow(window), nowUs);
       copy.askedUs = nowUs;
+      copy.unansweredUs.putIfAbsent(copy.askedStore, nowUs);
       peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version)));
     }
     return copy;

@@ -10,6 +10,7 @@ import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,6 +65,26 @@ class CrowdMapsTest {
     assertThat(mapAfter(300, 2)).isNotNull().isNotEqualTo(expected(5, 0, 90, 2));
     group.saveAt("a", new Entry.Tombstone(SHOW, "odd0"));
     assertThat(mapAfter(61, 2)).isEqualTo(expected(5, 0, 90, 2));
+  }
+
+  @Test
+  void aReplyThatWaitedWhileTheSiteWasPausedShowsNoDeletedViewer() {
+    watch("v", 5, 0, 90);
+    watch("odd", 1, 0, -90);
+    List<byte[]> waiting = new ArrayList<>();
+    group.lose = (to, message) -> to.equals("site") && waiting.add(message);
+    group.relay.crowdMap(SHOW, 2, group.nowUs);
+    group.run(0.5);
+    group.lose = (_, _) -> false;
+    group.saveAt("a", new Entry.Tombstone(SHOW, "odd0"));
+    group.run(121);
+
+    assertThat(waiting).isNotEmpty();
+    for (String store : Group.ONE.getFirst()) {
+      waiting.forEach(reply -> group.relay.receive(store, reply, group.nowUs));
+    }
+    assertThat(group.relay.crowdMap(SHOW, 2, group.nowUs)).isNull();
+    assertThat(mapAfter(1, 2)).isEqualTo(expected(5, 0, 90, 2));
   }
 
   @Test
