@@ -43,6 +43,7 @@ final class Replica {
     long confirmed;
     long sent;
     long movedUs;
+    long movedCommit;
   }
 
   private final String name;
@@ -264,17 +265,17 @@ final class Replica {
   }
 
   /** Call only when everything in the ledger is synced. */
-  void feed(Replica third, long nowUs) {
+  void feed(long commit, Replica third, long nowUs) {
     if (!linked(nowUs) || !last.hasRoom()) {
       return;
     }
     // New uploads have their own allowance, so that a long repair does not delay them.
-    feed(ownStream, nowUs);
+    feed(ownStream, commit, nowUs);
     for (long stream : ledger.heads().keySet()) {
       if (stream != ownStream
           && ledger.head(stream) > head(stream)
           && !leftTo(third, stream, nowUs)
-          && feed(stream, nowUs) >= MAX_UNCONFIRMED / 2) {
+          && feed(stream, commit, nowUs) >= MAX_UNCONFIRMED / 2) {
         break;
       }
     }
@@ -325,16 +326,19 @@ final class Replica {
   }
 
   /** Returns how many entries of the stream are on their way. */
-  private long feed(long stream, long nowUs) {
+  private long feed(long stream, long commit, long nowUs) {
     Cursor cursor = cursors.computeIfAbsent(stream, _ -> new Cursor());
     long confirmed = head(stream);
     if (confirmed > cursor.confirmed || cursor.sent <= confirmed) {
       cursor.sent = Math.max(cursor.sent, confirmed);
       cursor.confirmed = confirmed;
       cursor.movedUs = nowUs;
-    } else if (nowUs - cursor.movedUs >= RESEND_US) {
+      cursor.movedCommit = commit;
+    } else if (nowUs - cursor.movedUs >= RESEND_US && echoedCommit >= cursor.movedCommit) {
+      // The peer has read a status that followed the entries, so they are lost and not just slow.
       cursor.sent = confirmed;
       cursor.movedUs = nowUs;
+      cursor.movedCommit = commit;
     }
     long until = Math.min(ledger.head(stream), confirmed + MAX_UNCONFIRMED);
     for (int i = 0; i < MESSAGES_A_TICK && cursor.sent < until; i++) {

@@ -266,8 +266,8 @@ public final class TraceStore implements PeerMachine {
     matchedDeletes = matchedDeletes || (left.hadSameDeletes(0) && right.hadSameDeletes(0));
     pending.settle(left, right, nowUs);
     if (!isStray()) {
-      left.feed(right, nowUs);
-      right.feed(left, nowUs);
+      left.feed(commit, right, nowUs);
+      right.feed(commit, left, nowUs);
     }
     left.report(
         commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, right, nowUs);

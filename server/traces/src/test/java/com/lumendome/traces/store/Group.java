@@ -54,6 +54,10 @@ final class Group {
   BiPredicate<String, byte[]> lose = (_, _) -> false;
   double lossShare;
   int jitterUs;
+
+  /** What each direction of each link carries, in order; 0 for no limit. */
+  int bytesPerSecond;
+
   long nowUs = -77_000_000;
 
   private final PriorityQueue<Packet> network =
@@ -71,6 +75,7 @@ final class Group {
   private final Map<String, ClockReading> clocks = new HashMap<>();
 
   private final Map<String, Integer> reboots = new HashMap<>();
+  private final Map<String, Long> busyUntilUs = new HashMap<>();
   private long packets;
 
   Group() {
@@ -249,6 +254,11 @@ final class Group {
       int copies = random.nextDouble() < lossShare ? 2 * random.nextInt(2) : 1;
       for (int i = 0; i < copies && !cut.contains(from + ">" + to) && !lose.test(to, bytes); i++) {
         long atUs = nowUs + 1_000 + random.nextInt(jitterUs + 1);
+        if (bytesPerSecond > 0) {
+          atUs = Math.max(atUs, busyUntilUs.getOrDefault(from + ">" + to, atUs));
+          atUs += bytes.length * 1_000_000L / bytesPerSecond;
+          busyUntilUs.put(from + ">" + to, atUs);
+        }
         network.add(new Packet(atUs, packets++, from, to, bytes));
       }
     };
