@@ -22,7 +22,6 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
@@ -284,7 +283,7 @@ class TraceStoresIT {
     rig.start(rig.stores());
     List.of(in(deletedBefore, "new1"), in(deletedAfter, "new2")).forEach(c -> save(c).join());
     assertThat(said("traces", "restore", cluster, backup))
-        .contains("Restored 2 chunks", "another machine");
+        .contains("Restored 2 chunks", "did not answer");
     assertThat(viewers()).containsExactlyInAnyOrder("ann", "later", "new1", "new2");
     assertThat(save(chunk("before", 1)).join()).isEqualTo(UploadResult.REFUSED);
     assertThat(save(chunk("after", 1)).join()).isEqualTo(UploadResult.REFUSED);
@@ -305,6 +304,7 @@ class TraceStoresIT {
     Digest deletedTwice = Digest.of(new byte[] {2});
     Digest deletedThere = Digest.of(new byte[] {3});
     said("traces", "delete", cluster, "--viewer", "ann");
+    said("traces", "delete", cluster, "--viewer", "eve");
     said("traces", "delete", cluster, "--show", deletedThere.toString());
     deleteOverHttp(deletedTwice);
     List.of(chunk("bob", 0), in(deletedTwice, "cyd")).forEach(c -> save(c).join());
@@ -329,6 +329,15 @@ class TraceStoresIT {
             "--despite-delete " + deletedTwice);
     assertThat(viewers()).containsExactlyInAnyOrder("ann", "dan");
     assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.SAVED);
+    assertThat(output.toString()).contains("now refuse 1 more viewers");
+
+    errors.getBuffer().setLength(0);
+    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(errors.toString()).as("a repeat").contains("knows a delete of show " + deletedThere);
+    lumen("traces", "restore", cluster, backup, "--despite-delete", deletedThere.toString());
+    errors.getBuffer().setLength(0);
+    lumen("traces", "restore", cluster, backup);
+    assertThat(errors.toString()).as("once answered").doesNotContain(deletedThere.toString());
 
     said("traces", "delete", cluster, "--viewer", "ann");
     deleteOverHttp(deletedThere);
@@ -372,12 +381,60 @@ class TraceStoresIT {
   }
 
   @Test
-  void aSiteRemembersADeleteThatEveryStoreHasLost() throws Exception {
+  void aSiteRemembersTheDeletesThatEveryStoreHasLost() throws Exception {
     String cluster = rig.clusterFile().toString();
-    List.of(chunk("ann", 0), chunk("bob", 0)).forEach(c -> save(c).join());
-    said("traces", "backup", cluster, "--out", folder + "/backup");
+    String backup = folder + "/backup";
+    Digest deletedBefore = Digest.of(new byte[] {2});
+    Digest deletedAfter = Digest.of(new byte[] {3});
+    deleteOverHttp(deletedBefore);
+    List.of(chunk("ann", 0), in(deletedBefore, "bob"), in(deletedAfter, "cyd"))
+        .forEach(c -> save(c).join());
+    said("traces", "backup", cluster, "--out", backup);
     said("traces", "delete", cluster, "--viewer", "ann");
+    deleteOverHttp(deletedAfter);
     Folders.delete(folder.resolve("keys/operator/deletes"));
+    Process site = startSite();
+    try {
+      loseEveryDisk();
+      assertThat(said("traces", "restore", cluster, backup))
+          .contains("Restored 1 chunks. Left out 2", deletedAfter + " was deleted");
+      assertThat(viewers()).containsExactly("bob");
+      assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
+
+      // What is saved after the deletes belongs in a later backup.
+      save(in(deletedAfter, "dan")).join();
+      said("traces", "backup", cluster, "--out", folder + "/later");
+      assertThat(said("traces", "restore", cluster, folder + "/later"))
+          .contains("Restored 2 chunks");
+    } finally {
+      site.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  void aRestoreNamesAShowThatCameBackWhileTheSitesWereAway() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    save(chunk("ann", 0)).join();
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    deleteOverHttp(SHOW);
+    Process site = startSite();
+    try {
+      Path erased = rig.cluster().dataFolder("s1").resolve("viewings/erased");
+      await().atMost(Duration.ofSeconds(60)).until(() -> Files.exists(erased));
+      site.destroyForcibly().onExit().join();
+      loseEveryDisk();
+      assertThat(said("traces", "restore", cluster, folder + "/backup")).contains("did not answer");
+
+      site = startSite();
+      assertThat(lumen("traces", "restore", cluster, folder + "/backup")).isEqualTo(Lumen.FAILED);
+      assertThat(errors.toString()).contains("hold chunks of it from the backup");
+    } finally {
+      site.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Returns once it has learned the stores' deletes. */
+  private Process startSite() throws IOException {
     Process site =
         new ProcessBuilder(
                 NodeLauncher.command(
@@ -390,28 +447,11 @@ class TraceStoresIT {
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
           .until(() -> operator.call("s1", "GET", "/v1/viewings", new byte[0]).length == 0);
-      loseEveryDisk();
-      assertThat(said("traces", "restore", cluster, folder + "/backup"))
-          .contains("Restored 1 chunks. Left out 1");
-    } finally {
-      site.destroyForcibly().onExit().join();
+      return site;
+    } catch (RuntimeException e) {
+      site.destroyForcibly();
+      throw e;
     }
-    assertThat(viewers()).containsExactly("bob");
-    assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
-  }
-
-  @Test
-  @KnownBug(
-      journal = "restore-undoes-unlogged-show-delete",
-      failsWith = "chunks of the deleted show")
-  void aShowsDeleteOverHttpOutlastsTheLossOfEveryStore() throws Exception {
-    String cluster = rig.clusterFile().toString();
-    save(chunk("ann", 0)).join();
-    said("traces", "backup", cluster, "--out", folder + "/backup");
-    deleteOverHttp(SHOW);
-    loseEveryDisk();
-    said("traces", "restore", cluster, folder + "/backup");
-    assertThat(viewers()).as("chunks of the deleted show").isEmpty();
   }
 
   private void loseEveryDisk() throws Exception {

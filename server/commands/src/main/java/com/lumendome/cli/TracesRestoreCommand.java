@@ -63,11 +63,16 @@ final class TracesRestoreCommand implements Callable<Integer> {
     if (outcome.erased() > 0) {
       out.printf("Erased %d chunks that the stores held of deleted viewers.%n", outcome.erased());
     }
+    if (outcome.banned() > 0) {
+      out.printf(
+          "The stores now refuse %d more viewers, whom the backup knows as deleted.%n",
+          outcome.banned());
+    }
     if (outcome.expired() > 0) {
       out.printf("Left out %d that are older than keep_traces_days.%n", outcome.expired());
     }
     out.printf(
-        "If the stores have lost their disks, deletes since %s are known only from %s and, for viewers, from the sites. Repeat any of a whole show that were made from another machine or over HTTP.%n",
+        "If the stores have lost their disks, deletes since %s are known only from %s and from the sites.%n",
         backup.summary().began().truncatedTo(ChronoUnit.SECONDS),
         new Keys(cluster.settings().keys()).deleteLogFolder());
     if (!outcome.silentSites().isEmpty()) {

@@ -3,32 +3,63 @@ package com.lumendome.traces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ShowDelete;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Whose data has been deleted, for sites, which keep records of their own. It holds no names.
  *
- * @param keys each the digest of a viewer's name, a slash, and a show's id or zeros for all shows
+ * @param keys each the digest of a viewer's name, a slash, and a show's id or zeros for all shows;
+ *     or {@code show}, a space, and the text of a {@link ShowDelete} or a {@link DeleteIntent}.
+ *     Those cover no record, and are kept for a restore
  */
 public record DeletedViewers(Set<String> keys) {
   public static final DeletedViewers NONE = new DeletedViewers(Set.of());
 
   private static final String EVERY_SHOW = Tombstone.EVERY_SHOW.toString();
 
+  private static final String SHOW = "show ";
+
   public DeletedViewers {
     keys = Set.copyOf(keys);
   }
 
   public static DeletedViewers of(Collection<Tombstone> tombstones) {
-    return new DeletedViewers(
+    Stream<String> viewers =
         tombstones.stream()
             .filter(it -> !Deletes.holdsNotes(it.show()))
-            .map(it -> keyOf(it.viewer()) + "/" + it.show())
-            .collect(Collectors.toSet()));
+            .map(it -> keyOf(it.viewer()) + "/" + it.show());
+    Set<ShowDelete> done =
+        tombstones.stream()
+            .flatMap(it -> ShowDelete.in(it).or(() -> ShowDelete.recordedIn(it)).stream())
+            .collect(Collectors.toSet());
+    Stream<String> shows =
+        Stream.concat(
+                done.stream().map(ShowDelete::record),
+                tombstones.stream()
+                    .filter(
+                        it ->
+                            DeleteIntent.in(it)
+                                .map(DeleteIntent::delete)
+                                .filter(done::contains)
+                                .isPresent()))
+            .map(it -> SHOW + it.viewer());
+    return new DeletedViewers(Stream.concat(viewers, shows).collect(Collectors.toSet()));
+  }
+
+  /** The records of whole shows' deletes, and their intents. */
+  public List<Tombstone> ofShows() {
+    return keys.stream()
+        .filter(key -> key.startsWith(SHOW))
+        .map(key -> new Tombstone(ShowDelete.RECORDS, key.substring(SHOW.length())))
+        .toList();
   }
 
   public boolean covers(String viewer, String showId) {

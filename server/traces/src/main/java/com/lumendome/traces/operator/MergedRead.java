@@ -4,11 +4,14 @@ import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * where they are when a group is added.
  */
 public final class MergedRead {
-  private record GroupRead(List<String> stores, List<StoreCursor> cursors, List<String> failures) {}
+  private record GroupRead(
+      List<String> stores, List<StoreCursor> cursors, Map<String, String> failures) {}
 
   private final List<GroupRead> groups = new ArrayList<>();
   private final List<StoreCursor> cursors = new ArrayList<>();
@@ -28,12 +32,18 @@ public final class MergedRead {
   private final Deletes deletes = new Deletes();
 
   public MergedRead(List<List<String>> storeGroups, StorePages pages) {
+    this(storeGroups, pages, Duration.ZERO);
+  }
+
+  /** A read that has begun waits for up to {@code patience} for a store to come back. */
+  MergedRead(List<List<String>> storeGroups, StorePages pages, Duration patience) {
     for (List<String> stores : storeGroups) {
       Queue<String> unread = new ArrayDeque<>(stores);
-      List<String> failures = new ArrayList<>();
+      Map<String, String> failures = new LinkedHashMap<>();
       List<StoreCursor> pair =
           List.of(
-              new StoreCursor(pages, unread, failures), new StoreCursor(pages, unread, failures));
+              new StoreCursor(pages, unread, failures, patience),
+              new StoreCursor(pages, unread, failures, patience));
       groups.add(new GroupRead(stores, pair, failures));
       cursors.addAll(pair);
     }
@@ -89,7 +99,8 @@ public final class MergedRead {
             group ->
                 "fewer than two of %s could be read (%s)"
                     .formatted(
-                        String.join(", ", group.stores()), String.join("; ", group.failures())))
+                        String.join(", ", group.stores()),
+                        String.join("; ", group.failures().values())))
         .toList();
   }
 

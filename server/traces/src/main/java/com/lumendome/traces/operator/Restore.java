@@ -17,14 +17,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -59,6 +60,7 @@ public final class Restore {
    * @param expired all others, if the backup is older than traces are kept
    * @param deletedShows those that are left out whole
    * @param erased chunks of deleted viewers that the stores held before
+   * @param banned viewers whom only the backup knew as deleted, and whom the stores now refuse
    * @param silentSites those that did not tell which deletes they know
    * @param doubts what only the operator can decide; none if the restore is whole
    */
@@ -68,6 +70,7 @@ public final class Restore {
       long expired,
       Set<Digest> deletedShows,
       long erased,
+      long banned,
       List<String> silentSites,
       List<String> doubts) {}
 
@@ -84,9 +87,15 @@ public final class Restore {
   private final Backup backup;
   private final Set<Digest> despiteDelete;
   private final Set<Entry> backedUp;
+  private final SiteDeletes sites;
+
+  /** The records and intents of shows' deletes that the sites know and the backup does not. */
+  private final Set<Entry> fromSites = new HashSet<>();
+
   private final List<String> doubts = new ArrayList<>();
   private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
   private volatile Known known;
+  private long banned;
 
   private Restore(ClusterFile cluster, TraceClient client, Backup backup, Set<Digest> despiteDelete)
       throws IOException {
@@ -95,6 +104,15 @@ public final class Restore {
     this.client = client;
     groups = new StoreGroups(cluster.traceIds());
     backedUp = backup.deletes();
+    sites = SiteDeletes.ask(cluster);
+    for (Entry note : sites.viewers().ofShows()) {
+      DeleteIntent intent = DeleteIntent.in(note).orElse(null);
+      if (intent == null
+          ? !backedUp.contains(note)
+          : !isInBackup(intent) && !precedesBackup(intent)) {
+        fromSites.add(note);
+      }
+    }
     known = learn();
   }
 
@@ -120,17 +138,28 @@ public final class Restore {
     try (TraceClient client = new TraceClient(cluster)) {
       Restore restore = new Restore(cluster, client, backup, despiteDelete);
       long erased = restore.sendDeletes();
-      SiteDeletes sites = SiteDeletes.ask(cluster);
+      SiteDeletes sites = restore.sites;
       if (tooOld) {
         return new Outcome(
-            0, 0, backup.summary().chunks(), Set.of(), erased, sites.silent(), restore.doubts);
+            0,
+            0,
+            backup.summary().chunks(),
+            Set.of(),
+            erased,
+            restore.banned,
+            sites.silent(),
+            restore.doubts);
       }
       long done = 0;
       long saved = 0;
       Set<Digest> shows = new HashSet<>();
       for (int part = 1; part <= backup.summary().parts(); part++) {
         List<Entry.Chunk> chunks = backup.chunks(part);
-        chunks.forEach(chunk -> shows.add(chunk.show()));
+        for (Entry.Chunk chunk : chunks) {
+          if (!restore.known.stores.bans(chunk.show(), chunk.viewer()) && shows.add(chunk.show())) {
+            restore.checkNotBack(chunk);
+          }
+        }
         erased += restore.repeatDeletes(sites.viewers(), chunks);
         saved += restore.sendChunks(chunks);
         done += chunks.size();
@@ -146,7 +175,8 @@ public final class Restore {
                   .formatted(show, show));
         }
       }
-      return new Outcome(saved, done - saved, 0, shows, erased, sites.silent(), restore.doubts);
+      return new Outcome(
+          saved, done - saved, 0, shows, erased, restore.banned, sites.silent(), restore.doubts);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the restore is only partly done; run it again (" + e.getMessage() + ")", e);
@@ -160,18 +190,24 @@ public final class Restore {
       throw new IOException(
           "a restore needs the stores' deletes, but " + String.join("; ", read.gaps()));
     }
+    Deletes ofSites = new Deletes();
+    fromSites.forEach(note -> ofSites.learn((Entry.Tombstone) note));
+    Function<ShowDelete, List<DeleteIntent>> intents =
+        delete ->
+            ofSites.intents(delete).isEmpty() ? stores.intents(delete) : ofSites.intents(delete);
     List<ShowDelete> unknown =
-        Stream.concat(DeleteLog.portable(stores).stream(), client.log().finished().stream())
+        Stream.of(DeleteLog.portable(stores), client.log().finished(), sites.viewers().ofShows())
+            .flatMap(Collection::stream)
             .flatMap(delete -> ShowDelete.recordedIn(delete).stream())
             .filter(delete -> !despiteDelete.contains(delete.show()))
             .filter(
                 delete ->
-                    !backedUp.contains(delete.record()) || isOfOtherStores(stores.intents(delete)))
+                    !backedUp.contains(delete.record()) || isOfOtherStores(intents.apply(delete)))
             .toList();
     Set<Digest> deletedShows = unknown.stream().map(ShowDelete::show).collect(Collectors.toSet());
     Set<Digest> doubtfulShows = new HashSet<>(deletedShows);
     unknown.stream()
-        .filter(delete -> !cameBeforeElsewhere(stores.intents(delete)))
+        .filter(delete -> !cameBeforeElsewhere(intents.apply(delete)))
         .forEach(delete -> doubtfulShows.remove(delete.show()));
     return new Known(stores, deletedShows, doubtfulShows);
   }
@@ -184,10 +220,25 @@ public final class Restore {
   /** A backup of version 0.4.0 lists no intents. It has the delete's record, and its own time. */
   private boolean isInBackup(DeleteIntent intent) {
     List<String> listed = backup.summary().intents();
-    return listed != null
-        ? listed.contains(intent.tombstone().viewer())
-        : backedUp.contains(intent.delete().record())
-            && intent.at().isBefore(backup.summary().began());
+    return listed != null ? listed.contains(intent.tombstone().viewer()) : precedesBackup(intent);
+  }
+
+  /** A delete that came to the backup's stores by a restore has no intent there. */
+  private boolean precedesBackup(DeleteIntent intent) {
+    return backedUp.contains(intent.delete().record())
+        && intent.at().isBefore(backup.summary().began());
+  }
+
+  /** An earlier restore may not have heard of the show's delete, as when the sites were away. */
+  private void checkNotBack(Entry.Chunk first) throws IOException {
+    Digest show = first.show();
+    if (known.deletedShows.contains(show)
+        && !known.doubtfulShows.contains(show)
+        && client.holds(first)) {
+      doubts.add(
+          "show %s was deleted after the backup, but the stores hold chunks of it from the backup. Run 'lumen traces delete' with --show %s"
+              .formatted(show, show));
+    }
   }
 
   /** Here clocks only decide whether the operator is asked. */
@@ -205,18 +256,10 @@ public final class Restore {
     missing.removeAll(DeleteLog.portable(known.stores));
     Set<Entry> news = new HashSet<>(backedUp);
     news.removeAll(logged);
-    Set<Digest> asked = new HashSet<>();
+    raiseDoubts(news.stream().filter(missing::contains).collect(Collectors.toSet()));
     long erased = 0;
     for (Entry delete : List.copyOf(missing)) {
-      Optional<ShowDelete> ofShow = ShowDelete.recordedIn(delete);
-      if (ofShow.isPresent()) {
-        Digest show = ofShow.get().show();
-        if (news.contains(delete) && asked.add(show) && client.countShow(show) > 0) {
-          doubts.add(
-              "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup, delete the show's traces, and restore this one with --despite-delete"
-                  .formatted(show));
-        }
-      } else {
+      if (ShowDelete.recordedIn(delete).isEmpty()) {
         long chunks = chunksUnder(delete);
         if (chunks > 0 && news.remove(delete)) {
           // In another cluster the name may have been somebody else's.
@@ -226,12 +269,44 @@ public final class Restore {
                   .formatted(delete.viewer(), chunks));
         } else {
           erased += chunks;
+          banned += news.contains(delete) ? 1 : 0;
         }
       }
     }
     client.log().addOrWarn(news);
+    fromSites.stream()
+        .filter(note -> !known.stores.has((Entry.Tombstone) note))
+        .forEach(missing::add);
     sendToEveryGroup(missing);
     return erased;
+  }
+
+  /** Takes the backup's deletes that were not known here. */
+  private void raiseDoubts(Set<Entry> news) throws IOException {
+    Set<Entry> notes = new HashSet<>();
+    Set<Digest> doubted = new HashSet<>();
+    for (Entry delete : backedUp) {
+      ShowDoubt doubt = ShowDelete.recordedIn(delete).map(ShowDoubt::new).orElse(null);
+      if (doubt == null) {
+        continue;
+      }
+      Digest show = doubt.delete().show();
+      boolean open = doubt.isOpen(known.stores);
+      if (despiteDelete.contains(show)) {
+        if (open) {
+          notes.add(doubt.dismissed());
+        }
+      } else if (open || (news.contains(delete) && client.countShow(show) > 0)) {
+        notes.add(doubt.raised());
+        doubted.add(show);
+      }
+    }
+    sendToEveryGroup(notes);
+    for (Digest show : doubted) {
+      doubts.add(
+          "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup, delete the show's traces. Either way, then restore this one with --despite-delete %s"
+              .formatted(show, show));
+    }
   }
 
   /** Sites keep no names, so a delete can be repeated only for a viewer in the backup. */

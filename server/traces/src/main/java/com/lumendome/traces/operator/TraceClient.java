@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
 
   /** Time for a third store to say that it is too old, once the other two have answered. */
   private static final Duration THIRD_STORE_WAIT = Duration.ofSeconds(1);
+
+  /** Time for a store to restart and catch up. */
+  private static final Duration RESTART_WAIT = Duration.ofSeconds(30);
 
   /** From a store of version 0.2.0. */
   private static final String ANSWER_WITHOUT_COUNT = "deleted";
@@ -71,7 +75,18 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   public MergedRead readAll() {
-    return new MergedRead(groups, this);
+    return new MergedRead(groups, this, RESTART_WAIT);
+  }
+
+  /** Whether the stores hold this chunk, in any generation. */
+  boolean holds(Entry.Chunk chunk) throws IOException {
+    byte[] key = Layout.key(chunk.inGeneration(0));
+    byte[] justBefore = Arrays.copyOf(key, key.length - 1);
+    MergedRead read =
+        new MergedRead(groups, (store, after) -> page(store, after == null ? justBefore : after));
+    Entry.Chunk first = read.next();
+    checkAnswered(read.gaps());
+    return first != null && Arrays.equals(Layout.key(first.inGeneration(0)), key);
   }
 
   /**

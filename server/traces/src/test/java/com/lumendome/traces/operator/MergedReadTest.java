@@ -1,0 +1,62 @@
+package com.lumendome.traces.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MergedReadTest {
+  private static final List<String> STORES = List.of("a", "b", "c");
+
+  private final List<Entry.Chunk> chunks =
+      IntStream.range(0, 12).mapToObj(number -> Chunks.of("ann", number)).toList();
+  private final Map<String, Integer> requests = new ConcurrentHashMap<>();
+
+  @Test
+  void aReadOutlastsARestartOfEachStore() {
+    MergedRead read = read(Duration.ofMinutes(1), (_, request) -> request == 3 || request == 4);
+    assertThat(Chunks.ids(all(read))).isEqualTo(Chunks.ids(chunks));
+    assertThat(read.gaps()).isEmpty();
+  }
+
+  @Test
+  void twoStoresThatStayAwayLeaveAGap() {
+    MergedRead read =
+        read(Duration.ofMillis(500), (store, request) -> !store.equals("a") && request >= 3);
+    all(read);
+    assertThat(read.gaps()).singleElement().asString().contains("b is down", "c is down");
+  }
+
+  private static List<Entry.Chunk> all(MergedRead read) {
+    return Stream.generate(read::next).takeWhile(Objects::nonNull).toList();
+  }
+
+  /** Each page has one chunk, and each chunk is on two stores. */
+  private MergedRead read(Duration patience, BiPredicate<String, Integer> fails) {
+    return new MergedRead(
+        List.of(STORES),
+        (store, after) -> {
+          if (fails.test(store, requests.merge(store, 1, Integer::sum))) {
+            throw new IOException(store + " is down");
+          }
+          Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+          IntStream.range(0, chunks.size())
+              .filter(number -> number % 3 != STORES.indexOf(store))
+              .forEach(number -> ledger.add(chunks.get(number)));
+          return ledger.page(after, 1, true);
+        },
+        patience);
+  }
+}
