@@ -6,7 +6,7 @@
 
 **Cause.** It asked only about deletes that were new to the stores, and the first run had given them this one.
 
-**Fix.** The stores keep the question as a note, `ShowDoubt`, until the show is deleted again or `--despite-delete` answers it.
+**Fix.** The stores keep the question as a note, a `RestoreNote`, until the show is deleted again or `--despite-delete` answers it.
 
 **Rejected.** Holding the delete's record back while the question is open: an older backup would then restore the deleted chunks without a word.
 

@@ -13,4 +13,4 @@ If an earlier restore ran while the sites were away, the next one finds the back
 
 **Cost.** Two more keys at each site for each delete of a show, and a look at one page of the stores for each show that a restore leaves out.
 
-**Test.** `TraceStoresIT.aSiteRemembersTheDeletesThatEveryStoreHasLost` and `aRestoreNamesAShowThatCameBackWhileTheSitesWereAway`.
+**Test.** `DeletedShowsTest`, `TraceStoresIT.aSiteRemembersTheDeletesThatEveryStoreHasLost` and `aRestoreNamesAShowThatCameBackWhileTheSitesWereAway`.

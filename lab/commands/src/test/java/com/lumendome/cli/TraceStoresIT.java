@@ -23,12 +23,16 @@ import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
+import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -43,6 +47,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -349,6 +354,32 @@ class TraceStoresIT {
     Files.createFile(log);
     assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(Lumen.FAILED);
     assertThat(errors.toString()).contains("a restore could undo it");
+  }
+
+  @Test
+  void theLogAloneDoesNotDropAShowForAnEarlierOrAForeignDelete() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    Digest foreign = Digest.of(new byte[] {2});
+    said("traces", "delete", cluster, "--show", SHOW.toString());
+    Path ours = backupOf("ours", Set.of(), chunk("ann", 0), in(foreign, "bob"));
+    Path theirs = backupOf("theirs", Set.of(new ShowDelete(foreign, 7).record()));
+    said("traces", "restore", cluster, theirs.toString());
+    loseEveryDisk();
+
+    assertThat(lumen("traces", "restore", cluster, ours.toString())).isEqualTo(Lumen.FAILED);
+    assertThat(errors.toString())
+        .contains("--despite-delete " + SHOW, "--despite-delete " + foreign);
+  }
+
+  /** Of stores that the cluster's nodes have never met. */
+  private Path backupOf(String name, Set<Entry> deletes, Chunk... chunks) throws IOException {
+    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+    List.of(chunks).forEach(ledger::add);
+    MergedRead read =
+        new MergedRead(List.of(List.of("x", "y")), (_, after) -> ledger.page(after, 1 << 20, true));
+    Path backup = Files.createDirectory(folder.resolve(name));
+    Backup.write(read, deletes, Instant.now(), backup, _ -> {});
+    return backup;
   }
 
   @Test

@@ -3,7 +3,6 @@ package com.lumendome.traces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
-import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.Collection;
@@ -17,8 +16,8 @@ import java.util.stream.Stream;
  * Whose data has been deleted, for sites, which keep records of their own. It holds no names.
  *
  * @param keys each the digest of a viewer's name, a slash, and a show's id or zeros for all shows;
- *     or {@code show}, a space, and the text of a {@link ShowDelete} or a {@link DeleteIntent}.
- *     Those cover no record, and are kept for a restore
+ *     or {@code show}, a space, and a line of the {@link ShowHistory}. Those cover no record, and
+ *     are kept for a restore
  */
 public record DeletedViewers(Set<String> keys) {
   public static final DeletedViewers NONE = new DeletedViewers(Set.of());
@@ -36,25 +35,11 @@ public record DeletedViewers(Set<String> keys) {
         tombstones.stream()
             .filter(it -> !Deletes.holdsNotes(it.show()))
             .map(it -> keyOf(it.viewer()) + "/" + it.show());
-    Set<ShowDelete> done =
-        tombstones.stream()
-            .flatMap(it -> ShowDelete.in(it).or(() -> ShowDelete.recordedIn(it)).stream())
-            .collect(Collectors.toSet());
-    Stream<String> shows =
-        Stream.concat(
-                done.stream().map(ShowDelete::record),
-                tombstones.stream()
-                    .filter(
-                        it ->
-                            DeleteIntent.in(it)
-                                .map(DeleteIntent::delete)
-                                .filter(done::contains)
-                                .isPresent()))
-            .map(it -> SHOW + it.viewer());
+    Stream<String> shows = ShowHistory.in(tombstones).stream().map(it -> SHOW + it.viewer());
     return new DeletedViewers(Stream.concat(viewers, shows).collect(Collectors.toSet()));
   }
 
-  /** The records of whole shows' deletes, and their intents. */
+  /** The {@link ShowHistory}. */
   public List<Tombstone> ofShows() {
     return keys.stream()
         .filter(key -> key.startsWith(SHOW))

@@ -21,7 +21,7 @@ public record DiskClaim(String store, int serial, long disk) {
 
   private static final Pattern FORM = Pattern.compile("(\\S+) ([0-9]{1,9}) ([0-9a-f]{16})");
 
-  static Optional<DiskClaim> in(Entry note) {
+  public static Optional<DiskClaim> in(Entry note) {
     Matcher parts = FORM.matcher(note.viewer());
     return KnownGroups.isNote(note) && parts.matches()
         ? Optional.of(

@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.Json;
+import com.lumendome.traces.ShowHistory;
 import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import java.io.ByteArrayOutputStream;
@@ -118,7 +119,9 @@ public final class Backup {
     Set<Entry> logged = client.log().finished();
     MergedRead read = client.readAll();
     Set<Entry> news = DeleteLog.portable(read.deletes());
+    news.addAll(ShowHistory.in(read.deletes().all()));
     news.removeAll(logged);
+    news.removeAll(client.log().showHistory());
     client.log().addOrWarn(news);
     return write(read, logged, now, folder, progress);
   }

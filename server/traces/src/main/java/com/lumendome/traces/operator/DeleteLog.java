@@ -4,6 +4,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.traces.Deletes;
+import com.lumendome.traces.ShowHistory;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
@@ -55,6 +56,15 @@ record DeleteLog(Path folder) {
     Set<Entry> all = read();
     all.removeIf(entry -> !isPortable(entry));
     return all;
+  }
+
+  /** The {@link ShowHistory} of the deletes that succeeded. */
+  Set<Entry.Tombstone> showHistory() throws IOException {
+    return ShowHistory.in(
+        read().stream()
+            .filter(entry -> entry.show().equals(ShowDelete.RECORDS))
+            .map(entry -> new Entry.Tombstone(entry.show(), entry.viewer()))
+            .toList());
   }
 
   /**

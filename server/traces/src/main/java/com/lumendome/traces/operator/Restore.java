@@ -8,16 +8,16 @@ import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.operator.DeletedShows.Verdict;
 import com.lumendome.traces.server.DeleteRequest;
-import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.RestoreNote;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -74,13 +73,8 @@ public final class Restore {
       List<String> silentSites,
       List<String> doubts) {}
 
-  /**
-   * What the stores and the log said at one moment.
-   *
-   * @param deletedShows those with a delete that the backup does not know, which so came after it
-   * @param doubtfulShows those of them whose deletes may have come before it, in other stores
-   */
-  private record Known(Deletes stores, Set<Digest> deletedShows, Set<Digest> doubtfulShows) {}
+  /** What the stores said at one moment, and what follows for the backup's shows. */
+  private record Known(Deletes stores, Map<Digest, Verdict> deletedShows) {}
 
   private final TraceClient client;
   private final StoreGroups groups;
@@ -88,10 +82,7 @@ public final class Restore {
   private final Set<Digest> despiteDelete;
   private final Set<Entry> backedUp;
   private final SiteDeletes sites;
-
-  /** The records and intents of shows' deletes that the sites know and the backup does not. */
-  private final Set<Entry> fromSites = new HashSet<>();
-
+  private final DeletedShows deletedShows;
   private final List<String> doubts = new ArrayList<>();
   private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
   private volatile Known known;
@@ -105,14 +96,11 @@ public final class Restore {
     groups = new StoreGroups(cluster.traceIds());
     backedUp = backup.deletes();
     sites = SiteDeletes.ask(cluster);
-    for (Entry note : sites.viewers().ofShows()) {
-      DeleteIntent intent = DeleteIntent.in(note).orElse(null);
-      if (intent == null
-          ? !backedUp.contains(note)
-          : !isInBackup(intent) && !precedesBackup(intent)) {
-        fromSites.add(note);
-      }
-    }
+    deletedShows =
+        new DeletedShows(
+            backup.summary(),
+            backedUp,
+            Stream.concat(sites.viewers().ofShows().stream(), client.log().showHistory().stream()));
     known = learn();
   }
 
@@ -167,11 +155,13 @@ public final class Restore {
           progress.accept(done);
         }
       }
-      shows.retainAll(restore.known.deletedShows);
-      for (Digest show : restore.known.doubtfulShows) {
-        if (shows.remove(show)) {
+      Map<Digest, Verdict> verdicts = restore.known.deletedShows;
+      shows.retainAll(verdicts.keySet());
+      for (Digest show : List.copyOf(shows)) {
+        if (verdicts.get(show) == Verdict.DOUBTFUL) {
+          shows.remove(show);
           restore.doubts.add(
-              "show %s was left out. Its traces were deleted here before the backup was made elsewhere. To restore it, add --despite-delete %s"
+              "show %s was left out. Its traces were deleted, but perhaps before the backup or in another cluster. To restore it, add --despite-delete %s"
                   .formatted(show, show));
         }
       }
@@ -190,61 +180,19 @@ public final class Restore {
       throw new IOException(
           "a restore needs the stores' deletes, but " + String.join("; ", read.gaps()));
     }
-    Deletes ofSites = new Deletes();
-    fromSites.forEach(note -> ofSites.learn((Entry.Tombstone) note));
-    Function<ShowDelete, List<DeleteIntent>> intents =
-        delete ->
-            ofSites.intents(delete).isEmpty() ? stores.intents(delete) : ofSites.intents(delete);
-    List<ShowDelete> unknown =
-        Stream.of(DeleteLog.portable(stores), client.log().finished(), sites.viewers().ofShows())
-            .flatMap(Collection::stream)
-            .flatMap(delete -> ShowDelete.recordedIn(delete).stream())
-            .filter(delete -> !despiteDelete.contains(delete.show()))
-            .filter(
-                delete ->
-                    !backedUp.contains(delete.record()) || isOfOtherStores(intents.apply(delete)))
-            .toList();
-    Set<Digest> deletedShows = unknown.stream().map(ShowDelete::show).collect(Collectors.toSet());
-    Set<Digest> doubtfulShows = new HashSet<>(deletedShows);
-    unknown.stream()
-        .filter(delete -> !cameBeforeElsewhere(intents.apply(delete)))
-        .forEach(delete -> doubtfulShows.remove(delete.show()));
-    return new Known(stores, deletedShows, doubtfulShows);
-  }
-
-  /** Rebuilt stores can use a generation again, but its intent then has another time. */
-  private boolean isOfOtherStores(List<DeleteIntent> intents) {
-    return !intents.isEmpty() && intents.stream().noneMatch(this::isInBackup);
-  }
-
-  /** A backup of version 0.4.0 lists no intents. It has the delete's record, and its own time. */
-  private boolean isInBackup(DeleteIntent intent) {
-    List<String> listed = backup.summary().intents();
-    return listed != null ? listed.contains(intent.tombstone().viewer()) : precedesBackup(intent);
-  }
-
-  /** A delete that came to the backup's stores by a restore has no intent there. */
-  private boolean precedesBackup(DeleteIntent intent) {
-    return backedUp.contains(intent.delete().record())
-        && intent.at().isBefore(backup.summary().began());
+    Map<Digest, Verdict> verdicts = deletedShows.judge(stores);
+    verdicts.keySet().removeAll(despiteDelete);
+    return new Known(stores, verdicts);
   }
 
   /** An earlier restore may not have heard of the show's delete, as when the sites were away. */
   private void checkNotBack(Entry.Chunk first) throws IOException {
     Digest show = first.show();
-    if (known.deletedShows.contains(show)
-        && !known.doubtfulShows.contains(show)
-        && client.holds(first)) {
+    if (known.deletedShows.get(show) == Verdict.AFTER_THE_BACKUP && client.holds(first)) {
       doubts.add(
           "show %s was deleted after the backup, but the stores hold chunks of it from the backup. Run 'lumen traces delete' with --show %s"
               .formatted(show, show));
     }
-  }
-
-  /** Here clocks only decide whether the operator is asked. */
-  private boolean cameBeforeElsewhere(List<DeleteIntent> intents) {
-    return isOfOtherStores(intents)
-        && intents.stream().allMatch(intent -> intent.at().isBefore(backup.summary().began()));
   }
 
   /** From then on the stores themselves refuse a deleted viewer's chunks. Returns how many went. */
@@ -256,7 +204,7 @@ public final class Restore {
     missing.removeAll(DeleteLog.portable(known.stores));
     Set<Entry> news = new HashSet<>(backedUp);
     news.removeAll(logged);
-    raiseDoubts(news.stream().filter(missing::contains).collect(Collectors.toSet()));
+    noteShowDeletes();
     long erased = 0;
     for (Entry delete : List.copyOf(missing)) {
       if (ShowDelete.recordedIn(delete).isEmpty()) {
@@ -274,33 +222,43 @@ public final class Restore {
       }
     }
     client.log().addOrWarn(news);
-    fromSites.stream()
-        .filter(note -> !known.stores.has((Entry.Tombstone) note))
+    deletedShows.remembered().stream()
+        .filter(note -> !known.stores.has(note))
         .forEach(missing::add);
     sendToEveryGroup(missing);
     return erased;
   }
 
-  /** Takes the backup's deletes that were not known here. */
-  private void raiseDoubts(Set<Entry> news) throws IOException {
+  /** The stores keep each question, so that a repeat asks it too until it is answered. */
+  private void noteShowDeletes() throws IOException {
+    Deletes stores = known.stores;
+    Set<Entry> knownHere = DeleteLog.portable(stores);
+    knownHere.addAll(deletedShows.remembered());
     Set<Entry> notes = new HashSet<>();
+    Set<Entry> history = new HashSet<>();
     Set<Digest> doubted = new HashSet<>();
-    for (Entry delete : backedUp) {
-      ShowDoubt doubt = ShowDelete.recordedIn(delete).map(ShowDoubt::new).orElse(null);
-      if (doubt == null) {
-        continue;
+    for (ShowDelete delete :
+        backedUp.stream().flatMap(it -> ShowDelete.recordedIn(it).stream()).toList()) {
+      Digest show = delete.show();
+      boolean imported = !knownHere.contains(delete.record());
+      boolean open =
+          stores.has(RestoreNote.DOUBTED.on(delete))
+              && !stores.has(RestoreNote.DISMISSED.on(delete))
+              && stores.generation(show) < delete.generation();
+      if (imported) {
+        history.add(RestoreNote.IMPORTED.on(delete));
       }
-      Digest show = doubt.delete().show();
-      boolean open = doubt.isOpen(known.stores);
       if (despiteDelete.contains(show)) {
         if (open) {
-          notes.add(doubt.dismissed());
+          notes.add(RestoreNote.DISMISSED.on(delete));
         }
-      } else if (open || (news.contains(delete) && client.countShow(show) > 0)) {
-        notes.add(doubt.raised());
+      } else if (open || (imported && client.countShow(show) > 0)) {
+        notes.add(RestoreNote.DOUBTED.on(delete));
         doubted.add(show);
       }
     }
+    client.log().addOrWarn(history);
+    notes.addAll(history);
     sendToEveryGroup(notes);
     for (Digest show : doubted) {
       doubts.add(
@@ -384,7 +342,7 @@ public final class Restore {
     return chunks.stream()
         .filter(
             chunk ->
-                !now.deletedShows.contains(chunk.show())
+                !now.deletedShows.containsKey(chunk.show())
                     && !now.stores.bans(chunk.show(), chunk.viewer()))
         .map(chunk -> chunk.inGeneration(now.stores.generation(chunk.show())))
         .toList();

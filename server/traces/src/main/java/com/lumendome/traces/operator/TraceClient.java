@@ -143,9 +143,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
     ShowDelete delete = log.begin(Digest.parse(id), generation);
     List<String> gaps = new ArrayList<>();
-    byte[] intent = new DeleteIntent(delete, now).tombstone().encode();
+    Entry intent = new DeleteIntent(delete, now).tombstone();
     for (List<String> group : groups) {
-      callTwo(group, "POST", TraceServer.RESTORE_PATH, intent, gaps);
+      callTwo(group, "POST", TraceServer.RESTORE_PATH, intent.encode(), gaps);
     }
     if (!gaps.isEmpty()) {
       throw new IOException("nothing was deleted; run it again (" + String.join("; ", gaps) + ")");
@@ -158,7 +158,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       }
     }
     checkDone(gaps, known);
-    note(delete.record());
+    note(delete.record(), intent);
     return chunks;
   }
 
@@ -208,9 +208,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
   }
 
-  private void note(Entry delete) throws IOException {
+  private void note(Entry... entries) throws IOException {
     try {
-      log.add(List.of(delete));
+      log.add(List.of(entries));
     } catch (IOException e) {
       throw new IOException(
           "the stores have carried out the delete, but a restore could undo it, since it cannot be noted in %s. Mend that, and run it again"

@@ -1,6 +1,7 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.machine.Peers;
+import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Trades tombstones where no stream carries them: with other groups, and with a store's own peers
@@ -24,6 +26,7 @@ final class DeleteExchange {
   private final Ledger ledger;
   private final Storage storage;
   private final Peers peers;
+  private final List<String> group;
   private final List<List<String>> otherGroups;
   private final List<String> outsiders;
   private final TombstoneCopier copier;
@@ -34,7 +37,13 @@ final class DeleteExchange {
   /** Those that were copied, until the disk takes them. */
   private final Set<Entry> unwritten = new LinkedHashSet<>();
 
-  DeleteExchange(Ledger ledger, Storage storage, Peers peers, List<List<String>> otherGroups) {
+  DeleteExchange(
+      Ledger ledger,
+      Storage storage,
+      Peers peers,
+      List<String> group,
+      List<List<String>> otherGroups) {
+    this.group = group;
     this.ledger = ledger;
     this.storage = storage;
     this.peers = peers;
@@ -87,25 +96,39 @@ final class DeleteExchange {
     queries.clear();
   }
 
-  /** For a store that has joined. {@code ownPeers} are those whose deletes no stream will bring. */
-  void follow(List<String> ownPeers, long nowUs) {
+  /**
+   * For a store that has joined.
+   *
+   * @param ownPeers those whose deletes no stream will bring
+   * @param awaited whether the store waits for another group's deletes
+   */
+  void follow(List<String> ownPeers, boolean awaited, long nowUs) {
     copier.follow(outsiders, nowUs);
-    copier.chase(ownPeers, nowUs);
+    copier.chase(
+        awaited ? Stream.concat(ownPeers.stream(), outsiders.stream()).toList() : ownPeers, nowUs);
   }
 
-  void join(String group, long nowUs) {
-    copier.join(group, outsiders, nowUs);
+  /** Whether it has copied another group's deletes since the start, or knows of no such group. */
+  boolean heardAnotherGroup() {
+    return otherGroups.stream().anyMatch(this::isCopied)
+        || ledger.knownGroups().names().stream()
+            .flatMap(name -> Stream.of(name.split(",")))
+            .noneMatch(outsiders::contains);
+  }
+
+  private boolean isCopied(List<String> stores) {
+    return unwritten.isEmpty() && stores.stream().filter(copier::copiedFrom).count() >= 2;
+  }
+
+  void join(long nowUs) {
+    copier.join(KnownGroups.name(group), outsiders, nowUs);
   }
 
   /** A group whose deletes this store has yet to copy from two stores, if its disk began empty. */
   Optional<List<String>> unjoinedGroup() {
     return ledger.joined()
         ? Optional.empty()
-        : otherGroups.stream()
-            .filter(
-                group ->
-                    !unwritten.isEmpty() || group.stream().filter(copier::copiedFrom).count() < 2)
-            .findFirst();
+        : otherGroups.stream().filter(stores -> !isCopied(stores)).findFirst();
   }
 
   /** What was copied may have been lost with a failed write. */
@@ -113,7 +136,12 @@ final class DeleteExchange {
     copier.startOver();
   }
 
-  private void found(Entry entry) {
+  private void found(String from, Entry entry) {
+    // Another group also remembers which disks this one had before it was rebuilt.
+    if (outsiders.contains(from)
+        && DiskClaim.in(entry).filter(claim -> group.contains(claim.store())).isPresent()) {
+      return;
+    }
     if (entry instanceof Tombstone tombstone && !ledger.deletes().has(tombstone)) {
       unwritten.add(tombstone);
     }

@@ -28,6 +28,7 @@ final class Enrolment {
   private final Ledger ledger;
   private final ProgressWitness witness;
   private boolean done;
+  private boolean vouchedFor;
 
   /**
    * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
@@ -57,7 +58,7 @@ final class Enrolment {
 
   /** Call after each sync, before the peers hear anything. */
   void synced() {
-    witness.keep(stands() ? mark() : null);
+    witness.keep(isIntact() ? mark() : null);
   }
 
   long disk() {
@@ -85,7 +86,25 @@ final class Enrolment {
 
   /** Whether the store may vote. It stops if it learns that its group was replaced or forgotten. */
   boolean stands() {
+    return vouchedFor && isIntact();
+  }
+
+  /** Whether it has all that it ever confirmed. */
+  boolean isIntact() {
     return done && holdsId() && ledger.knownGroups().has(group);
+  }
+
+  /**
+   * A group that has stood still may have been forgotten meanwhile, and so have missed deletes.
+   * Call once a peer votes, or another group's deletes are here. A group that is back enrols anew.
+   */
+  void vouchFor() {
+    vouchedFor = true;
+    done &= ledger.knownGroups().has(group);
+  }
+
+  boolean isVouchedFor() {
+    return vouchedFor;
   }
 
   boolean done() {

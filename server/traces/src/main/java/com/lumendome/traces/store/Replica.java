@@ -209,6 +209,12 @@ final class Replica {
     return (vote == null || vote.counts()) && knowEachOther() && sharedItsDeletes();
   }
 
+  /** Whether the peer has said since this store's start that it votes in the same group. */
+  boolean vouches() {
+    Vote vote = last.vote();
+    return echoedCommit > 0 && agrees() && (vote == null || vote.counts());
+  }
+
   /** Whether the peer had the entry synced at a moment after this store's given commit. */
   boolean confirms(Position position, long commit) {
     return last.echo().incarnation() == ownStream

@@ -9,7 +9,7 @@ import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Copies other stores' lists of tombstones, so that a deleted viewer stays deleted in whichever
@@ -39,14 +39,14 @@ final class TombstoneCopier {
 
   private final Ledger ledger;
   private final Peers peers;
-  private final Consumer<Entry> found;
+  private final BiConsumer<String, Entry> found;
   private final Map<String, Source> sources = new HashMap<>();
   private String joining = "";
   private long checkDueUs = Long.MIN_VALUE;
   private long chaseDueUs = Long.MIN_VALUE;
   private int turn;
 
-  TombstoneCopier(Ledger ledger, Peers peers, Consumer<Entry> found) {
+  TombstoneCopier(Ledger ledger, Peers peers, BiConsumer<String, Entry> found) {
     this.found = found;
     this.ledger = ledger;
     this.peers = peers;
@@ -99,7 +99,7 @@ final class TombstoneCopier {
       source.copied = 0;
       askForPage(from, source, nowUs);
     } else if (reply.skip() == source.copied && !reply.tombstones().isEmpty()) {
-      reply.tombstones().forEach(found);
+      reply.tombstones().forEach(tombstone -> found.accept(from, tombstone));
       source.copied += reply.tombstones().size();
       askForPage(from, source, nowUs);
     } else if (reply.skip() == source.copied && (source.copied > 0 || reply.fingerprint() == 0)) {

@@ -179,11 +179,12 @@ public final class TraceStore implements PeerMachine {
     List<List<String>> otherGroups =
         config.groups().stream().filter(other -> !other.equals(group)).toList();
     this.maps = new MapServer(otherGroups, ledger, peers, mapBuilder);
-    this.exchange = new DeleteExchange(ledger, storage, peers, otherGroups);
+    this.exchange = new DeleteExchange(ledger, storage, peers, group, otherGroups);
     this.pending = new PendingWrites(ledger, peers);
     this.purge = new Purge(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
     hasRoom = storage.hasRoom();
+    seekVoucher();
   }
 
   @Override
@@ -236,6 +237,7 @@ public final class TraceStore implements PeerMachine {
     boolean voted = enrolment.stands();
     try {
       exchange.write();
+      seekVoucher();
       if (caughtUp || (left.caughtUpFrom() && right.caughtUpFrom())) {
         enrolment.claimId(hasRoom, storage::makeRoomToErase);
         drawOrigin();
@@ -244,7 +246,10 @@ public final class TraceStore implements PeerMachine {
         agesDueUs = nowUs + AGES_US;
         ages.tick(peersClocks(nowUs), hasRoom, () -> mayMark(clock.keep()));
       }
-      if (caughtUp && !enrolment.done() && exchange.unjoinedGroup().isEmpty()) {
+      if (caughtUp
+          && enrolment.isVouchedFor()
+          && !enrolment.done()
+          && exchange.unjoinedGroup().isEmpty()) {
         enrolment.advance(storage::makeRoomToErase);
       }
       purge.tick(nowUs);
@@ -282,9 +287,10 @@ public final class TraceStore implements PeerMachine {
               .filter(peer -> !peer.hadSameDeletes(0) && !peer.isForeign())
               .map(Replica::name)
               .toList(),
+          !enrolment.isVouchedFor(),
           nowUs);
     } else if (caughtUp) {
-      exchange.join(enrolment.group(), nowUs);
+      exchange.join(nowUs);
     }
   }
 
@@ -407,12 +413,19 @@ public final class TraceStore implements PeerMachine {
       case SampleReply reply -> maps.receive(from, reply);
       case TombstoneQuery query -> {
         // A peer asks the third store too. Another group takes this list for the whole.
-        if (caughtUp || peer != null) {
+        if (caughtUp || enrolment.isIntact() || peer != null) {
           exchange.receive(from, query);
         }
       }
       case TombstoneReply reply -> exchange.receive(from, reply, nowUs);
       default -> badMessages++;
+    }
+  }
+
+  private void seekVoucher() {
+    if (!enrolment.isVouchedFor()
+        && (left.vouches() || right.vouches() || exchange.heardAnotherGroup())) {
+      enrolment.vouchFor();
     }
   }
 
@@ -521,6 +534,10 @@ public final class TraceStore implements PeerMachine {
     }
     if (!caughtUp) {
       return disagreement().or(this::lostGroup).orElseGet(() -> catchingUp(nowUs));
+    }
+    if (!enrolment.isVouchedFor()) {
+      return "its whole group was stopped, so it needs the deletes of another group. Two stores of one must be up, with a cluster file that lists "
+          + enrolment.group();
     }
     if (!enrolment.done()) {
       return exchange

@@ -84,6 +84,25 @@ class DiskIdentityTest {
     assertThat(formerSaid).contains("gives it another address");
   }
 
+  /** This is how a move is undone, so the former process may have its id. */
+  @Test
+  void withTheOldFileOnBothPeersTheFormerProcessCatchesUpAndTheMovedOneStops() {
+    MemoryStorage oldFolder = group.disks.get("a");
+    group.move("a", "elsewhere", new MemoryStorage());
+    group.run(2);
+    assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+    TraceStore moved = group.stores.get("a");
+
+    group.move("a", "a", oldFolder);
+    group.run(2);
+    assertThat(group.await(group.saveAt("a", ANN))).isEqualTo(REFUSED);
+    assertThat(group.held("a")).containsExactly(Chunks.id(BOB));
+
+    group.stores.put("a", moved);
+    assertThat(group.await(group.saveAt("a", Chunks.of("cyd", 0)))).isEqualTo(RETRY);
+  }
+
   @Test
   void aMovedStoreWaitsForThePeerThatHasTheOldFile() {
     group.staleAddresses.put("c>a", "a");

@@ -26,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The list of groups is edited, and the stores restart in any order, each with its own file. */
 class GroupChangesTest {
@@ -92,6 +93,49 @@ class GroupChangesTest {
     assertThat(gaps(List.of(DEF))).hasSize(1);
     group.await(group.saveAt("d", group.stores.get("d").knownGroups().note("a,b,c", false)));
     assertThat(gaps(List.of(DEF))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aForgottenGroupThatIsPutBackFirstCopiesTheDeletesThatItMissed(boolean rebooted) {
+    group.regroup(Group.TWO);
+    DEF.forEach(group::crash);
+    restart(Group.ONE, "a", "b", "c");
+    group.await(group.saveAt("a", group.stores.get("a").knownGroups().note("d,e,f", false)));
+    assertThat(deleteAsTheCommandDoes(Group.ONE, "ann")).isTrue();
+
+    DEF.forEach(rebooted ? group::reboot : group::restart);
+    group.run(1);
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(RETRY);
+    assertThat(group.health("d").obstacle()).contains("the deletes of another group");
+
+    restart(Group.TWO, "a", "b", "c");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+    assertThat(gaps(Group.TWO)).isEmpty();
+  }
+
+  @Test
+  void storesThatRestartTogetherSaveWithOneOfEachGroupDown() {
+    group.regroup(Group.TWO);
+    List.of("c", "f").forEach(group::crash);
+    List.of("a", "b", "d", "e").forEach(group::restart);
+    group.run(1);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aGroupThatIsRebuiltBesideAnotherKeepsItsIds() {
+    group.regroup(Group.TWO);
+    group.restartWith("d", new MemoryStorage());
+    group.run(10);
+    DEF.forEach(group::crash);
+    group.run(1);
+    DEF.forEach(store -> group.restartWith(store, new MemoryStorage()));
+    group.run(10);
+    assertThat(DEF).allSatisfy(store -> assertThat(group.health(store).obstacle()).isNull());
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
   }
 
   @Test
