@@ -78,7 +78,6 @@ public final class Restore {
 
   private final TraceClient client;
   private final StoreGroups groups;
-  private final Backup backup;
   private final Set<Digest> despiteDelete;
   private final Set<Entry> backedUp;
   private final SiteDeletes sites;
@@ -90,7 +89,6 @@ public final class Restore {
 
   private Restore(ClusterFile cluster, TraceClient client, Backup backup, Set<Digest> despiteDelete)
       throws IOException {
-    this.backup = backup;
     this.despiteDelete = despiteDelete;
     this.client = client;
     groups = new StoreGroups(cluster.traceIds());
