@@ -1,9 +1,17 @@
-# A network that carries less than its stated link can make base layers late (open)
+# A rush on a network that carries less than its stated link made base layers late
 
-**Found by** the project's own runs; see [the network's rate](../network-rate.md#what-it-costs-and-what-it-cannot-do) and [a narrow bucket](../narrow-bucket.md).
+**Found by** the project's own runs; see [the network's rate](../network-rate.md#what-it-costs-and-what-it-cannot-do).
 
-**How it shows.** When 40 viewers join in a second behind a queue of 1 s, and their base layers take five sixths of the network, one simulated seed of six misses two deadlines.
+**How it showed.** When 40 viewers joined in a second behind a queue of 1 s, and their base layers took five sixths of the network, 4 of 24 simulated seeds missed 2 to 6 deadlines.
 
-**Cause.** A site needs about half a second to notice, and has filled the queue with sharp tiles by then. No new fix has been tried.
+**Cause.** A site waited for a second round of 200 ms before it took the network for full. The queue grew meanwhile, and the last newcomers' TCP started slowly behind it.
 
-**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, which is expected to fail.
+**Fix.** While the audience grows by a twentieth in a round, one round with a queue on nine tenths of the paths is enough. None of 60 fresh seeds misses a deadline.
+
+**Failed attempt.** The site backs off to the playing rate, which seemed to leave the network idle while base layer was urgent. Letting that go at 95% of the network's rate made 19 of the 24 seeds miss.
+
+**Cost.** A small rush on mobile links may be taken for a full network by chance, which costs sharp tiles for a few seconds. That was not measured.
+
+**What is left.** The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
+
+**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds.

@@ -7,7 +7,6 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,18 +68,19 @@ class NarrowNetworkTest {
     }
   }
 
-  @Test
-  @KnownBug(journal = "narrow-network-misses", failsWith = "broken: ")
-  void aRushWhoseBaseLayersJustFitIsOnTime() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7, 11, 16})
+  void aRushWhoseBaseLayersJustFitIsOnTime(int seed) throws IOException {
     Path file =
         Files.writeString(
             folder.resolve("rush.yaml"),
             """
             name: t
-            seed: 3
+            seed: %d
             duration_s: 10
             generate: {viewers: 40, history: 0, rtt_ms: [20, 80], network_share: 0.30, queue_ms: 1000, join_over_s: 1}
-            """);
+            """
+                .formatted(seed));
     Simulation.Checked result = play(ScenarioReader.read(file));
 
     assertThat(result.verdict().held()).as(result.verdict().summary()).isTrue();

@@ -41,6 +41,9 @@ final class NetworkRate {
   /** Fewer paths than this may all be poor by chance. */
   private static final int LEAST_PATHS = 8;
 
+  /** An audience that grows by this factor in a round is a rush. */
+  private static final double RUSH = 1.05;
+
   /** The rate, and a path's loss, are averages over so many rounds. */
   private static final int MEMORY_ROUNDS = 4;
 
@@ -59,6 +62,7 @@ final class NetworkRate {
 
   private final double[] recentBytesPerSecond = new double[MEMORY_ROUNDS];
   private int round;
+  private int viewers;
   private boolean full;
   private long firstFullAtUs;
   private double meanQueuedShare;
@@ -142,7 +146,10 @@ final class NetworkRate {
     full = tally.paths >= LEAST_PATHS && isWorseThanUsual(tally);
     // The few viewers who were here before a crowd came may all have had poor links.
     clearUs += (long) (sinceUs * Math.max(1, (double) tally.paths / fullPaths));
-    if (!full || !wasFull) {
+    // Newcomers have nothing in hand, and a queue slows their TCP's start, so a rush cannot wait.
+    boolean rush = sessions.size() > RUSH * viewers && queues(tally);
+    viewers = sessions.size();
+    if (!full || !(wasFull || rush)) {
       return;
     }
     // Where the base layer alone is too much, the site cannot send less.
@@ -178,6 +185,10 @@ final class NetworkRate {
     usualLoss = Math.min(usualLoss, 2 * meanLoss);
     boolean loses =
         tally.lossy > LOSSY_PATHS * tally.paths && tally.loss() > usualLoss + HEAVY_LOSS;
-    return loses || tally.queuedShare() > usualQueuedShare + QUEUED_PATHS;
+    return loses || queues(tally);
+  }
+
+  private boolean queues(Tally tally) {
+    return tally.queuedShare() > usualQueuedShare + QUEUED_PATHS;
   }
 }
