@@ -1,11 +1,13 @@
-# A site that only a few could ever reach can leave the others stalled (open)
+# A site that only a few could ever reach left the others stalled
 
-**Found by** the model that mended [the same fault in a playing audience](cut-from-most-viewers.md), by reading. It is shown on the site's logic, and not on real processes.
+**Found by** the model that mended [the same fault in a playing audience](cut-from-most-viewers.md), by reading. It was shown on the site's logic, and not on real processes.
 
-**How it shows.** A site is cut off from nearly all its viewers before they come, and one reaches it. The others go to a neighbor that is full by count but has link for their base layers. It takes half its capacity of them, and refuses the rest.
+**How it showed.** A site is cut off from nearly all its viewers before they come, and one reaches it. The others go to a neighbor that is full by count but has link for their base layers. It took half its capacity of them, and refused the rest.
 
 **Cause.** The first site seems well and has room, and has lost nobody. To the neighbor these viewers look exactly like ticket holders who claim a need falsely.
 
-**Why it is open.** The test of false claims and the test of this bug hand the site the same reports and the same hellos, and ask for different answers. So one of the two promises must give way: the base layer for these viewers, or the sharp tiles that false claims may not take.
+**Fix.** Base layer for anybody comes before sharp tiles for anybody. A site takes on their word as many viewers as one neighbor has room for and does not hear. That covers one such site at a time, besides those that hear nobody.
 
-**Test.** `ClaimsTest.theAudienceOfANeighborThatOnlyOneEverReachedIsServed`, which is expected to fail.
+**Cost.** [False claims](false-claims-take-sharp-tiles.md) get as many base layers beside a neighbor that is nearly empty as beside an empty one. Two tests of their limit had such a neighbor, and now have one that is half full.
+
+**Test.** `ClaimsTest.theAudienceOfANeighborThatOnlyOneEverReachedIsServed`.

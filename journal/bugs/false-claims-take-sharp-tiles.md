@@ -2,8 +2,15 @@
 
 **Found by** the project's own tests of [viewers' claims](../viewers-claims.md).
 
-**How it shows.** Beside a neighbor that is empty, or has just lost its audience, false claims get as many base layers as that neighbor holds viewers. Viewers that reconnect without end also cost the others about 30% of their sharp bytes.
+**How it shows.** False claims get as many base layers as a neighbor has room for, or has just lost. Viewers that reconnect without end also cost the others about 30% of their sharp bytes. No new fix has been tried for those.
 
-**Why it is open.** Refusing the first kind would stall [honest viewers who look the same](cut-before-anybody-came.md). No new fix has been tried for the second.
+**Why false claims must be served.**
 
-**Test.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles`, which is expected to fail.
+1. Take a full site for 20, whose neighbor for 20 is well and hears nobody. Twenty viewers with valid tickets say that they cannot reach that neighbor.
+2. Either their paths to it are broken, or they lie. A liar can send exactly what an honest player sends, by not dialing the neighbor, so every node sees the same in both cases.
+3. In the first case promise 3 owes them their base layers for as long as they watch. So they get them in the second.
+4. The link carries 76.7 base layers. The site's own viewers take 20, which leaves 56.7 for sharp tiles. Twenty more leave 36.7, or 65%. To keep over 70%, at least three of the twenty would have to be refused.
+
+So no design keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
+
+**Tests.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles` is expected to fail. `falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers` holds the loss to that bound.

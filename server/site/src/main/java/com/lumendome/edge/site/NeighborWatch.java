@@ -86,11 +86,9 @@ final class NeighborWatch {
       most = Math.max(most, heardViewers);
     }
 
-    /** Those it has stopped hearing. If they are the majority, newcomers may fare no better. */
+    /** Those whom it has stopped hearing, or has room for and may never have heard. */
     int unheard(SiteReport report) {
-      int audience = Math.max(most, mostBefore);
-      boolean lostMost = report.heardViewers < audience - report.heardViewers;
-      return Math.max(audience, lostMost ? report.offer.capacity() : 0) - report.heardViewers;
+      return Math.max(Math.max(most, mostBefore), report.offer.capacity()) - report.heardViewers;
     }
 
     boolean lost() {
@@ -238,8 +236,8 @@ final class NeighborWatch {
 
   /**
    * How many viewers may be unable to reach a neighbor that seems well, and so have to come here:
-   * the whole audience of each that hears nobody, and those whom one other has stopped hearing.
-   * Viewers also just leave, so adding up every neighbor's would bear out any claim.
+   * the whole audience of each that hears nobody, and all whom one other could have and does not
+   * hear. Adding up every neighbor's would bear out any claim.
    */
   long unprovenCapacity() {
     long capacity = 0;

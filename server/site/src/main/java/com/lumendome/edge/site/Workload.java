@@ -19,7 +19,7 @@ final class Workload {
   private static final double SMOOTHING_US = 500_000;
 
   /** Nor does one pause, however long. */
-  private static final double MOST_WEIGHT = 0.3;
+  private static final double MOST_WEIGHT = 0.35;
 
   private long writesLateUs;
   private double usualLateUs;

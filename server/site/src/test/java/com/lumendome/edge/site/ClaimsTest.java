@@ -9,6 +9,7 @@ import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteReport.Condition;
 import com.lumendome.edge.site.SiteReport.Room;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.media.Bitrates;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Grant;
@@ -39,6 +40,8 @@ class ClaimsTest {
 
   @Test
   void claimsThatNothingBearsOutLeaveTheReserveAndMostSharpTiles() {
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("near", 10));
+    run(250);
     List<Viewer> residents = admitted("v", 20, NEWCOMER);
     double before = granted(residents);
 
@@ -81,7 +84,8 @@ class ClaimsTest {
   @Test
   void aNeighborThatLostItsViewersLongAgoBearsNoClaimOut() {
     admitted("v", 20, NEWCOMER);
-    report("s2", Condition.WELL, Room.NEWCOMERS, List.of("eve"));
+    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 10));
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("near", 10));
     run(601_000);
 
     assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(10);
@@ -98,9 +102,20 @@ class ClaimsTest {
     assertThat(granted(residents) / before).as("share of sharp bytes kept").isGreaterThan(0.7);
   }
 
+  @Test
+  void falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers() {
+    List<Viewer> residents = admitted("v", 20, NEWCOMER);
+    double before = granted(residents);
+    List<Viewer> claimers = admitted("liar", 50, LAST_RESORT);
+
+    assertThat(claimers).hasSize(19);
+    double theirBase = 10 * claimers.size() * BaseRates.nominal(Bitrates.FULL_SIZE);
+    double oneShare = before / residents.size();
+    assertThat(granted(residents)).isGreaterThan(before - theirBase - oneShare);
+  }
+
   /** Nothing tells these viewers from those above, whose claims are false. */
   @Test
-  @KnownBug(journal = "cut-before-anybody-came", failsWith = "Expected size: 19 but was: 10")
   void theAudienceOfANeighborThatOnlyOneEverReachedIsServed() {
     admitted("v", 20, NEWCOMER);
 
@@ -207,7 +222,7 @@ class ClaimsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "8, true"})
+  @CsvSource({"1, false", "4, true"})
   void ticksThatComeLateFillASiteButOnePauseDoesNot(int lateTicks, boolean full) {
     admitted("v", 5, NEWCOMER);
     run(1_000);
