@@ -48,7 +48,8 @@ export class StandbyKeeper {
     connections.close(...spare.filter(it => it !== best));
     if (best?.state !== 'standby') return;
     this.timer.restart(nowMs);
-    if (cost(this.#choose(playing, nowMs) ?? best.address) < cost(best.address)) connections.close(best);
+    // A site that is short of CPU has room again soon, and its neighbors cannot afford a crowd.
+    if (!best.isStrained && cost(this.#choose(playing, nowMs) ?? best.address) < cost(best.address)) connections.close(best);
   }
 
   /** @param {Connection} playing @param {number} nowMs */

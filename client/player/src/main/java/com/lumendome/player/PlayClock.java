@@ -15,6 +15,7 @@ final class PlayClock {
   /** Waiting for media after a seek is not a stall. */
   private boolean seeking;
 
+  private boolean siteIsShortOfCpu;
   private long playedUs;
   private long stalledUs;
   private int stalls;
@@ -54,6 +55,11 @@ final class PlayClock {
   /** The time until now passes with no play and no stall. */
   void holdUntil(long nowUs) {
     atUs = Math.max(atUs, nowUs);
+  }
+
+  /** Says whether the playing site may be slow with the next segment. */
+  void siteIsShortOfCpu(boolean isShort) {
+    siteIsShortOfCpu = isShort;
   }
 
   void pause() {
@@ -131,11 +137,14 @@ final class PlayClock {
 
   /**
    * When the playhead can move. After a seek into a segment it also waits for the next one, which a
-   * slow link could not bring in what is left of this.
+   * slow link could not bring in what is left of this. So does a start that is overdue anyway, at a
+   * site that is short of CPU.
    */
   private long movesAtUs() {
+    boolean overdue = siteIsShortOfCpu && playedUs == 0 && stalling;
     boolean needsNext =
-        seeking && positionUs % Grid.SEGMENT_US > 0 && segment() + 1 < buffer.segments();
+        (overdue || (seeking && positionUs % Grid.SEGMENT_US > 0))
+            && segment() + 1 < buffer.segments();
     return Math.max(buffer.readyAtUs(), needsNext ? buffer.nextReadyAtUs() : Long.MIN_VALUE);
   }
 }

@@ -88,6 +88,7 @@ public final class Player {
     boolean complete = buffer.firstMissingBase() >= buffer.segments();
     long inHandUs = complete ? ENDLESS_US : bufferedUs() + clock.waitUs(nowUs);
     deadline.tick(inHandUs, nowUs);
+    clock.siteIsShortOfCpu(failover.playing() != null && failover.playing().isStrained());
     SiteConnection chosen = failover.choose(nowUs);
     if (chosen != null) {
       receiver.play(chosen, nowUs);

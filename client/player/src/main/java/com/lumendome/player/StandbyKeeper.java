@@ -91,7 +91,8 @@ final class StandbyKeeper {
     if (best != null && best.state == State.STANDBY) {
       timer.restart(nowUs);
       String ideal = choose(playing, nowUs);
-      if (ideal != null && order.compare(ideal, best.address) < 0) {
+      // A site that is short of CPU has room again soon, and its neighbors cannot afford a crowd.
+      if (ideal != null && !best.isStrained() && order.compare(ideal, best.address) < 0) {
         connections.close(best);
       }
     }

@@ -146,18 +146,20 @@ final class Pipe {
       cpu.handshaking.run(
           cpu.costs.acceptUs(),
           () -> {
-            if (!closed && edge.portRule().turnsAway(host.lane().nowUs() - cameUs)) {
+            long queuedUs = host.lane().nowUs() - cameUs;
+            if (!closed && edge.portRule().turnsAway(queuedUs)) {
               closed = true;
               carrier.close();
             } else if (!closed) {
-              cpu.handshaking.runNext(cpu.costs.handshakeUs(), () -> open(hello));
+              cpu.handshaking.runNext(cpu.costs.handshakeUs(), () -> open(hello, queuedUs));
             }
           });
     }
 
-    private void open(Hello hello) {
+    private void open(Hello hello, long queuedUs) {
       if (!closed) {
         site = edge.site();
+        site.callerWaited(queuedUs, host.clockUs());
         session = site.open(this, caller.viewer(), caller.show(), hello, host.clockUs());
       }
     }

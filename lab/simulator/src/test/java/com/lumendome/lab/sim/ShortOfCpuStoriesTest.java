@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,15 +55,7 @@ class ShortOfCpuStoriesTest {
     Admitted admitted = playTwiceTooMany(seed);
 
     assertThat(admitted.playedOn).isGreaterThanOrEqualTo(133);
-    assertThat(admitted.stalled)
-        .as("latecomers whose second segment is late")
-        .isLessThan(admitted.playedOn / 10);
-  }
-
-  @Test
-  @KnownBug(journal = "short-of-cpu-stalls-admitted", failsWith = "began and then stalled")
-  void ofTwiceTooManyViewersNoneThatBeginsStalls() throws IOException {
-    assertThat(playTwiceTooMany(9107).stalled).as("began and then stalled").isZero();
+    assertThat(admitted.stalled).as("began and then stalled").isZero();
   }
 
   private record Admitted(int playedOn, int stalled) {}

@@ -107,11 +107,20 @@ public final class EdgeServer {
                 tickets,
                 ViewerLimits.standard(config.usualShow()),
                 meters));
-    driver.direct(port::follow);
+    TickPriority priority =
+        new TickPriority(
+            Runtime.getRuntime().availableProcessors(),
+            nice -> {
+              TickPriority.set(nice);
+              port.onServingThreads(() -> TickPriority.set(nice));
+            });
+    driver.direct(
+        rule -> {
+          port.follow(rule);
+          priority.follow(driver.site().hasCpuOnlyForBase());
+        });
     node.start();
     node.loop().start(driver, Site.TICK_US);
-    node.loop().execute(_ -> TickPriority.raise());
-    port.onServingThreads(TickPriority::raise);
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(

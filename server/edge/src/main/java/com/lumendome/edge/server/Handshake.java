@@ -57,9 +57,12 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       EventLoopGroup serving) {}
 
   private final Shared port;
+  private final long queuedUs;
   private boolean asked;
 
-  Handshake(Shared port) {
+  /** Takes how long the connection has waited in the kernel's queue. */
+  Handshake(Shared port, long queuedUs) {
+    this.queuedUs = queuedUs;
     this.port = port;
   }
 
@@ -133,6 +136,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           link, holder, Cut.TOO_MANY_CONNECTIONS, Goodbye.of(Reason.FULL, "too many connections"));
       return;
     }
+    port.lobby.waited(queuedUs);
     channel
         .deregister()
         .addListener(

@@ -68,6 +68,11 @@ final class Intake implements SiteInbox {
     return visit;
   }
 
+  @Override
+  public void waited(long queuedUs) {
+    post(() -> site.callerWaited(queuedUs, nowUs()));
+  }
+
   private void post(Runnable event) {
     queue.add(event);
     if (queued.incrementAndGet() == BATCH) {

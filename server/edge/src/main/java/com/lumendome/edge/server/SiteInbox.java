@@ -15,6 +15,9 @@ interface SiteInbox {
 
   Visit enter(ViewerLink link, String viewer, Digest show, Hello hello);
 
+  /** A caller with a valid ticket has waited this long for the port to begin its handshake. */
+  default void waited(long queuedUs) {}
+
   /** The port has turned away a connection with a ticket of this viewer's. */
   default void refused(String viewer, Digest show, SiteMessage.Goodbye goodbye) {}
 

@@ -22,6 +22,11 @@ record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbox {
   }
 
   @Override
+  public void waited(long queuedUs) {
+    site.waited(queuedUs);
+  }
+
+  @Override
   public void refused(String viewer, Digest show, Goodbye goodbye) {
     viewings.refused(viewer, show, goodbye.cause());
   }

@@ -100,7 +100,8 @@ final class ViewerPort implements AutoCloseable {
       channel.close();
       return;
     }
-    if (rule.turnsAway(tcp.lastDataRecv() * 1_000)) {
+    long queuedUs = tcp.lastDataRecv() * 1_000;
+    if (rule.turnsAway(queuedUs)) {
       shared.meters().count(ViewerMeters.Cut.SHORT_OF_CPU);
       channel.close();
       return;
@@ -119,7 +120,8 @@ final class ViewerPort implements AutoCloseable {
             .setMaxHeaderSize(ViewerLimits.HEADER_BYTES);
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(http), new BodilessRequests(), new Handshake(shared));
+        .addLast(
+            new HttpServerCodec(http), new BodilessRequests(), new Handshake(shared, queuedUs));
   }
 
   static EventLoopGroup group(String name, int threads, IoHandlerFactory io) {

@@ -36,6 +36,12 @@ final class WriteQueue {
   /** A packet or two, which need not wait for room on the wire. */
   private static final int SMALL_BYTES = 2_048;
 
+  /**
+   * Nothing passes a write that was due this much sooner. A thread that is short of CPU always has
+   * a beat to write, and would never come to anybody's base layer.
+   */
+  private static final long MOST_PASSED_US = 100_000;
+
   /** One burst. However soon it is made, the same socket's earlier writes are made first. */
   static final class Write {
     private final int bytes;
@@ -144,10 +150,12 @@ final class WriteQueue {
 
   private @Nullable Write due(long byUs) {
     Write first = firstUnmade(passing);
-    if (first != null && first.passesAtUs <= byUs) {
+    Write next = firstUnmade(writes);
+    if (first != null
+        && first.passesAtUs <= byUs
+        && (next == null || first.passesAtUs - MOST_PASSED_US <= next.atUs)) {
       return first.oldestUnmade();
     }
-    Write next = firstUnmade(writes);
     return next != null && next.atUs <= byUs ? next : null;
   }
 

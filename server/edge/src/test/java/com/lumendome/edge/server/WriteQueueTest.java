@@ -59,6 +59,26 @@ class WriteQueueTest {
   }
 
   @Test
+  void beatsDoNotPassMediaThatIsLongOverdue() {
+    long dueUs = nowUs() - 1_000_000;
+    List<String> order = new ArrayList<>();
+    CompletableFuture<List<String>> written = new CompletableFuture<>();
+
+    queue.add(new Write(5_000, null, () -> order.add("media")), dueUs);
+    for (int laterMs : new int[] {50, 300, 600}) {
+      Write beat = new Write(100, null, () -> order.add("beat " + laterMs));
+      queue.add(beat, dueUs + laterMs * 1_000L);
+      queue.letPass(beat, dueUs + laterMs * 1_000L);
+    }
+    queue.add(new Write(0, null, () -> written.complete(order)), WriteQueue.UNTIMED);
+    queue.wake();
+
+    assertThat(written)
+        .succeedsWithin(10, TimeUnit.SECONDS)
+        .isEqualTo(List.of("beat 50", "media", "beat 300", "beat 600"));
+  }
+
+  @Test
   void writesThatAreAllOverdueLeaveNoFasterThanTheLinkCarriesThem() {
     long startUs = nowUs();
     CompletableFuture<Long> lastUs = new CompletableFuture<>();

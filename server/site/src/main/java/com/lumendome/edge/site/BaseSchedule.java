@@ -36,6 +36,9 @@ final class BaseSchedule {
   /** Under two ticks, so that the next tick has room to start a sharp tile on a slow link. */
   private static final long READ_AHEAD_QUEUE_US = 45_000;
 
+  /** A viewer that waits for the CPU is looked at again within this time. */
+  private static final long MOST_PUT_OFF_US = 200_000;
+
   private static final int INDEX_BITS = 24;
 
   private final LinkBudget budget;
@@ -74,24 +77,42 @@ final class BaseSchedule {
       }
     }
     idle = bySlack(owed);
+    double aheadUs = 0;
     for (MediaSession stream : bySlack(due)) {
       long mostBytes = budget.left() - (rankUs(stream) > EMPTY_US ? keptBytes : 0);
-      if (mostBytes <= 0) {
-        break;
+      if (mostBytes > 0) {
+        sendDue(stream, mostBytes, shortOfCpu);
+      } else if (shortOfCpu) {
+        // To look at every viewer that waits, in every tick, would take the CPU that they wait for.
+        long spareUs = Math.min(MOST_PUT_OFF_US, rankUs(stream) - EMPTY_US);
+        stream.putOffUntil(nowUs + Math.min((long) aheadUs, spareUs));
+        aheadUs += turnUs(stream);
       }
-      stream.base.send(queueUs(stream.baseSlackUs(), shortOfCpu), mostBytes);
     }
   }
 
   /**
-   * A site that is short of CPU reads a newcomer's first link report late. One whose start is
-   * overdue cannot wait that long for its second segment, so two may queue.
+   * A site that is short of CPU reads a newcomer's hello and its first link report late, so the
+   * start may be overdue. The second segment then goes with the first, and does not wait its turn
+   * with the writers anew.
    */
-  private static long queueUs(long slackUs, boolean shortOfCpu) {
-    if (slackUs >= BEHIND_US) {
-      return DUE_QUEUE_US;
+  private void sendDue(MediaSession stream, long mostBytes, boolean shortOfCpu) {
+    if (shortOfCpu && stream.lacksNextSegment()) {
+      if (stream.base.send(2 * BEHIND_QUEUE_US, mostBytes)
+          && stream.lacksNextSegment()
+          && stream.mayDrawDueBase()) {
+        stream.base.send(2 * BEHIND_QUEUE_US, budget.left());
+      }
+    } else {
+      stream.base.send(
+          stream.baseSlackUs() < BEHIND_US ? BEHIND_QUEUE_US : DUE_QUEUE_US, mostBytes);
     }
-    return shortOfCpu && slackUs < Grid.SEGMENT_US ? 2 * BEHIND_QUEUE_US : BEHIND_QUEUE_US;
+  }
+
+  /** Half of the time for which a segment holds the others up, so that nobody misses a turn. */
+  private double turnUs(MediaSession stream) {
+    double share = stream.session.place().baseBytesPerSecond / Math.max(1, demand.bytesPerSecond());
+    return share * Grid.SEGMENT_US / 2;
   }
 
   /**

@@ -37,6 +37,7 @@ final class MediaSession implements Bidder {
   private long nowUs;
   private int fedTo = -1;
   private long fedAtUs;
+  private long putOffUntilUs = Long.MIN_VALUE;
   private boolean dueBaseOnly;
   private @Nullable Bid liveBid;
   private @Nullable Bid reviewedBid;
@@ -61,6 +62,7 @@ final class MediaSession implements Bidder {
     if (latest.epoch() != last.epoch()) {
       base.moveTo(latest.baseFrom());
       tiles.forget();
+      putOffUntilUs = Long.MIN_VALUE;
     } else if (latest.baseFrom() > base.next()) {
       base.moveTo(latest.baseFrom());
     }
@@ -98,7 +100,7 @@ final class MediaSession implements Bidder {
     reviewedBid = liveBid;
     long atUs = listener.review(nowUs);
     if (baseWanted() > 0) {
-      atUs = Math.min(atUs, nowUs + BaseSchedule.dueInUs(this));
+      atUs = Math.min(atUs, Math.max(putOffUntilUs, nowUs + BaseSchedule.dueInUs(this)));
     }
     return tiles.underWay() ? nowUs : atUs;
   }
@@ -108,6 +110,11 @@ final class MediaSession implements Bidder {
     if (reviewedBid == null) {
       long _ = review();
     }
+  }
+
+  /** Base layer that is due calls for no visit before then. */
+  void putOffUntil(long atUs) {
+    putOffUntilUs = atUs;
   }
 
   void end() {
@@ -124,6 +131,11 @@ final class MediaSession implements Bidder {
       limit = reported + session.hello.bufferSegments() + Hello.SPARE_SEGMENTS;
     }
     return Math.min(segments, limit) - base.next();
+  }
+
+  /** Whether it has been sent nothing beyond the segment on screen. */
+  boolean lacksNextSegment() {
+    return base.next() <= playing + 1 && base.next() < segments;
   }
 
   boolean mayDrawDueBase() {

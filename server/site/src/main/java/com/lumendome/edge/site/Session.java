@@ -224,7 +224,10 @@ public final class Session {
     path.report(report, nowUs);
   }
 
-  void take(Bid latest, long nowUs) {
+  /**
+   * @param answers whether a turn of the head is worth a burst of its own
+   */
+  void take(Bid latest, boolean answers, long nowUs) {
     if (seat == null && !(latest.playhead().paused() && latest.windows().isEmpty())) {
       seat = site.seats().claim(viewer, hello.counter(), hello.nonce(), nowUs);
     }
@@ -234,7 +237,7 @@ public final class Session {
     if (latest.link().bytesPerSecond() > 0) {
       usableRate.report(latest.link().bytesPerSecond() / place.baseBytesPerSecond, nowUs);
     }
-    if (latest.urgent()) {
+    if (latest.urgent() && answers) {
       turnedAtUs = nowUs;
       prompt();
     }

@@ -63,6 +63,7 @@ public final class Site implements PeerMachine {
   private final Session.Shared shared;
   private final OwnCondition condition;
   private final Workload workload = new Workload();
+  private final HandshakeWait callers = new HandshakeWait();
   private final DrainGrace grace = new DrainGrace();
   private final SiteMeter meter = new SiteMeter();
   private boolean draining;
@@ -162,7 +163,7 @@ public final class Site implements PeerMachine {
       case HeldTiles held -> session.hold(held);
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
-      case Bid bid -> session.take(bid, nowUs);
+      case Bid bid -> session.take(bid, !hasCpuOnlyForBase(), nowUs);
     }
     if (session.open() && !(message instanceof Upload)) {
       session.review(nowUs);
@@ -221,6 +222,11 @@ public final class Site implements PeerMachine {
     return capacity.limit() == Capacity.Limit.CPU;
   }
 
+  /** Whether the site is so short of CPU that it sells no sharp tiles. */
+  public boolean hasCpuOnlyForBase() {
+    return shortOfCpu() && clearing.sharpBytesPerSecond() == 0;
+  }
+
   public int viewers() {
     return roster.size();
   }
@@ -235,6 +241,11 @@ public final class Site implements PeerMachine {
   /** Says, before a tick, how long the oldest burst that is not yet written has waited for CPU. */
   public void writesBehind(long waitedUs) {
     behindUs = waitedUs;
+  }
+
+  /** Says how long a caller with a valid ticket has waited for its handshake to begin. */
+  public void callerWaited(long queuedUs, long nowUs) {
+    callers.waited(queuedUs, nowUs);
   }
 
   @Override
@@ -279,7 +290,10 @@ public final class Site implements PeerMachine {
     workload.tick(behindUs, nowUs - clearedAtUs, failover);
     clearedAtUs = nowUs;
     capacity.tick(
-        behindUs, bookedUs, network.bytesPerSecond(), clearing.baseBytesPerSecond() + supplied);
+        Math.max(behindUs, callers.lateUs(nowUs)),
+        bookedUs,
+        network.bytesPerSecond(),
+        clearing.baseBytesPerSecond() + supplied);
     if (draining) {
       roster.askToLeave(DRAIN_STEP);
     }

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Grant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a full site gives up when it cannot write as fast as its link could carry. */
@@ -58,6 +62,78 @@ class ShortOfCpuTest {
     rig.run(25);
 
     assertThat(sentShare(10, 2)).isGreaterThan(0.85);
+  }
+
+  @Test
+  void sharpTilesGiveWayWhileCallersWaitForTheirHandshakes() {
+    callersWait(400, 1_000);
+    viewers.forEach(viewer -> viewer.received.clear());
+    callersWait(400, 5_000);
+
+    assertThat(viewers).allMatch(viewer -> viewer.got(Grant.class).isEmpty());
+    assertThat(rig.site.status().baseMisses()).isZero();
+    sentShare(10, 8);
+    assertThat(sentShare(10, 4)).isGreaterThan(0.95);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 5000", "3000, 150"})
+  void aShortWaitOrTheQueueThatAPauseLeavesCostsNothing(int waitMs, int forMs) {
+    callersWait(waitMs, forMs);
+    rig.run(1_000);
+
+    assertThat(rig.site.status().shortTicks()).isZero();
+  }
+
+  @Test
+  void aNewcomerGetsItsFirstTwoSegmentsInOneBurst() {
+    SiteRig roomy = new SiteRig(new Auction(), 400);
+    roomy.site.writesBehind(150_000);
+    roomy.run(2_000);
+    Viewer newcomer = roomy.join("new", Need.NEWCOMER);
+    roomy.run(25);
+
+    assertThat(newcomer.got(BasePiece.class))
+        .filteredOn(piece -> piece.segment() == 1)
+        .last()
+        .matches(
+            piece -> piece.offset() + piece.payload().length() == roomy.base(1).length(),
+            "is whole");
+  }
+
+  @Test
+  void aTurnOfTheHeadGetsNoBurstOfItsOwnWhileNoSharpTilesAreSold() {
+    callersWait(400, 3_000);
+    Viewer turning = viewers.getFirst();
+    turning.received.clear();
+    for (int turn = 0; turn < 20; turn++) {
+      turning.bid(true);
+      callersWait(400, 50);
+    }
+
+    assertThat(turning.got(Beat.class)).hasSizeBetween(4, 10);
+  }
+
+  @Test
+  void viewersWhoseBaseLayerWaitsForTheCpuAreNotVisitedInEveryTick() {
+    SiteRig large = new SiteRig(new Auction(), 200);
+    large.site.writesBehind(150_000);
+    large.run(2_000);
+    List<Viewer> crowd = large.join(200);
+    large.run(3_000);
+    crowd.forEach(viewer -> viewer.visits = 0);
+    large.run(1_000);
+
+    assertThat(crowd.stream().mapToInt(viewer -> viewer.visits).average().orElseThrow())
+        .isLessThan(20);
+    assertThat(large.site.status().baseMisses()).isZero();
+  }
+
+  private void callersWait(int waitMs, int forMs) {
+    for (int doneMs = 0; doneMs < forMs; doneMs += 25) {
+      rig.site.callerWaited(waitMs * 1_000L, rig.nowUs);
+      rig.run(25);
+    }
   }
 
   /** Plays on a CPU that writes a share of the link, and returns the share that was sent. */
