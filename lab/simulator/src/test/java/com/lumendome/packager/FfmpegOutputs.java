@@ -27,7 +27,7 @@ public final class FfmpegOutputs {
     }
     // A file's tags must not be able to add an option or a filter.
     SourcePicture.SphereTurn turn = SourcePicture.SphereTurn.of(stream);
-    assertThat(SourceSound.of(List.of(stream), Mp4Tags.NONE, turn).downmix())
+    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn).downmix())
         .matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1");
     SourcePicture picture = SourcePicture.of(stream, stream);
     int width = LadderCalibration.forSource(picture.detail()).widths().getLast();
@@ -36,7 +36,7 @@ public final class FfmpegOutputs {
   }
 
   public static void packets(byte[] input) {
-    PacketTimes times = PacketTimes.read(new String(input, UTF_8).lines(), 0, false);
+    PacketTimes times = PacketTimes.read(new String(input, UTF_8).lines(), 0, List.of(1), input.length % 2 == 0);
     assertThat(times.frameRate()).isBetween(1, VideoFormat.MAX_FRAME_RATE);
     assertThat(times.segments()).isPositive();
   }

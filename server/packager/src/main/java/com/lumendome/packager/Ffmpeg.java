@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of ffmpeg or ffprobe. No shell is involved. Closing it ends the process. */
 final class Ffmpeg implements AutoCloseable {
+  /** Every stream of a file must show its size or channels within this time. */
+  static final int PROBED_SECONDS = 30;
+
   private static final int LINES_KEPT = 3;
 
   /**
@@ -70,10 +73,12 @@ final class Ffmpeg implements AutoCloseable {
 
     /**
      * Whatever its name, the file is read as a file, and only as a container that holds its own
-     * media: a playlist could name other files, or hosts.
+     * media: a playlist could name other files, or hosts. The usual probe of 5 MB is less than a
+     * second of a fast film.
      */
     Command input(Path file) {
       return options("-protocol_whitelist file -format_whitelist mov,matroska,mpegts,avi,mxf")
+          .options("-probesize 2G -analyzeduration %dM", PROBED_SECONDS)
           .add("-i", "file:" + file.toAbsolutePath());
     }
 

@@ -37,7 +37,7 @@ record Mp4Tags(String bytes) {
         if (stream < tracks.size()) {
           Box track = tracks.get(stream);
           int length = (int) Math.min(track.until - track.from, MAX_TRACK_BYTES);
-          return new Mp4Tags(text(read(channel, track.from, length)));
+          return new Mp4Tags(text(FileRange.read(channel, track.from, length)));
         }
       }
       return NONE;
@@ -65,7 +65,7 @@ record Mp4Tags(String bytes) {
       throws IOException {
     List<Box> found = new ArrayList<>();
     for (long at = parent.from; at + BOX_HEAD_BYTES <= parent.until; ) {
-      ByteBuffer head = read(channel, at, BOX_HEAD_BYTES + Long.BYTES);
+      ByteBuffer head = FileRange.read(channel, at, BOX_HEAD_BYTES + Long.BYTES).clear();
       long size = Integer.toUnsignedLong(head.getInt(0));
       int headBytes = size == 1 ? head.capacity() : BOX_HEAD_BYTES;
       size = size == 1 ? head.getLong(BOX_HEAD_BYTES) : size;
@@ -77,14 +77,6 @@ record Mp4Tags(String bytes) {
       at = until;
     }
     return found;
-  }
-
-  private static ByteBuffer read(FileChannel channel, long from, int length) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
-    while (channel.read(bytes, from + bytes.position()) > 0) {
-      // Until the buffer is full or the file ends.
-    }
-    return bytes.clear();
   }
 
   private static String text(ByteBuffer bytes) {

@@ -4,6 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,58 +16,100 @@ import java.util.stream.Stream;
  * What a file's timestamps say, since its header may give no rate or length, or a wrong one.
  *
  * @param frameRate the show's: the usual rate, rounded, and divided until it is within the limit
+ * @param divisor how many of the file's frames go to one of the show's
  * @param pictureSeconds from the first frame to the end of the last
+ * @param jumpSeconds a longer gap is a jump of the file's clock, and takes no time
+ * @param reordered whether any frame is stored before one that it follows
  */
-record PacketTimes(int frameRate, double pictureSeconds, Map<Integer, Extent> streams) {
+record PacketTimes(
+    int frameRate,
+    int divisor,
+    double pictureSeconds,
+    double jumpSeconds,
+    boolean reordered,
+    Map<Integer, Extent> streams) {
   /**
    * What a file holds of one stream.
    *
+   * @param type such as {@code video} or {@code audio}
    * @param heldSeconds the sum of its packets' lengths
+   * @param firstPacket its place among all packets of the file
+   * @param lastPackets the places of its last few. The end of a file brings out up to two that
+   *     ffmpeg had held back, so only the first of these says where the stream ended
    */
-  record Extent(double endSeconds, double heldSeconds) {
-    Extent plus(Extent other) {
-      return new Extent(Math.max(endSeconds, other.endSeconds), heldSeconds + other.heldSeconds);
+  record Extent(
+      String type,
+      double endSeconds,
+      double heldSeconds,
+      long firstPacket,
+      List<Long> lastPackets) {
+    private static final int LAST_PACKETS = 3;
+
+    Extent plus(Extent later) {
+      List<Long> last = Stream.concat(lastPackets.stream(), later.lastPackets.stream()).toList();
+      return new Extent(
+          type,
+          Math.max(endSeconds, later.endSeconds),
+          heldSeconds + later.heldSeconds,
+          firstPacket,
+          last.subList(Math.max(0, last.size() - LAST_PACKETS), last.size()));
+    }
+
+    boolean endsBefore(Extent other) {
+      return lastPackets.size() == LAST_PACKETS && lastPackets.getFirst() < other.firstPacket;
     }
   }
 
   /** The options that make ffprobe print what {@link #read} takes. */
   static final String LISTING =
-      "-show_entries packet=stream_index,pts_time,dts_time,duration_time,flags -of csv=p=0";
+      "-show_entries packet=codec_type,stream_index,pts_time,dts_time,duration_time,flags -of csv=p=0";
 
   private static final String TIME = ",(?:N/A|(-?[0-9]{1,12}\\.[0-9]{1,9}))";
 
   /** It passes over a packet with the flag D, which an edit list has cut out. */
-  private static final Pattern PACKET = Pattern.compile("([0-9]{1,9})" + TIME.repeat(3) + ",.[^D]");
+  private static final Pattern PACKET =
+      Pattern.compile("([a-z]+),([0-9]{1,9})" + TIME.repeat(3) + ",.[^D]");
+
+  /** A shorter stream is the edge of another program, and no part of this one. */
+  private static final double LEAST_PART_S = 1.5;
 
   /** For a video of one frame. */
   private static final double DEFAULT_INTERVAL_S = 1 / 25.0;
 
-  /** ffmpeg closes a longer gap in a transport stream. */
-  private static final double TS_JUMP_S = 10;
-
-  static PacketTimes read(Stream<String> listing, int pictureStream, boolean transportStream) {
+  static PacketTimes read(
+      Stream<String> listing, int pictureStream, List<Integer> sound, boolean transportStream) {
     DoubleStream.Builder frames = DoubleStream.builder();
+    DoubleStream.Builder samples = DoubleStream.builder();
+    long place = 0;
     Map<Integer, Extent> streams = new HashMap<>();
     for (var lines = listing.iterator(); lines.hasNext(); ) {
       Matcher packet = PACKET.matcher(lines.next());
-      if (packet.lookingAt() && (packet.group(2) != null || packet.group(3) != null)) {
-        double time = Double.parseDouble(packet.group(packet.group(2) != null ? 2 : 3));
-        double length = packet.group(4) == null ? 0 : Double.parseDouble(packet.group(4));
-        int stream = Integer.parseInt(packet.group(1));
-        streams.merge(stream, new Extent(time + length, length), Extent::plus);
+      if (packet.lookingAt() && (packet.group(3) != null || packet.group(4) != null)) {
+        double time = Double.parseDouble(packet.group(packet.group(3) != null ? 3 : 4));
+        double length = packet.group(5) == null ? 0 : Double.parseDouble(packet.group(5));
+        int stream = Integer.parseInt(packet.group(2));
+        Extent one = new Extent(packet.group(1), time + length, length, ++place, List.of(place));
+        streams.merge(stream, one, Extent::plus);
         if (stream == pictureStream) {
           frames.add(time);
+        } else if (sound.contains(stream)) {
+          samples.add(time);
         }
       }
     }
-    double[] times = frames.build().sorted().toArray();
+    double[] stored = frames.build().toArray();
+    double[] times = Arrays.stream(stored).sorted().toArray();
     if (times.length == 0) {
       throw new BadInputException("it has no frames");
     }
+    double jumpSeconds =
+        transportStream
+            ? TransportStream.jumpSeconds(times, samples.build().sorted().toArray())
+            : Double.POSITIVE_INFINITY;
     double[] intervals =
         IntStream.range(1, times.length)
             .mapToDouble(i -> times[i] - times[i - 1])
-            .filter(interval -> interval > 0 && !(transportStream && interval > TS_JUMP_S))
+            .filter(interval -> interval > 0 && interval <= jumpSeconds)
             .sorted()
             .toArray();
     // The median ignores dropped frames, and the mean around it undoes rounding to milliseconds.
@@ -81,12 +124,23 @@ record PacketTimes(int frameRate, double pictureSeconds, Map<Integer, Extent> st
     double divisor = Math.ceil(rate / (VideoFormat.MAX_FRAME_RATE * 1.05));
     return new PacketTimes(
         Math.clamp(Math.round(rate / divisor), 1, VideoFormat.MAX_FRAME_RATE),
+        (int) divisor,
         Arrays.stream(intervals).sum() + usual,
+        jumpSeconds,
+        !Arrays.equals(stored, times),
         streams);
   }
 
   Extent extent(int stream) {
-    return streams.getOrDefault(stream, new Extent(0, 0));
+    return streams.getOrDefault(stream, new Extent("", 0, 0, 0, List.of()));
+  }
+
+  /** Whether another stream of its type takes over from it, or it from another. */
+  boolean isRelieved(int stream) {
+    Extent used = extent(stream);
+    return streams.values().stream()
+        .filter(other -> other.type().equals(used.type()) && other.heldSeconds() > LEAST_PART_S)
+        .anyMatch(other -> used.endsBefore(other) || other.endsBefore(used));
   }
 
   /** About how many segments the show will have. */

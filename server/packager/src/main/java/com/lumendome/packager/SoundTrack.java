@@ -63,21 +63,19 @@ record SoundTrack(Path file, String errors) {
   }
 
   private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {
-    return Ffmpeg.ffmpeg()
-        .options("-t %d", maxSeconds + 1)
-        .input(video.file())
+    return video
+        .openWith(Ffmpeg.ffmpeg().options("-t %d", maxSeconds + 1))
         .options("-filter_complex %s[sound] -map [sound]", sound.graph(video.times()))
         .options("-c:a pcm_f32le -f nut pipe:1")
         .options(SourceDecoder.KEEP_IN_STEP, video.picture().stream());
   }
 
-  /** Resampling by the timestamps fills a late start and any gaps, so the sound stays in step. */
   private static Ffmpeg.Command encoder(Path file) {
     return Ffmpeg.ffmpeg()
         .options("-copyts -f nut -i pipe:0")
         .options(
-            "-af aresample=%d:async=1:min_hard_comp=0.02:first_pts=0,atrim=start_sample=%d,apad=pad_dur=0.1",
-            VideoFormat.SAMPLE_RATE, ENCODER_DELAY_SAMPLES)
+            "-af aresample=%d:%s,atrim=start_sample=%d,apad=pad_dur=0.1",
+            VideoFormat.SAMPLE_RATE, SourceSound.FILL_GAPS, ENCODER_DELAY_SAMPLES)
         .options(
             "-c:a libopus -vbr off -frame_duration 20 -b:a %d -map 0 -f data %s",
             8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
@@ -93,16 +91,14 @@ record SoundTrack(Path file, String errors) {
 
   /** The packets of one segment, which are silent once the source's sound has ended. */
   List<ByteBuffer> packets(int segment) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(SOUND_PACKETS_A_SEGMENT * PACKET_BYTES);
+    int length = SOUND_PACKETS_A_SEGMENT * PACKET_BYTES;
+    ByteBuffer bytes;
     try (FileChannel channel = FileChannel.open(file)) {
-      channel.position((long) segment * bytes.capacity());
-      while (channel.read(bytes) > 0) {
-        // Until the buffer is full or the file ends.
-      }
+      bytes = FileRange.read(channel, (long) segment * length, length);
     }
     List<ByteBuffer> packets = new ArrayList<>();
     for (int at = 0; at < bytes.capacity(); at += PACKET_BYTES) {
-      packets.add(at < bytes.position() ? bytes.slice(at, PACKET_BYTES) : ByteBuffer.wrap(SILENCE));
+      packets.add(at < bytes.limit() ? bytes.slice(at, PACKET_BYTES) : ByteBuffer.wrap(SILENCE));
     }
     return packets;
   }

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -55,13 +54,7 @@ final class SourceDecoder implements AutoCloseable {
 
   /** The first frame is repeated back to the start of the sound. */
   static SourceDecoder whole(SourceVideo video, int width, Path work) throws IOException {
-    // With no times in the file, ffmpeg dates a frame by when it leaves the decoder, which is late.
-    String retime =
-        video.startSeconds().isPresent()
-            ? String.format(
-                Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", video.startSeconds().getAsDouble())
-            : "";
-    String rate = retime + "fps=" + video.frameRate() + ":start_time=0";
+    String rate = video.retiming() + onGrid(video) + ",fps=" + video.frameRate() + ":start_time=0";
     Ffmpeg.Command command = decode(Ffmpeg.ffmpeg(), video, width, rate, "");
     video
         .sound()
@@ -86,13 +79,23 @@ final class SourceDecoder implements AutoCloseable {
             "-frames:v " + ROWS * video.frameRate() + " "));
   }
 
+  /**
+   * Counts time in thousandths of a frame, and puts each frame right after the last, unless it is
+   * due three quarters of a frame away from there. Rounding alone would lose and repeat frames
+   * whose times waver around a half.
+   */
+  private static String onGrid(SourceVideo video) {
+    return "settb=1/"
+        + 1000L * video.frameRate() * video.times().divisor()
+        + ",setpts='if(lt(abs(PTS-PREV_OUTPTS-1000),750),PREV_OUTPTS+1000,1000*round(PTS/1000))'";
+  }
+
   private static Ffmpeg.Command decode(
       Ffmpeg.Command command, SourceVideo video, int width, String rate, String limit) {
     SourcePicture picture = video.picture();
     // Setting the filters up again at a change of size would start their clock again.
-    return command
-        .options("-filter_threads %d -reinit_filter 0", FILTER_THREADS)
-        .input(video.file())
+    return video
+        .openWith(command.options("-filter_threads %d -reinit_filter 0", FILTER_THREADS))
         .options(
             "-map 0:%d -vf %s%s,%s,untile=1x%d",
             picture.stream(), picture.deinterlace(), rate, picture.filters(width), ROWS)

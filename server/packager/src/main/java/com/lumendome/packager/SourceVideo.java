@@ -12,8 +12,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -24,25 +24,34 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * A video file that is fit to publish.
  *
- * @param startSeconds when the first frame is due, if the container gives frames no times
+ * @param retiming nothing, or a filter and a comma that date frames whose times the file lacks
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
  */
 record SourceVideo(
     FileStamp stamp,
+    String container,
     SourcePicture picture,
     Optional<SourceSound> sound,
     PacketTimes times,
-    OptionalDouble startSeconds,
+    String retiming,
     String ffmpegVersion) {
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
   private static final double END_TOLERANCE_S = 1.5;
 
   /** A message on frame packing comes with each key frame. */
   private static final String FIRST_KEY_FRAMES =
-      "-skip_frame nokey -read_intervals %%+5 -select_streams %d -show_frames -of json";
+      "-skip_frame nokey -read_intervals %%+5 -select_streams %d -show_frames";
 
   Path file() {
     return stamp.file();
+  }
+
+  /** Makes it the input of a run of ffmpeg. */
+  Ffmpeg.Command openWith(Ffmpeg.Command ffmpeg) {
+    if (container.equals(TransportStream.CONTAINER)) {
+      ffmpeg.options("-dts_delta_threshold %.0f", times.jumpSeconds());
+    }
+    return ffmpeg.input(file());
   }
 
   int frameRate() {
@@ -78,8 +87,10 @@ record SourceVideo(
   private static SourceVideo read(Path file, String ffmpegVersion) throws IOException {
     FileStamp stamp = FileStamp.of(file);
     JsonNode facts =
-        json(Ffmpeg.ffprobe().options("-show_streams -show_programs -show_format -of json"), file);
+        json(Ffmpeg.ffprobe().options("-show_streams -show_programs -show_format"), file);
     Tracks tracks = Tracks.choose(facts);
+    String container = tracks.container();
+    boolean transportStream = container.equals(TransportStream.CONTAINER);
     JsonNode stream = tracks.picture();
     SourcePicture.requireWholeSphere(
         tags(file, tracks, stream).bytes() + stream.path("tags").toString());
@@ -87,28 +98,57 @@ record SourceVideo(
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
-      sound = Optional.of(SourceSound.of(tracks.sound(), tags, picture.turn()));
+      sound = Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.turn()));
     }
-    boolean transportStream = tracks.container().equals("mpegts");
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
     double statedSeconds = transportStream ? 0 : facts.path("format").path("duration").asDouble(0);
     checkLength(statedSeconds);
+    List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
     PacketTimes times;
     try (Ffmpeg probe =
         Ffmpeg.ffprobe().options(PacketTimes.LISTING).input(file).start(Path.of("."))) {
       Stream<String> lines =
           new BufferedReader(new InputStreamReader(probe.output(), UTF_8)).lines();
-      times = PacketTimes.read(lines, picture.stream(), transportStream);
+      times = PacketTimes.read(lines, picture.stream(), soundStreams, transportStream);
       requireStatedLength(tracks, times, statedSeconds, !probe.finish().isEmpty());
     }
     checkLength((double) times.segments());
-    OptionalDouble startSeconds =
-        tracks.container().equals("avi")
-            ? OptionalDouble.of(
-                stream.path("start_time").asDouble(0)
-                    - facts.path("format").path("start_time").asDouble(0))
-            : OptionalDouble.empty();
-    return new SourceVideo(stamp, picture, sound, times, startSeconds, ffmpegVersion);
+    requireNothingLeftOut(tracks, times);
+    String retiming = retiming(facts, tracks, times);
+    return new SourceVideo(stamp, container, picture, sound, times, retiming, ffmpegVersion);
+  }
+
+  /**
+   * With no times in the file, ffmpeg dates a frame by when it leaves the decoder, which is late.
+   */
+  private static String retiming(JsonNode facts, Tracks tracks, PacketTimes times) {
+    JsonNode stream = tracks.picture();
+    double start =
+        stream.path("start_time").asDouble(0) - facts.path("format").path("start_time").asDouble(0);
+    if (tracks.container().equals("avi")) {
+      return String.format(Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", start);
+    }
+    // An MXF's rate is constant, and its index may lack the order of the frames.
+    boolean unordered = stream.path("has_b_frames").asInt(0) > 0 && !times.reordered();
+    return tracks.container().equals("mxf") && unordered
+        ? String.format(Locale.ROOT, "setpts=(N/FRAME_RATE+%f)/TB,", start)
+        : "";
+  }
+
+  private static void requireNothingLeftOut(Tracks tracks, PacketTimes times) {
+    if (tracks.sound().isEmpty()
+        && tracks.unreadSound().stream()
+            .anyMatch(it -> times.extent(Tracks.index(it)).endSeconds() != 0)) {
+      throw new BadInputException(
+          "its sound does not begin within %d s, or cannot be read"
+              .formatted(Ffmpeg.PROBED_SECONDS));
+    }
+    if (tracks.container().equals(TransportStream.CONTAINER)
+        && tracks.used().stream().anyMatch(it -> times.isRelieved(Tracks.index(it)))) {
+      throw new BadInputException(
+          "its picture or sound moves to another stream midway, as when recordings are joined;"
+              + " export it with one stream for each");
+    }
   }
 
   /**
@@ -117,8 +157,7 @@ record SourceVideo(
    */
   private static void requireStatedLength(
       Tracks tracks, PacketTimes times, double statedSeconds, boolean endsBadly) {
-    List<JsonNode> used =
-        Stream.concat(Stream.of(tracks.picture()), tracks.sound().stream()).toList();
+    List<JsonNode> used = tracks.used();
     ToDoubleFunction<JsonNode> end = stream -> times.extent(Tracks.index(stream)).endSeconds();
     double lastEnd = used.stream().mapToDouble(end).max().orElseThrow();
     if (tracks.container().equals("avi")) {
@@ -158,7 +197,7 @@ record SourceVideo(
   }
 
   private static JsonNode json(Ffmpeg.Command probe, Path file) throws IOException {
-    return new ObjectMapper().readTree(probe.input(file).ask());
+    return new ObjectMapper().readTree(probe.options("-of json").input(file).ask());
   }
 
   static void checkLength(double seconds) {

@@ -13,8 +13,10 @@ import tools.jackson.databind.JsonNode;
  *
  * @param container ffprobe's first name for the file's format
  * @param sound none, one, or the left and the right channel
+ * @param unreadSound the sound streams of which the probe learned nothing
  */
-record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
+record Tracks(
+    String container, JsonNode picture, List<JsonNode> sound, List<JsonNode> unreadSound) {
   /** Being disabled is no such mark, since ffmpeg enables only the first track of a pair. */
   private static final Set<String> SIDE_TRACKS =
       Set.of("comment", "descriptions", "dub", "hearing_impaired", "visual_impaired");
@@ -22,18 +24,23 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
   static Tracks choose(JsonNode facts) {
     String container = facts.path("format").path("format_name").asString("").replaceAll(",.*", "");
     JsonNode picture = picture(facts);
-    List<JsonNode> sounds =
-        streams(facts, "audio")
-            .filter(stream -> stream.path("channels").asInt(0) > 0)
-            .filter(stream -> shareAProgram(facts, picture, stream))
-            .toList();
-    Optional<JsonNode> first = sounds.stream().max(Comparator.comparing(Tracks::isDefault));
+    List<JsonNode> listed =
+        streams(facts, "audio").filter(stream -> shareAProgram(facts, picture, stream)).toList();
+    List<JsonNode> sounds = listed.stream().filter(Tracks::hasChannels).toList();
+    Optional<JsonNode> first =
+        sounds.stream()
+            .max(Comparator.comparing(Tracks::isDefault).thenComparing(Tracks::isMainSound));
     // Only these containers are used to store each channel as a track.
     boolean split = Set.of("mov", "mxf").contains(container);
     return new Tracks(
         container,
         picture,
-        first.map(it -> split ? withItsPartner(it, sounds) : List.of(it)).orElse(List.of()));
+        first.map(it -> split ? withItsPartner(it, sounds) : List.of(it)).orElse(List.of()),
+        listed.stream().filter(it -> !hasChannels(it)).toList());
+  }
+
+  List<JsonNode> used() {
+    return Stream.concat(Stream.of(picture), sound.stream()).toList();
   }
 
   static int index(JsonNode stream) {
@@ -62,7 +69,7 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
     List<JsonNode> parts =
         sounds.stream()
             .filter(it -> it.path("channels").asInt(0) == 1 && language(it).equals(language(first)))
-            .filter(it -> SIDE_TRACKS.stream().noneMatch(mark -> isMarked(it, mark)))
+            .filter(Tracks::isMainSound)
             .toList();
     if (!parts.contains(first)) {
       return List.of(first);
@@ -91,6 +98,14 @@ record Tracks(String container, JsonNode picture, List<JsonNode> sound) {
         .path("streams")
         .valueStream()
         .filter(stream -> stream.path("codec_type").asString("").equals(type));
+  }
+
+  private static boolean hasChannels(JsonNode sound) {
+    return sound.path("channels").asInt(0) > 0;
+  }
+
+  private static boolean isMainSound(JsonNode sound) {
+    return SIDE_TRACKS.stream().noneMatch(mark -> isMarked(sound, mark));
   }
 
   private static boolean isDefault(JsonNode stream) {

@@ -151,6 +151,26 @@ class OrdinaryFilesTest {
             TestFilms.sound("0", "mono"),
             "-map 0 -map 1 -map 2 -ar 48000 -c:v mpeg2video -q:v 1"),
         film(
+            "description-first.ts",
+            30,
+            PICTURE,
+            TestFilms.sound("0|TONE", "stereo"),
+            SOUND,
+            "-map 0 -map 1 -map 2 -metadata:s:a language=eng -disposition:a:0 visual_impaired",
+            PLAIN),
+        film(
+            "sixteen-channels.mxf",
+            30,
+            PICTURE,
+            TestFilms.sound("TONE" + "|0".repeat(15), "0xFFFF"),
+            "-ar 48000 -c:v mpeg2video -q:v 1"),
+        film(
+            "b-frames.mxf",
+            30,
+            PICTURE,
+            SOUND,
+            "-ar 48000 -bf 3 -c:v libx264 -preset veryfast -qp 8 -pix_fmt yuv420p"),
+        film(
             "right-track-first.mov",
             30,
             PICTURE,

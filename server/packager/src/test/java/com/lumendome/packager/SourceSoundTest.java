@@ -33,7 +33,7 @@ class SourceSoundTest {
     TestFilms.assumeFfmpeg();
     JsonNode stream = new ObjectMapper().readTree("{\"channels\": 4}");
     SourceSound sound =
-        SourceSound.of(List.of(stream), Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll));
+        SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll));
     Path raw =
         TestFilms.make(
             folder.resolve("samples"),

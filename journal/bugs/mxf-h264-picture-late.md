@@ -1,0 +1,11 @@
+# An MXF with H.264 was two frames late
+
+**Found by** an independent model tester of the clients and connectors.
+
+**How it showed.** With B frames, the picture came late and lost its last frames.
+
+**Cause.** ffmpeg's own MXF writer leaves the order of the frames out of the index, so a frame is dated by when it leaves the decoder, [as in an AVI](avi-picture-late.md).
+
+**Fix.** If the codec reorders frames and the index never does, they are dated by their count, since an MXF's rate is constant.
+
+**Test.** `FrameOrderTest`, and `OrdinaryFilesTest` with the film `b-frames.mxf`.
