@@ -8,4 +8,6 @@
 
 **Fix.** If the codec reorders frames and the index never does, they are dated by their count, since an MXF's rate is constant.
 
+**Failed attempt.** The first expression lost one frame in about twenty, since `setpts` cuts 28.999 down to 28. It was at first mistaken for the test film's own coding error.
+
 **Test.** `FrameOrderTest`, and `OrdinaryFilesTest` with the film `b-frames.mxf`.

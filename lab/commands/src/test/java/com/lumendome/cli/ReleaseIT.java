@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +20,7 @@ class ReleaseIT {
   @TempDir Path folder;
 
   @Test
+  @Tag("alone")
   void playsTheDemoFromAnotherFolder() throws Exception {
     Path release = unpack();
     for (String file :

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ class RunIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"loopback", "kernel", "far", "packet"})
+  @Tag("alone")
   void viewersOutliveTheirSite(String network) throws Exception {
     scenario(
         "- {at_s: 4, do: pause, target: registrar1, for_s: 1}",
@@ -96,6 +98,7 @@ class RunIT {
   }
 
   @Test
+  @Tag("alone")
   void aFullSiteSteersViewersToItsNeighborAndTakesThemBackWhenThatDies() throws Exception {
     Files.writeString(
         folder.resolve("scenario.yaml"),

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -74,6 +75,7 @@ class StagePlayIT {
   }
 
   @Test
+  @Tag("alone")
   void eachMachinePlaysItsOwnCrowdAndFaultsAndTheFirstJudges() throws Exception {
     assertThat(playAll().exitsWith(0))
         .contains("apart: 7 viewers", "3 viewers failed over", "Every promise held.", "behind: []")

@@ -36,7 +36,8 @@ public final class FfmpegOutputs {
   }
 
   public static void packets(byte[] input) {
-    PacketTimes times = PacketTimes.read(new String(input, UTF_8).lines(), 0, List.of(1), input.length % 2 == 0);
+    PacketTimes times =
+        PacketTimes.read(new String(input, UTF_8).lines(), 0, List.of(1), input.length % 2 == 0);
     assertThat(times.frameRate()).isBetween(1, VideoFormat.MAX_FRAME_RATE);
     assertThat(times.segments()).isPositive();
   }

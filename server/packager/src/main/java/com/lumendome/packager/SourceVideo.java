@@ -131,7 +131,7 @@ record SourceVideo(
     // An MXF's rate is constant, and its index may lack the order of the frames.
     boolean unordered = stream.path("has_b_frames").asInt(0) > 0 && !times.reordered();
     return tracks.container().equals("mxf") && unordered
-        ? String.format(Locale.ROOT, "setpts=(N/FRAME_RATE+%f)/TB,", start)
+        ? String.format(Locale.ROOT, "setpts=round((N/FRAME_RATE+%f)/TB),", start)
         : "";
   }
 
