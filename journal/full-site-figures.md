@@ -191,7 +191,7 @@ and the earlier builds ran by `--upgrade-from`, with a registrar's restart in th
 | | kernel | 2 | 8.66 | 30.27 | 2.68 | 4.9 | 25.6 | 597 | 1,280 | 0 |
 | | | 3 | 9.22 | 29.94 | 3.13 | 5.1 | 28.8 | 1,552 | 1,504 | 0.2 |
 
-The first kernel run of `cde634e` failed: a viewer in the crowd threw a `NoSuchElementException`, whose cause is not known.
+The first kernel run of `cde634e` failed: a viewer in the crowd threw a `NoSuchElementException`, whose [cause was found later](bugs/player-throws-against-old-sites.md).
 Every far run of an earlier build broke a promise. On the far network the lab itself falls behind when packets are many and small, so those builds' figures may be worse than a real network would give.
 
 The goal of 90% of the link is met. That of `worst5_db` within 0.3 dB of the simulator's 36.25 is met near and **missed** far, by 0.6 to 1.6 dB. It was met on the seed used for tuning, where viewers join over 8 s and not 2.

@@ -95,6 +95,11 @@ public final class OkHttpTransport implements Transport {
     return new OkHttpTransport(builder.build());
   }
 
+  /** How many connections OkHttp holds, be their sockets closed or not. */
+  int connections() {
+    return client.connectionPool().connectionCount();
+  }
+
   @Override
   public Socket open(String url, Listener listener) {
     DialSockets sockets = new DialSockets();
@@ -153,6 +158,9 @@ public final class OkHttpTransport implements Transport {
 
     @Override
     public void onClosing(WebSocket socket, int status, String reason) {
+      // OkHttp has stopped reading, and would not notice a cancel. Only a write frees the
+      // connection.
+      socket.close(NORMAL_CLOSURE, null);
       listener.closed("the site closed the connection");
     }
 

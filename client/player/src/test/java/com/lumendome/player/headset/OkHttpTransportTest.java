@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -129,6 +130,18 @@ class OkHttpTransportTest implements Transport.Listener {
       out.write(ByteBuffer.allocate(10).putShort((short) 0x827f).putLong(1L << 30).array());
       assertThatThrownBy(() -> out.write(new byte[64 << 20])).isInstanceOf(IOException.class);
       assertThat(heard.poll(60, SECONDS)).contains("oversized");
+    }
+  }
+
+  @Test
+  void aConnectionThatTheSiteClosesBeforeAnythingWasSentIsReleased() throws Exception {
+    OkHttpTransport transport = new OkHttpTransport(new OkHttpClient());
+    Transport.Socket refused = transport.open("ws://127.0.0.1" + port, this);
+    try (Socket socket = winner()) {
+      upgrade(socket).write(new byte[] {(byte) 0x88, 0});
+      assertThat(heard.poll(60, SECONDS)).contains("closed the connection");
+      refused.close();
+      await().atMost(20, SECONDS).until(() -> transport.connections() == 0);
     }
   }
 
