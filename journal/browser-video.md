@@ -46,7 +46,7 @@ policy handed each simulated viewer's poses to the page's own modules under Node
 
 The gap was 0.5 to 1.0 dB, so the Java predictor was ported whole. A smaller one would have needed its own tuning, and no test could have held it to the first.
 `PredictionVector` gives both the same heads and maps, and each share must agree within 3%. Compiling the Java to JavaScript was not tried, since the page has no build step.
-The twin also bids a little for the rest of the horizon, so an idle site now sends a browser up to level 4 behind its back, as it does a Java player.
+The twin also bids a little for the rest of the horizon, so an idle site sent a browser up to level 4 behind its back, as it does a Java player, until [the page left such bids out](bugs/page-gets-sharp-tiles-behind.md).
 
 The whole clients were then compared on a real site with a link of 6 Mbps, one at a time, on two generated heads of 40 s. By their own reports in `lumen viewings`,
 the page got 37.09 and 36.95 dB, and the Java player 37.09 and 36.97.

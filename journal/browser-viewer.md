@@ -46,7 +46,7 @@ one socket to an address at a time. A plain request is under neither rule.
 | Send a plain request before every dial | A second handshake in every failover, when sites can least afford it |
 | Send one only after eight sockets in a row have not opened, or while one to that address is still connecting | Chosen. The delay stays under 20 ms, and an ordinary failover pays nothing |
 
-Only the last was built. A proxy that answers for a dead site defeats it, since the page cannot read the status of that answer.
+Only the last was built. A proxy that answers for a dead site defeated it, until [the page could read that answer](bugs/proxy-delays-browser-dials.md).
 
 ## Hedging by deadline
 

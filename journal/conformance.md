@@ -447,7 +447,7 @@ Each run was made once on each commit. **At 1a43b0e8, every judge of both checke
 | `TCP_INFO`, pacing and `SO_BUF_LOCK` | No mismatch. Every offset and constant equals that in the kernel's headers. The delivery rate may be limited by the application, and is used only as a lower bound |
 | ffmpeg | A spherical tag's yaw, pitch and roll are turns that a player must apply. The packager dropped them, so a film from a tilted camera stayed tilted. It now turns the picture, but not ambisonic sound. The signs follow ffmpeg's reference, and were not compared with a real camera's file |
 | OkHttp | An application's interceptors also see WebSocket calls, so its logger got the URL with the ticket. A dispatcher runs 64 calls, so of 70 sockets on one transport, six never connected. Both were fixed |
-| WebCodecs | A decoder may give any pixel format, and the viewer takes only I420 and NV12. Firefox is reported to give BGRX (Mozilla's bug 1969762), so real video would not play there. Left alone |
+| WebCodecs | A decoder may give any pixel format, and the viewer takes only I420 and NV12. Firefox is reported to give BGRX (Mozilla's bug 1969762), so real video would not play there. [Mended later](bugs/other-pixel-formats.md) |
 
 ## Not done
 

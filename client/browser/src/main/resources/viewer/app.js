@@ -91,8 +91,8 @@ function play(viewing, scene, stadium, look, note) {
   show();
 }
 
-// A link that is opened in this tab changes only the fragment.
-addEventListener('hashchange', () => {
+// A link that is opened in this tab changes only the fragment, and Back and Forward between two links not even that.
+addEventListener('popstate', () => {
   save();
   location.reload();
 });

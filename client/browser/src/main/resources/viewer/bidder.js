@@ -12,6 +12,9 @@ const LEAST_GAP_MS = 20;
 export const MOST_GAP_MS = 500;
 const DEPARTURE_DEG = 15;
 
+/** A still head's forecast leaves about a sixth of this to each tile behind it, for which an idle site would send level 4. */
+const LEAST_SHARE = 2e-4;
+
 /** Bids twice a second, when the head does not do as foretold, and at once when something has changed that the site should know. */
 export class Bidder {
   #last = { atMs: -Infinity, gaze: { yaw: 0, pitch: 0 }, situation: '', rate: 0 };
@@ -37,7 +40,8 @@ export class Bidder {
     const isStale = () => !playhead.resting && sinceMs >= connection.pace.calmBidMs && this.#predictor.isStale(sinceMs);
     if (sinceMs < LEAST_GAP_MS || !(news || sinceMs >= MOST_GAP_MS || isStale())) return;
 
-    const windows = playhead.resting ? this.#still(playhead) : this.#predictor.windows(report.positionMs, report.waitMs);
+    const forecast = playhead.resting ? this.#still(playhead) : this.#predictor.windows(report.positionMs, report.waitMs);
+    const windows = forecast.map(it => ({ ...it, shares: it.shares.map(share => (share < LEAST_SHARE ? 0 : share)) }));
     connection.bid({ urgent, playhead: report, gaze, windows }, this.#meter, nowMs);
     this.#last = { atMs: nowMs, gaze, situation, rate };
   }

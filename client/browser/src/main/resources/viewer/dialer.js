@@ -2,14 +2,18 @@
 //
 // Chromium delays each new socket by 1 to 5 s once sixteen have failed for each that opened, and by half as much for each
 // failure fewer. It also connects only one socket to an address at a time. A plain request is under neither rule. So where a socket
-// could be held back, or could add to that count, the page first asks the site for any page at all. See journal/browser-viewer.md.
+// could be held back, or could add to that count, the page first sends the site a plain request. See journal/browser-viewer.md.
 
 /** So many failures cost the next socket at most 20 ms. */
 const FREE_FAILURES = 8;
 
+/** A site of release 0.4.0 or earlier cannot be told from a proxy that answers for a dead one. Chromium forgets a failure within four minutes. */
+const BLIND_EVERY_MS = 60_000;
+
 export class Dialer {
   /** Sockets since the last that opened. */
   #unopened = 0;
+  #blindAtMs = -Infinity;
 
   /** The latest socket to each host and port. @type {Map<string, WebSocket>} */
   #latest = new Map();
@@ -18,7 +22,7 @@ export class Dialer {
   async open(url, signal) {
     const connecting = () => [this.#latest.get(url.host)].find(socket => socket?.readyState === WebSocket.CONNECTING);
     if (this.#unopened >= FREE_FAILURES || connecting()) {
-      await fetch(url.origin.replace('ws', 'http'), { mode: 'no-cors', cache: 'no-store', credentials: 'omit', signal });
+      await this.#probe(url.origin.replace('ws', 'http') + url.pathname, signal);
       connecting()?.close(); // The site answers, so that one is stuck.
     }
     signal.throwIfAborted();
@@ -31,5 +35,18 @@ export class Dialer {
     });
     signal.addEventListener('abort', () => socket.close());
     return socket;
+  }
+
+  /** Rejects unless a socket is worth a try. A site lets the page read its answer, and a proxy's own is unreadable, or an error of the server. @param {string} address @param {AbortSignal} signal */
+  async #probe(address, signal) {
+    const ask = (/** @type {RequestMode} */ mode) => fetch(address, { mode, cache: 'no-store', credentials: 'omit', signal });
+    if (this.#unopened < FREE_FAILURES) {
+      await ask('no-cors');
+    } else if (performance.now() - this.#blindAtMs >= BLIND_EVERY_MS) {
+      await ask('no-cors');
+      this.#blindAtMs = performance.now();
+    } else if ((await ask('cors')).status >= 500) {
+      throw new Error('A proxy has answered for the site.');
+    }
   }
 }

@@ -46,7 +46,7 @@ export function remember(viewing) {
       store(earlier);
     });
   }
-  write(viewing, viewing);
+  write(viewing, viewing, true);
   let last = viewing;
   return (/** @type {Partial<Progress>} */ progress) => {
     const now = { ...last, ...progress };
@@ -60,11 +60,12 @@ export function remember(viewing) {
   };
 }
 
-/** @param {Viewing} viewing @param {Partial<Viewing>} changes */
-function write(viewing, changes) {
+/** @param {Viewing} viewing @param {Partial<Viewing>} changes @param {boolean} begins */
+function write(viewing, changes, begins = false) {
   const before = known().find(({ ticket }) => ticket === viewing.ticket);
   const saved = { ...viewing, ...before, ...changes, unsaved: viewing.unsaved, savedAtMs: nextStampMs() };
-  history.replaceState(saved, '');
+  // After Back, the entry is another link's until the page has reloaded.
+  if (begins || !history.state || history.state.ticket === viewing.ticket) history.replaceState(saved, '');
   tryStoring(() => {
     store(saved);
     const dropped = viewings().slice(VIEWINGS_KEPT);

@@ -21,7 +21,9 @@ export class Sound {
 
   /** By segment. @type {Map<number, {sound?: AudioBuffer, source?: AudioBufferSourceNode}>} */
   #segments = new Map();
-  #worker = new Worker(new URL('sound-worker.js', import.meta.url), { type: 'module' });
+
+  /** There is none after its script has failed to load. @type {Worker | undefined} */
+  #worker;
 
   /** Each run of segments has a decoder of its own. */
   #run = 0;
@@ -32,6 +34,7 @@ export class Sound {
 
   /** A decoder that fails leaves the rest of the playhead's segment silent, and a new one tries the next. */
   #failedIn = -1;
+  #segment = 0;
 
   /** When the show's start would be on the context's clock, for the sources that have been started. */
   #originS = Number.NaN;
@@ -43,7 +46,6 @@ export class Sound {
     this.#frameRate = frameRate;
     this.#buffer = buffer;
     this.#gain.connect(this.#context.destination);
-    this.#worker.addEventListener('message', ({ data }) => this.#take(data));
   }
 
   /** A browser keeps a page silent until the viewer has touched it. */
@@ -66,6 +68,7 @@ export class Sound {
     const { contextTime = 0, performanceTime = 0 } = this.#context.getOutputTimestamp();
     const silent = state !== 'playing' || this.isBlocked || performanceTime === 0;
     if (silent) this.stop(); // Before the segments that a seek has passed are forgotten.
+    this.#segment = segment;
     if (segment !== this.#failedIn) this.#decodeFrom(segment);
     if (silent) return;
     const originS = contextTime + (nowMs - performanceTime - positionMs) / 1000;
@@ -101,7 +104,7 @@ export class Sound {
       this.#segments.set(this.#next, {});
       // A view would take the whole base layer with it.
       const packets = chunks(bytes, this.#frameRate + SOUND_PACKETS).slice(this.#frameRate).map(packet => packet.slice());
-      this.#worker.postMessage({ run: this.#run, segment: this.#next, packets });
+      this.#worker?.postMessage({ run: this.#run, segment: this.#next, packets });
     }
   }
 
@@ -112,6 +115,25 @@ export class Sound {
     this.#next = segment;
     this.#run++;
     this.#hasDecoder = true;
+    this.#worker ??= this.#startWorker();
+  }
+
+  #startWorker() {
+    const worker = new Worker(new URL('sound-worker.js', import.meta.url), { type: 'module' });
+    worker.addEventListener('message', ({ data }) => this.#take(data));
+    worker.addEventListener('error', () => {
+      worker.terminate();
+      this.#worker = undefined;
+      this.#fail('The sound decoder has stopped, or did not load.');
+    });
+    return worker;
+  }
+
+  /** @param {string | undefined} error */
+  #fail(error) {
+    console.warn(error);
+    this.#failedIn = this.#segment;
+    this.#hasDecoder = false;
   }
 
   /** @param {Outcome} outcome */
@@ -119,9 +141,7 @@ export class Sound {
     if (run !== this.#run) return;
     const entry = this.#segments.get(segment);
     if (!channels) {
-      console.warn(error);
-      [this.#failedIn] = this.#segments.keys();
-      this.#hasDecoder = false;
+      this.#fail(error);
     } else if (entry) {
       entry.sound = new AudioBuffer({ sampleRate, numberOfChannels, length: channels[0].length });
       for (const [channel, samples] of channels.entries()) entry.sound.copyToChannel(samples, channel);

@@ -1,6 +1,7 @@
 // The decoders' own thread. A decoder waits for its thread after every frame, so on the page's, which is busy drawing,
 // a tile that arrived in mid-segment took half a second to catch up. See journal/browser-video.md.
 
+import { copyPlanes } from './planes.js';
 import { Track } from './track.js';
 
 /** @import { Bytes } from '../bytes.js' */
@@ -42,25 +43,14 @@ addEventListener('message', (/** @type {MessageEvent<Order>} */ { data: { config
   }
 });
 
-/** With no GPU, handing a picture to WebGL takes twenty times as long as copying its planes. @param {number} part @param {VideoFrame} picture */
+/** @param {number} part @param {VideoFrame} picture */
 async function send(part, picture) {
-  const { timestamp: number, format, visibleRect } = picture;
+  const { timestamp: number, visibleRect } = picture;
   if (number < firstUseful) return;
-  if (format !== 'I420' && format !== 'NV12') throw new TypeError(`The decoder makes ${format} pixels.`);
   const { width, height } = /** @type {DOMRectReadOnly} */ (visibleRect);
-  const size = picture.allocationSize();
+  const size = 1.5 * width * height;
   const fitting = spare.findIndex(({ length }) => length === size);
   const [planes] = fitting < 0 ? [new Uint8Array(size)] : spare.splice(fitting, 1);
-  await picture.copyTo(planes);
-  if (format === 'NV12') separate(planes.subarray(width * height));
+  await copyPlanes(picture, planes);
   postMessage({ part, frame: { number, width, height, planes } }, { transfer: [planes.buffer] });
-}
-
-/** Hardware decoders alternate U and V. @param {Bytes} chroma */
-function separate(chroma) {
-  const [pairs, half] = [chroma.slice(), chroma.length / 2];
-  for (let i = 0; i < half; i++) {
-    chroma[i] = pairs[2 * i];
-    chroma[half + i] = pairs[2 * i + 1];
-  }
 }

@@ -169,6 +169,21 @@ class BrowserPageIT {
   }
 
   @Test
+  void backAndForwardGoOnWithTheShowOfThatLink() throws Exception {
+    play(link("una"));
+    seek(100);
+    awaitPositionS(101);
+    browser.open(URI.create(link("matinee", "una", null, null)));
+    browser.awaitText("body[data-state=playing] #title", "matinee");
+
+    browser.driver.navigate().back();
+    browser.awaitText("body[data-state=playing] #title", "encore");
+    assertThat(positionS()).isGreaterThanOrEqualTo(100);
+    browser.driver.navigate().forward();
+    browser.awaitText("body[data-state=playing] #title", "matinee");
+  }
+
+  @Test
   void aStoppedTabStandsStillAndLeavesThePlaceAndTheTraceOfTheNextAlone() throws Exception {
     String link = link("ola");
     String first = browser.driver.getWindowHandle();

@@ -265,6 +265,50 @@ class BrowserRulesIT {
     assertThat(run(PLAYING + script, cutOffMs)).isEqualTo(cutOffMs == 5_000);
   }
 
+  /** Chromium gives I444 for this stream, and the worker passes on 4:2:0. */
+  @Test
+  void aDecoderThatGivesNeitherI420NorNv12HasItsFramesShown() {
+    String script =
+        """
+        const [side, config] = [32, { codec: 'vp09.01.10.08.03', optimizeForLatency: true }];
+        const colorSpace = { matrix: 'bt709', primaries: 'bt709', transfer: 'bt709', fullRange: false };
+        const pixels = Uint8Array.from({ length: 3 * side * side }, (_, at) => [120, 90, 170][Math.floor(at / side / side)]);
+        const chunk = await new Promise((output, error) => {
+          const encoder = new VideoEncoder({ output, error });
+          encoder.configure({ ...config, width: side, height: side });
+          encoder.encode(new VideoFrame(pixels, { format: 'I444', codedWidth: side, codedHeight: side, timestamp: 0, colorSpace }));
+          encoder.flush();
+        });
+        const bytes = new Uint8Array(4 + chunk.byteLength);
+        new DataView(bytes.buffer).setUint32(0, chunk.byteLength);
+        chunk.copyTo(bytes.subarray(4));
+        const worker = new Worker('video/worker.js', { type: 'module' });
+        worker.postMessage({ config: { ...config, colorSpace }, frameRate: 1, due: 0, shown: 0, parts: new Map([[0, [[0, bytes]]]]), spent: [] });
+        const { frame, error } = await new Promise(heard => { worker.onmessage = ({ data }) => heard(data); });
+        worker.terminate();
+        return error ?? [frame.planes.length, Math.max(...frame.planes.map((it, at) => Math.abs(it - (at < 1024 ? 120 : at < 1280 ? 90 : 170)))) <= 3];
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(1_536L, true));
+  }
+
+  /** Red is at the top left, and then come green, blue and white. The figures are BT.709's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BGRX", "BGRA", "RGBX", "RGBA"})
+  void framesInRgbBecomePlanes(String format) {
+    String script =
+        """
+        const { copyPlanes } = await import('./video/planes.js');
+        const colors = [[255, 0, 0], [0, 255, 0], [0, 0, 255], [255, 255, 255]].map(it => [...(arguments[0][0] === 'B' ? it.reverse() : it), 255]);
+        const pixels = Uint8Array.from([0, 0, 1, 1, 0, 0, 1, 1, 2, 2, 3, 3, 2, 2, 3, 3].flatMap(it => colors[it]));
+        const planes = new Uint8Array(24);
+        await copyPlanes(new VideoFrame(pixels, { format: arguments[0], codedWidth: 4, codedHeight: 4, timestamp: 0 }), planes);
+        return planes.join(' ');
+        """;
+    assertThat(run(script, format))
+        .isEqualTo(
+            "63 63 173 173 63 63 173 173 32 32 235 235 32 32 235 235 102 42 240 128 240 26 118 128");
+  }
+
   @Test
   void aRateThatWasOnlyProbedJustifiesNoSecondCopy() {
     String script =

@@ -179,6 +179,27 @@ class BrowserVideoIT {
   }
 
   @Test
+  void theSoundComesThoughItsScriptFailsToLoadOnce() throws Exception {
+    String failOnce =
+        """
+        window.Worker = class extends Worker {
+          constructor(url, options) {
+            const fails = String(url).endsWith('sound-worker.js') && !window.failed;
+            super(fails ? 'no-such-worker.js' : url, options);
+            window.failed ||= fails;
+          }
+        };
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(failOnce)) {
+      play("fay");
+    }
+    browser.find("#allow-sound").click();
+    browser.awaitTrue("failed && loudness() > 0.1");
+    assertThat(browser.errors())
+        .allMatch(error -> error.contains("no-such-worker") || error.matches(Browser.FAILED_DIAL));
+  }
+
+  @Test
   void aHeadsetShowsEachEyeWhatTheHeadFacesAndItsTriggerPauses() throws Exception {
     assumeTrue(Files.exists(EMULATOR), "needs `npm ci` in client/browser");
     String headset =

@@ -23,6 +23,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,8 +44,8 @@ class BrowserViewerIT {
   private static final int BASE_PIECE = 5;
   private static final int TILE_PIECE = 6;
 
-  /** The levels that an idle site sends along the horizon, in case the head turns there. */
-  private static final String OUT_OF_VIEW = "^[0-4]$";
+  /** Even an idle site sends no more than this where the head is unlikely to turn. */
+  private static final String OUT_OF_VIEW = "^[0-3]$";
 
   /**
    * Counts the viewer's sockets, keeps its last report, and flips a bit in each message of the type
@@ -329,21 +330,28 @@ class BrowserViewerIT {
 
   @Test
   void aLongOutageFailsTooFewSocketsForChromiumToDelayTheNext() throws Exception {
-    browser.open(URI.create(printed("Dashboard")).resolve("/viewer/#none"));
-    String script =
-        """
-        const dialer = new (await import('./dialer.js')).Dialer();
-        const opens = address => dialer.open(new URL('/v1/play', address), new AbortController().signal).then(
-          socket => new Promise(settle => { socket.onopen = () => settle(true); socket.onclose = () => settle(false); }),
-          () => false);
-        for (let i = 0; i < 40; i++) await opens(arguments[0]);
-        return [dials, await opens(arguments[1])];
-        """;
-    String down = "ws://127.0.0.1:" + LocalCluster.freePorts(1);
-    assertThat(
-            browser.driver.executeScript(
-                "return (async () => {" + script + "})()", down, plain("s1")))
+    assertThat(socketsUntilOneOpens("ws://127.0.0.1:" + LocalCluster.freePorts(1)))
         .isEqualTo(List.of(8L, true));
+  }
+
+  @Test
+  void aProxyThatAnswersForADeadSiteFailsTooFewSocketsForChromiumToDelayTheNext() throws Exception {
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(502, -1);
+          exchange.close();
+        });
+    proxy.start();
+    try {
+      // One more is the try that a site of an earlier release would need.
+      assertThat(socketsUntilOneOpens("ws://127.0.0.1:" + proxy.getAddress().getPort()))
+          .isEqualTo(List.of(9L, true));
+    } finally {
+      proxy.stop(0);
+    }
   }
 
   @Test
@@ -381,6 +389,22 @@ class BrowserViewerIT {
       second.awaitText("#error", "^You are watching somewhere else");
       browser.awaitText("body[data-state=playing] #title", "encore");
     }
+  }
+
+  /** How many sockets 40 dials of a dead site make, and whether a living one's then opens. */
+  private static @Nullable Object socketsUntilOneOpens(String dead) {
+    browser.open(URI.create(printed("Dashboard")).resolve("/viewer/#none"));
+    String script =
+        """
+        const dialer = new (await import('./dialer.js')).Dialer();
+        const opens = address => dialer.open(new URL('/v1/play', address), new AbortController().signal).then(
+          socket => new Promise(settle => { socket.onopen = () => settle(true); socket.onclose = () => settle(false); }),
+          () => false);
+        for (let i = 0; i < 40 && (window.dials ?? 0) < 16; i++) await opens(arguments[0]);
+        return [dials, await opens(arguments[1])];
+        """;
+    return browser.driver.executeScript(
+        "return (async () => {" + script + "})()", dead, plain("s1"));
   }
 
   /** Opens the link, and the figures. */

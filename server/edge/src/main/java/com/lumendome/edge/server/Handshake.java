@@ -1,5 +1,6 @@
 package com.lumendome.edge.server;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
 import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
@@ -193,6 +194,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(cause + "\n", UTF_8));
     response.headers().set(CONTENT_TYPE, "text/plain; charset=utf-8");
+    // By this a page tells a living site from a proxy that answers for a dead one.
+    response.headers().set(ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     response.headers().setInt(CONTENT_LENGTH, response.content().readableBytes());
     channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
   }
