@@ -326,6 +326,13 @@ class TraceStoresIT {
     deleteOverHttp(deletedTwice);
     List.of(chunk("ann", 0), in(deletedThere, "dan")).forEach(c -> save(c).join());
     assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(errors.toString()).contains("2 of its deletes of viewers were not repeated");
+    try (TraceClient client = new TraceClient(rig.cluster())) {
+      assertThat(client.readAll().deletes().bans(SHOW, "eve")).isFalse();
+    }
+    errors.getBuffer().setLength(0);
+    assertThat(lumen("traces", "restore", cluster, backup, "--viewers", "same"))
+        .isEqualTo(Lumen.FAILED);
     assertThat(errors.toString())
         .contains(
             "knows 'ann' as deleted",
@@ -335,14 +342,17 @@ class TraceStoresIT {
     assertThat(viewers()).containsExactlyInAnyOrder("ann", "dan");
     assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.SAVED);
     assertThat(output.toString()).contains("now refuse 1 more viewers");
+    assertThat(save(chunk("eve", 0)).join()).isEqualTo(UploadResult.REFUSED);
 
     errors.getBuffer().setLength(0);
     assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
     assertThat(errors.toString()).as("a repeat").contains("knows a delete of show " + deletedThere);
     lumen("traces", "restore", cluster, backup, "--despite-delete", deletedThere.toString());
     errors.getBuffer().setLength(0);
-    lumen("traces", "restore", cluster, backup);
-    assertThat(errors.toString()).as("once answered").doesNotContain(deletedThere.toString());
+    lumen("traces", "restore", cluster, backup, "--viewers", "other");
+    assertThat(errors.toString())
+        .as("once answered")
+        .doesNotContain(deletedThere.toString(), "'ann'");
 
     said("traces", "delete", cluster, "--viewer", "ann");
     deleteOverHttp(deletedThere);
@@ -378,7 +388,7 @@ class TraceStoresIT {
     MergedRead read =
         new MergedRead(List.of(List.of("x", "y")), (_, after) -> ledger.page(after, 1 << 20, true));
     Path backup = Files.createDirectory(folder.resolve(name));
-    Backup.write(read, deletes, Instant.now(), backup, _ -> {});
+    Backup.write(read, deletes, null, Instant.now(), backup, _ -> {});
     return backup;
   }
 

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -39,6 +40,13 @@ final class TracesRestoreCommand implements Callable<Integer> {
       description = "Restores this show although its traces were deleted here. May be repeated.")
   List<String> despiteDelete = new ArrayList<>();
 
+  @Option(
+      names = "--viewers",
+      paramLabel = "same|other",
+      description =
+          "Whether the names that another cluster's backup knows as deleted are the same people's here.")
+  Optional<Restore.Viewers> viewers = Optional.empty();
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
@@ -49,7 +57,8 @@ final class TracesRestoreCommand implements Callable<Integer> {
           Restore.run(
               cluster,
               backup,
-              despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()),
+              new Restore.Choices(
+                  despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()), viewers),
               Instant.now(),
               done -> progress.show(done, backup.summary().chunks()));
     }

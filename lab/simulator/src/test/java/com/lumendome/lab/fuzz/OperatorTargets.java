@@ -41,6 +41,7 @@ final class OperatorTargets {
         new MergedRead(
             List.of(List.of("t1", "t2", "t3")), (_, after) -> after == null ? page : List.of()),
         Set.of(),
+        null,
         Instant.EPOCH,
         backup,
         _ -> {});

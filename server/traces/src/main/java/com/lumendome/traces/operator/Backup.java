@@ -59,6 +59,7 @@ public final class Backup {
    *
    * @param began it has every chunk that was saved, and every delete that succeeded, before this
    * @param intents the stores' {@link DeleteIntent}s; null up to version 0.4.0
+   * @param authority tells clusters apart: the digest of their {@code ca.pem}; null up to 0.4.0
    */
   public record Summary(
       int format,
@@ -66,7 +67,8 @@ public final class Backup {
       long chunks,
       int deletes,
       int parts,
-      @Nullable List<String> intents) {}
+      @Nullable List<String> intents,
+      @Nullable String authority) {}
 
   private final Path folder;
   private final Map<String, Digest> sums = new HashMap<>();
@@ -123,12 +125,17 @@ public final class Backup {
     news.removeAll(logged);
     news.removeAll(client.log().showHistory());
     client.log().addOrWarn(news);
-    return write(read, logged, now, folder, progress);
+    return write(read, logged, client.authority(), now, folder, progress);
   }
 
   /** The folder is empty. {@code progress} is told how many chunks are written. */
   public static Summary write(
-      MergedRead read, Set<Entry> moreDeletes, Instant began, Path folder, LongConsumer progress)
+      MergedRead read,
+      Set<Entry> moreDeletes,
+      @Nullable String authority,
+      Instant began,
+      Path folder,
+      LongConsumer progress)
       throws IOException {
 
     Set<Entry> deletes = DeleteLog.portable(read.deletes());
@@ -161,7 +168,7 @@ public final class Backup {
             .map(Entry::viewer)
             .sorted()
             .toList();
-    Summary summary = new Summary(FORMAT, began, chunks, deletes.size(), parts, intents);
+    Summary summary = new Summary(FORMAT, began, chunks, deletes.size(), parts, intents, authority);
     sums.append(save(folder, SUMMARY, Json.write(summary)));
     save(folder, SUMS, sums.toString().getBytes(UTF_8));
     AtomicFiles.sync(AtomicFiles.folderOf(folder));

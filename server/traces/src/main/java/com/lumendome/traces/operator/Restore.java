@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -73,12 +74,27 @@ public final class Restore {
       List<String> silentSites,
       List<String> doubts) {}
 
+  /** Whether a name that a backup knows as deleted is that viewer's here too. */
+  public enum Viewers {
+    SAME,
+    OTHER
+  }
+
+  /**
+   * What the operator has decided.
+   *
+   * @param despiteDelete shows to restore although the backup does not know all their deletes
+   * @param viewers if not given, they are the same in a backup that was made with these keys
+   */
+  public record Choices(Set<Digest> despiteDelete, Optional<Viewers> viewers) {}
+
   /** What the stores said at one moment, and what follows for the backup's shows. */
   private record Known(Deletes stores, Map<Digest, Verdict> deletedShows) {}
 
   private final TraceClient client;
   private final StoreGroups groups;
   private final Set<Digest> despiteDelete;
+  private final Optional<Viewers> viewers;
   private final Set<Entry> backedUp;
   private final SiteDeletes sites;
   private final DeletedShows deletedShows;
@@ -87,9 +103,11 @@ public final class Restore {
   private volatile Known known;
   private long banned;
 
-  private Restore(ClusterFile cluster, TraceClient client, Backup backup, Set<Digest> despiteDelete)
+  private Restore(ClusterFile cluster, TraceClient client, Backup backup, Choices choices)
       throws IOException {
-    this.despiteDelete = despiteDelete;
+    despiteDelete = choices.despiteDelete();
+    boolean own = client.authority().equals(backup.summary().authority());
+    viewers = choices.viewers().or(() -> Optional.of(Viewers.SAME).filter(_ -> own));
     this.client = client;
     groups = new StoreGroups(cluster.traceIds());
     backedUp = backup.deletes();
@@ -105,15 +123,10 @@ public final class Restore {
   /**
    * Restores the backup.
    *
-   * @param despiteDelete shows to restore although the backup does not know all their deletes
    * @param progress is told how many of the backup's chunks are done
    */
   public static Outcome run(
-      ClusterFile cluster,
-      Backup backup,
-      Set<Digest> despiteDelete,
-      Instant now,
-      LongConsumer progress)
+      ClusterFile cluster, Backup backup, Choices choices, Instant now, LongConsumer progress)
       throws IOException {
     boolean tooOld =
         cluster
@@ -122,7 +135,7 @@ public final class Restore {
             .filter(keep -> backup.summary().began().plus(keep).isBefore(now))
             .isPresent();
     try (TraceClient client = new TraceClient(cluster)) {
-      Restore restore = new Restore(cluster, client, backup, despiteDelete);
+      Restore restore = new Restore(cluster, client, backup, choices);
       long erased = restore.sendDeletes();
       SiteDeletes sites = restore.sites;
       if (tooOld) {
@@ -203,6 +216,9 @@ public final class Restore {
     Set<Entry> news = new HashSet<>(backedUp);
     news.removeAll(logged);
     noteShowDeletes();
+    Set<Entry> withheld = withhold(news.stream().filter(missing::contains).toList());
+    missing.removeAll(withheld);
+    news.removeAll(withheld);
     long erased = 0;
     for (Entry delete : List.copyOf(missing)) {
       if (ShowDelete.recordedIn(delete).isEmpty()) {
@@ -225,6 +241,26 @@ public final class Restore {
         .forEach(missing::add);
     sendToEveryGroup(missing);
     return erased;
+  }
+
+  /**
+   * A ban is final, and erases viewing records, so it waits until it is known whose the name is.
+   */
+  private Set<Entry> withhold(List<Entry> news) {
+    Set<Entry> withheld =
+        news.stream()
+            .filter(delete -> ShowDelete.recordedIn(delete).isEmpty())
+            .filter(delete -> !viewers.equals(Optional.of(Viewers.SAME)))
+            .filter(delete -> !sites.viewers().covers(delete.viewer(), delete.show().toString()))
+            .collect(Collectors.toSet());
+    if (viewers.isEmpty() && !withheld.isEmpty()) {
+      doubts.add(
+          "the backup may be another cluster's, so %d of its deletes of viewers were not repeated here, such as that of '%s'. Run it again with --viewers same if the names are the same people's here, or else with --viewers other"
+              .formatted(
+                  withheld.size(),
+                  withheld.stream().map(Entry::viewer).sorted().toList().getFirst()));
+    }
+    return withheld;
   }
 
   /** The stores keep each question, so that a repeat asks it too until it is answered. */
@@ -341,6 +377,9 @@ public final class Restore {
         .filter(
             chunk ->
                 !now.deletedShows.containsKey(chunk.show())
+                    && !backedUp.contains(new Entry.Tombstone(chunk.show(), chunk.viewer()))
+                    && !backedUp.contains(
+                        new Entry.Tombstone(Entry.Tombstone.EVERY_SHOW, chunk.viewer()))
                     && !now.stores.bans(chunk.show(), chunk.viewer()))
         .map(chunk -> chunk.inGeneration(now.stores.generation(chunk.show())))
         .toList();

@@ -21,6 +21,7 @@ import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -287,6 +288,12 @@ public final class TraceClient implements StorePages, AutoCloseable {
     if (!gaps.isEmpty()) {
       throw new IOException("not every group has forgotten it (" + String.join("; ", gaps) + ")");
     }
+  }
+
+  /** Equal in two clusters only if they share their keys. */
+  String authority() throws IOException {
+    return Digest.of(Files.readAllBytes(new Keys(cluster.settings().keys()).authoritiesFile()))
+        .toString();
   }
 
   DeleteLog log() {

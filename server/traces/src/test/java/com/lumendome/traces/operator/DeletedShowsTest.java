@@ -50,7 +50,7 @@ class DeletedShowsTest {
   }
 
   private static DeletedShows.Verdict verdict(Set<Entry> backedUp, Tombstone... held) {
-    Backup.Summary backup = new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of());
+    Backup.Summary backup = new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of(), null);
     return new DeletedShows(backup, backedUp, DeletedViewers.of(List.of(held)).ofShows().stream())
         .judge(new Deletes())
         .get(SHOW);
