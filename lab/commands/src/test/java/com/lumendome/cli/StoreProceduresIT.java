@@ -67,41 +67,59 @@ class StoreProceduresIT {
     lumen(0, "traces delete", "--viewer", "gone");
 
     Member moved = new Member("traces1", Role.TRACES, new Address("127.0.0.2", firstPort));
-    stop("traces1");
-    edit(List.of(List.of(moved, store(2), store(3))));
-    lumen(0, "keys rotate-nodes", "traces1");
-    Folders.delete(ClusterFile.read(file).dataFolder("traces1"));
-    start("traces1");
+    try (Procedure move = new Procedure("Move a store", folder, Map.of("ID", "traces1"))) {
+      stop("traces1");
+      edit(List.of(List.of(moved, store(2), store(3))));
+      move.run("keys rotate-nodes");
+      Folders.delete(ClusterFile.read(file).dataFolder("traces1"));
+      start("traces1");
+    }
     awaitReady("traces1");
     assertThat(save("traces1", "moved")).isOne();
 
     List<Member> old = List.of(moved, store(2), store(4));
-    edit(List.of(old));
-    lumen(0, "keys issue");
-    stop("traces3");
-    start("traces4");
-    assertThat(lumen(0, "restart", "traces1", "traces2", "--timeout-s", "60"))
-        .contains("traces1 is ready", "traces2 is ready");
+    try (Procedure replace =
+        new Procedure(
+            "Replace a store with one of another id",
+            folder,
+            Map.of("PEER PEER", "traces1 traces2"))) {
+      edit(List.of(old));
+      replace.run("keys issue");
+      stop("traces3");
+      start("traces4");
+      assertThat(replace.run("restart")).contains("traces1 is ready", "traces2 is ready");
+    }
     awaitReady("traces4");
     assertThat(save("traces4", "replaced")).isOne();
 
     List<Member> added = List.of(store(5), store(6), store(7));
     edit(List.of(added));
     assertThat(lumen(2, "keys issue")).contains("Add a new group before");
-    edit(List.of(old, added));
-    lumen(0, "keys issue");
-    lumen(0, "restart", "traces1", "traces2", "traces4");
-    start("traces5", "traces6", "traces7");
+    try (Procedure add = new Procedure("Add a group", folder, Map.of())) {
+      edit(List.of(old, added));
+      add.run("keys issue");
+      lumen(0, "restart", "traces1", "traces2", "traces4");
+      start("traces5", "traces6", "traces7");
+    }
     awaitReady("traces5", "traces6", "traces7");
     assertThat(save("traces5", "added")).isOne();
 
-    Path oldFile = Files.copy(file, folder.resolve("old.yaml"));
-    edit(List.of(added));
-    InProcess.lumen(oldFile, 0, "traces backup", "--out", folder + "/backup");
-    old.forEach(member -> stop(member.id()));
-    lumen(0, "restart", "traces5", "traces6", "traces7");
-    lumen(0, "traces forget", "--group", "traces1,traces2,traces4");
-    lumen(0, "traces restore", folder + "/backup");
+    try (Procedure remove =
+        new Procedure(
+            "Remove a group",
+            folder,
+            Map.of("DIR", folder + "/backup", "ID,ID,ID", "traces1,traces2,traces4"))) {
+      ClusterFile before = ClusterFile.read(Files.copy(file, folder.resolve("old.yaml")));
+      edit(List.of(added));
+      remove.run("traces backup");
+      old.forEach(member -> stop(member.id()));
+      lumen(0, "restart", "traces5", "traces6", "traces7");
+      remove.run("traces forget");
+      remove.run("traces restore");
+      for (Member member : old) {
+        Folders.delete(before.dataFolder(member.id()));
+      }
+    }
     lumen(0, "keys issue");
 
     assertThat(lumen(0, "traces export", "--out", folder + "/out")).contains("(4 chunks)");

@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -407,6 +408,35 @@ class TraceStoresIT {
     deleteOverHttp(SHOW);
     said("traces", "restore", cluster, backup.toString());
     assertThat(viewers()).isEmpty();
+  }
+
+  /**
+   * Version 0.4.0 wrote this folder, and it is never to be written again. It deleted bob and the
+   * show "before", saved more of that show, made the backup, and deleted cyd and the show "after".
+   */
+  @Test
+  void theStoresTheBackupAndTheLogOfARelease040OpenWhole() throws Exception {
+    Path released = Path.of("src/test/resources/released-0.4.0");
+    String cluster = rig.clusterFile().toString();
+    for (String store : rig.stores()) {
+      rig.kill(store);
+      Folders.delete(rig.cluster().dataFolder(store));
+      PathUtils.copyDirectory(released.resolve("data/" + store), rig.cluster().dataFolder(store));
+    }
+    rig.start(rig.stores());
+    said("traces", "export", cluster, "--out", folder + "/upgraded");
+    assertThat(folder.resolve("upgraded/chunks.csv"))
+        .hasSameTextualContentAs(released.resolve("chunks.csv"));
+
+    loseEveryDisk();
+    PathUtils.copyDirectory(released.resolve("deletes"), folder.resolve("keys/operator/deletes"));
+    assertThat(said("traces", "restore", cluster, released + "/backup"))
+        .contains("Restored 4 chunks. Left out 4");
+    said("traces", "export", cluster, "--out", folder + "/restored");
+    assertThat(folder.resolve("restored/chunks.csv"))
+        .hasSameTextualContentAs(released.resolve("chunks.csv"));
+    assertThat(Stream.of("bob", "cyd").map(name -> save(chunk(name, 0)).join()))
+        .containsOnly(UploadResult.REFUSED);
   }
 
   /** Makes it a backup as version 0.4.0 wrote them. */
