@@ -83,8 +83,9 @@ public final class ViewingDesk implements AutoCloseable {
     node.routes()
         .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
         .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
+    Retention retention = new Retention(wall);
     thread.scheduleWithFixedDelay(
-        () -> attempt(() -> archive.keepUp(wall, keep())), 0, 1, TimeUnit.SECONDS);
+        () -> attempt(() -> archive.keepUp(wall, retention.keep(keep()))), 0, 1, TimeUnit.SECONDS);
     asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
   }
 
