@@ -10,6 +10,8 @@
 
 **Rejected.** A cutoff that may gain a little on the monotonic clock, and believing a leap once it has stood for a day: both still delete early under a clock that stays wrong. Taking a peer's measured time for a stop counts that peer's own correction twice.
 
+**A first version** compared the clocks once a second, so a store that had rebooted could date its peers' marks before its stop was counted.
+
 **Cost.** If all three machines of a group reboot at once, nobody knows for how long, and the chunks of that moment expire later by the length of the stop and up to a minute. A store writes 64 bytes a minute, and a status has 32 more.
 
-**Test.** `ExpiryTest.clocksThatLeapAheadTogetherDeleteNothing` and the four after it, and `RandomMovesAndClocksTest`.
+**Test.** `ExpiryTest.clocksThatLeapAheadTogetherDeleteNothing` and the five after it, and `RandomMovesAndClocksTest`.

@@ -59,6 +59,7 @@ public final class ChunkAges {
   private long markedMs = Long.MIN_VALUE;
   private long savedMs = Long.MIN_VALUE;
   private Map<Long, Long> marked = Map.of();
+  private List<ClockReading> peers = List.of();
   private int looks;
   private long lowestCutoffMs;
 
@@ -67,6 +68,14 @@ public final class ChunkAges {
     this.ledger = ledger;
     this.storage = storage;
     this.time = new MeasuredTime(storage);
+  }
+
+  /** Takes the readings of the peers that answer now, which may have measured this store's stop. */
+  public void compare(List<ClockReading> readings) {
+    peers = readings;
+    if (time.isKnown()) {
+      time.compare(readings);
+    }
   }
 
   /** Call often, and before all else. */
@@ -78,14 +87,12 @@ public final class ChunkAges {
    * Call once a second. Leaves a mark if one is due, and votes for the expiry of what lies before
    * those that have been too old for a while. Throws {@link Storage.WriteFailedException}.
    *
-   * @param peers the readings of those that answer now
    * @param mayWrite is asked only when there is something to write
    */
-  public void tick(List<ClockReading> peers, boolean hasRoom, BooleanSupplier mayWrite) {
+  public void tick(boolean hasRoom, BooleanSupplier mayWrite) {
     if (!time.isKnown()) {
       return;
     }
-    time.compare(peers);
     ClockReading own = time.reading();
     markIfDue(own.keep(), mayWrite);
     if (time.nowMs() - SAVE_MS >= savedMs && hasRoom && mayWrite.getAsBoolean()) {

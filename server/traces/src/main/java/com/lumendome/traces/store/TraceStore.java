@@ -242,9 +242,10 @@ public final class TraceStore implements PeerMachine {
         enrolment.claimId(hasRoom, storage::makeRoomToErase);
         drawOrigin();
       }
+      ages.compare(peersClocks(nowUs));
       if (nowUs >= agesDueUs) {
         agesDueUs = nowUs + AGES_US;
-        ages.tick(peersClocks(nowUs), hasRoom, () -> mayMark(clock.keep()));
+        ages.tick(hasRoom, () -> mayMark(clock.keep()));
       }
       if (caughtUp
           && enrolment.isVouchedFor()

@@ -122,6 +122,23 @@ class ExpiryTest {
   }
 
   @Test
+  void aStoreThatRebootedHasItsStopMeasuredBeforeItLearnsAges() {
+    group.crash("a");
+    day(15, KEEP, ALL, 2);
+    group.reboot("a");
+    TraceStore back = group.stores.get("a");
+    ChunkAges.Marks left = group.stores.get("b").marks();
+    ChunkAges.Marks right = group.stores.get("c").marks();
+    for (int tick = 0; !back.learnAges(left, right, KEEP); tick++) {
+      assertThat(tick).isLessThan(100);
+      group.run(0.025);
+    }
+    group.run(2);
+    assertThat(back.marks().heads().keySet())
+        .containsExactly(at(0).toEpochMilli(), at(10).toEpochMilli(), at(15).toEpochMilli());
+  }
+
+  @Test
   void aStopThatNoMachineHasMeasuredDelaysExpiryByItsLength() {
     ALL.forEach(group::crash);
     day(15, KEEP, ALL, 0);
