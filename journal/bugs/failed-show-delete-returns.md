@@ -12,4 +12,6 @@
 
 **Cost.** One more round of syncs for each delete of a show.
 
+**What stays.** A delete whose command has failed can still take effect before it is repeated, and takes what was saved meanwhile. The command says that it may be partly done, and its repeat would take the same chunks. To rule it out, two stores would have to stop saving the show whenever the third is away with an announced delete.
+
 **Test.** `TraceStoresIT.aShowsDeleteThatFailedErasesNothingAfterItsRepeat`.
