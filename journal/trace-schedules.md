@@ -23,7 +23,11 @@ A schedule that passes proves little unless it can fail. So each fix below was t
 | Intents tell two deletes of one generation apart | `RandomRestoresTest` | 0 |
 | A delete from before the backup is a question | `RandomRestoresTest` | 1 |
 | Sites remember shows' deletes | `RandomRestoresTest` | 0 |
+| A store that reopens with less than it had synced stops | `RandomDiskFaultsTest` | 1 |
+| A folder of mixed files is refused | `RandomDiskFaultsTest` | 3 |
 
 `RandomFaultsTest`, the oldest schedule, did not notice the two about votes in 100 seeds, and neither did `RandomMovesAndClocksTest`. A schedule in which one store misses a delete and another loses it was added for them.
 
-The schedules run on a disk in memory, and without the commands. Faults of the engine (a reused position, an emptied folder, a full disk's purge), titles, the noted groups and a foreign backup's viewers have tests of their own and no schedule.
+The first `RandomDiskFaultsTest` did not notice the mixed files, which leave a gap only after two more starts.
+
+The schedules run without the commands. A full disk's purge, titles, the noted groups and a foreign backup's viewers have tests of their own and no schedule.
