@@ -134,6 +134,14 @@ class StoreProceduresIT {
     assertThat(lumen(0, "keys issue")).contains("traces4");
   }
 
+  @Test
+  void aMachineWithoutNodesKeysDoesNotForgetAGroupWithoutAskingTheStores() throws IOException {
+    edit(List.of(List.of(store(4), store(5), store(6))));
+    Folders.delete(folder.resolve("keys/nodes"));
+    assertThat(lumen(3, "traces forget", "--group", "traces1,traces2,traces3"))
+        .contains("not every group has forgotten");
+  }
+
   private Member store(int number) {
     return new Member("traces" + number, Role.TRACES, Address.loopback(firstPort + number));
   }

@@ -250,6 +250,24 @@ class TraceStoresIT {
         .isEqualTo(Lumen.OK);
   }
 
+  /** As a restore leaves it after a group has been added. */
+  @Test
+  void aChunkInTwoGroupsIsCountedOnce() throws Exception {
+    rig.close();
+    rig = new StoreRig(folder.resolve("two"), 2, 1, System.getProperty("java.class.path"));
+    rig.start(rig.stores());
+    try (OperatorClient client = new OperatorClient(rig.cluster(), Duration.ofSeconds(20))) {
+      for (String store : List.of("traces1", "traces4")) {
+        client.call(store, "POST", TraceServer.RESTORE_PATH, chunk("ann", 0).encode());
+        client.call(store, "POST", TraceServer.RESTORE_PATH, chunk("bob", 0).encode());
+      }
+    }
+    assertThat(said("traces", "delete", rig.clusterFile().toString(), "--viewer", "ann"))
+        .contains("Deleted 1 chunks");
+    assertThat(said("traces", "delete", rig.clusterFile().toString(), "--show", SHOW.toString()))
+        .contains("Deleted 1 chunks");
+  }
+
   @Test
   void aRestoreUndoesNoDeleteAndTakesNothingThatWasSavedSince() throws Exception {
     String cluster = rig.clusterFile().toString();

@@ -133,11 +133,11 @@ public final class Layout {
     return nameAt(entryKey, CHUNKS.length + Digest.BYTES);
   }
 
-  static byte[] chunksOf(Digest show) {
+  public static byte[] chunksOf(Digest show) {
     return join(CHUNKS, show.toBytes());
   }
 
-  static byte[] chunksOf(Digest show, String viewer) {
+  public static byte[] chunksOf(Digest show, String viewer) {
     return owner(CHUNKS, show, viewer);
   }
 

@@ -12,6 +12,7 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Layout;
+import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.server.DeleteAnswer;
 import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.ForgetRequest;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and deletes traces with the operator credential. Calls block. */
@@ -83,11 +86,47 @@ public final class TraceClient implements StorePages, AutoCloseable {
   boolean holds(Entry.Chunk chunk) throws IOException {
     byte[] key = Layout.key(chunk.inGeneration(0));
     byte[] justBefore = Arrays.copyOf(key, key.length - 1);
-    MergedRead read =
-        new MergedRead(groups, (store, after) -> page(store, after == null ? justBefore : after));
+    MergedRead read = readAfter(justBefore);
     Entry.Chunk first = read.next();
     checkAnswered(read.gaps());
     return first != null && Arrays.equals(Layout.key(first.inGeneration(0)), key);
+  }
+
+  private MergedRead readAfter(byte[] key) {
+    return new MergedRead(groups, (store, after) -> page(store, after == null ? key : after));
+  }
+
+  /**
+   * A restore can put a chunk in a second group, so the groups' counts may add up to too much.
+   * Empty if only one has chunks, if they are too many to read, or if a group cannot be read.
+   */
+  private OptionalLong countOnce(Collection<Long> byGroup, Supplier<List<byte[]>> keyPrefixes) {
+    if (byGroup.stream().filter(chunks -> chunks > 0).count() < 2
+        || byGroup.stream().mapToLong(Long::longValue).sum() >= Ledger.MOST_COUNTED_IN_SHOW) {
+      return OptionalLong.empty();
+    }
+    long chunks = 0;
+    for (byte[] prefix : keyPrefixes.get()) {
+      MergedRead read = readAfter(prefix);
+      for (Entry next;
+          (next = read.next()) != null && Layout.startsWith(Layout.key(next), prefix); ) {
+        chunks++;
+      }
+      if (!read.gaps().isEmpty()) {
+        return OptionalLong.empty();
+      }
+    }
+    return chunks == 0 ? OptionalLong.empty() : OptionalLong.of(chunks);
+  }
+
+  /** None if the stores cannot list their shows, which must not hold a delete back. */
+  private List<byte[]> keyPrefixes(DeleteRequest request) {
+    try {
+      return (request.show() == null ? shows() : Set.of(request.show()))
+          .stream().map(show -> Layout.chunksOf(Digest.parse(show), request.viewer())).toList();
+    } catch (IOException e) {
+      return List.of();
+    }
   }
 
   /**
@@ -106,6 +145,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       // A store that does not answer is for the delete itself to report.
       before.add(count(group, request, new ArrayList<>()));
     }
+    OptionalLong once = countOnce(before, () -> keyPrefixes(request));
     for (List<String> group : groups) {
       // A group that is joining has been noted by two stores, so by one of any two.
       long most = before.remove();
@@ -122,7 +162,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
     checkDone(gaps, known);
     note(request.tombstone());
-    return counted ? OptionalLong.of(chunks) : OptionalLong.empty();
+    return counted ? OptionalLong.of(once.orElse(chunks)) : OptionalLong.empty();
   }
 
   /**
@@ -133,15 +173,18 @@ public final class TraceClient implements StorePages, AutoCloseable {
   public long deleteShow(String id, Instant now) throws IOException {
     String path = TraceServer.SHOWS_PATH + id;
     int generation = 0;
-    long chunks = 0;
+    List<Long> byGroup = new ArrayList<>();
     // Every group gets the same generation. Otherwise one group's delete, once the others had
     // copied it, could take chunks that were saved after this call.
     for (List<String> group : groups) {
       List<ShowTraces> held = describe(group, path);
       generation =
           Math.max(generation, held.stream().mapToInt(ShowTraces::generation).max().orElse(0));
-      chunks += held.stream().mapToLong(ShowTraces::chunks).max().orElse(0);
+      byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
+    long chunks =
+        countOnce(byGroup, () -> List.of(Layout.chunksOf(Digest.parse(id))))
+            .orElse(byGroup.stream().mapToLong(Long::longValue).sum());
     ShowDelete delete = log.begin(Digest.parse(id), generation);
     List<String> gaps = new ArrayList<>();
     Entry intent = new DeleteIntent(delete, now).tombstone();
@@ -268,11 +311,17 @@ public final class TraceClient implements StorePages, AutoCloseable {
       throw new BadInputException("take " + name + " out of the cluster file first");
     }
     boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
+    // Only the machine that has every node's keys can tell which stores have none.
+    boolean issuesKeys =
+        cluster.registrarIds().getFirst().stream()
+            .allMatch(id -> NotedTraceGroups.hasKeys(cluster, id));
     byte[] request = Json.write(new ForgetRequest(name));
     List<String> gaps = new ArrayList<>();
     for (List<String> group : groups) {
       // As when the ids that 'init' wrote are changed: these stores cannot have run yet.
-      if (wasNoted && group.stream().noneMatch(store -> NotedTraceGroups.hasKeys(cluster, store))) {
+      if (wasNoted
+          && issuesKeys
+          && group.stream().noneMatch(store -> NotedTraceGroups.hasKeys(cluster, store))) {
         continue;
       }
       GroupAnswers answers =

@@ -159,7 +159,7 @@ public final class TraceServer implements PeerMachine {
     if (nowUs >= nextExpiryUs) {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
-      if (store.isMisplaced()) {
+      if (store.isInTheWay()) {
         // Peers answer on the newest connection, so the store that they expect would hear nothing.
         node.hangUpOnPeers();
       }

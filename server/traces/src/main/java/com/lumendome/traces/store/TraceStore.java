@@ -469,6 +469,11 @@ public final class TraceStore implements PeerMachine {
         .toList();
   }
 
+  /** Whether its peers expect another process under its id, which its connections would deafen. */
+  public boolean isInTheWay() {
+    return isReplaced() || isMisplaced();
+  }
+
   /** It then falls silent, since its peers would hear two stores under one id. */
   private boolean isReplaced() {
     return caughtUp && !enrolment.holdsId();
@@ -478,7 +483,7 @@ public final class TraceStore implements PeerMachine {
    * Whether it has started where a peer does not expect it, as the former process of a moved store
    * does. It then makes no claim, and is silent until that peer's cluster file changes.
    */
-  public boolean isMisplaced() {
+  private boolean isMisplaced() {
     return misplacedBy().isPresent();
   }
 

@@ -59,6 +59,8 @@ class DiskIdentityTest {
     assertThat(group.await(group.saveAt("c", ANN))).isEqualTo(RETRY);
     assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(RETRY);
     assertThat(group.health("a").obstacle()).contains("taken over its id");
+    assertThat(oldProcess.isInTheWay()).as("so its node hangs up").isTrue();
+    assertThat(group.stores.get("c").isInTheWay()).isFalse();
     assertThat(oldProcess.read(null, 1 << 20, false)).isEmpty();
   }
 
