@@ -26,6 +26,13 @@ The whole scenario was then run in turn, three times each, on 32 idle cores and 
 
 Three runs are too few to prove the gain, since two of the old ones missed nothing.
 
+`cold-join-with-neighbor` was run in the same way, and neither version missed a deadline.
+
+| Version | Ready p99, ms | `worst5_db` | Left a site with no fault |
+|---|---|---|---|
+| `f2808db7` | 1,375, 1,741, 1,322 | 30.39, 33.27, 35.55 | 2, 24, 3 |
+| **`22331d1f`** | 873, 881, 1,242 | 30.87, 32.00, 29.89 | 0, 0, 54 |
+
 **Wrong guess.** The first reading of the checker's lines was that early viewers stalled in mid-play. A viewer's number is not its order of arrival, and those were first segments. Two other suspects, the players' borrowed dials and faster refills in a failover, were not tested: the misses began before any crash.
 
 **What is left.** A cold handshake took over 2 ms of a busy machine's core. Where more callers come than that allows, they start late. With 1,000 in 2 s on one such core, 605 had begun after 9 s, and none of those stalled.
