@@ -6,7 +6,7 @@
 
 **Cause.** Two commands that shared no node and no storage were ordered by their clocks.
 
-**Fix.** Origins put the stamps of the shows on sale in the access rules, and `unpublish` passes those. An origin that hears of an unpublishing only later, and finds a copy newer than the one that it last read, neither deletes nor sells it. `shows` names it, and either command settles it. [One case is open](clocks-order-unseen-copy.md).
+**Fix.** Origins put the stamps of the shows on sale in the access rules, and `unpublish` passes those. An origin that hears of an unpublishing only later, and finds a copy newer than the one that it last read, neither deletes nor sells it. `shows` names it, and either command settles it. [A later fix](clocks-order-unseen-copy.md) covers copies that no origin has read.
 
 **Other ways.** At first the origin also kept a copy whose stamp `unpublish` had read and passed, which a test in `OddBucketIT` caught. A serial just above the stamp now counts as such a reading.
 

@@ -113,10 +113,24 @@ class RepublishIT {
 
     await()
         .atMost(WAIT)
-        .untilAsserted(() -> assertThat(lumen(0, "shows")).contains(id + ") is unfinished"));
+        .untilAsserted(() -> assertThat(lumen(0, "shows")).contains(id + ") is kept off sale"));
     assertThat(cluster.settings().shows().resolve(id + "/0/5.pack")).exists();
     lumen(0, "unpublish", id);
     assertThat(cluster.settings().shows().resolve(id)).doesNotExist();
+  }
+
+  @Test
+  void aCopyThatNobodyHasReadStaysOffSaleThoughItsClockWasAhead() throws IOException {
+    stampAhead();
+    unpublishFromAfar();
+
+    startOrigins();
+
+    assertThat(lumen(0, "shows"))
+        .contains(id + ") is kept off sale")
+        .doesNotContain("origin1,origin2  " + id);
+    publish();
+    assertThat(lumen(0, "shows")).contains("origin1,origin2  " + id).doesNotContain("off sale");
   }
 
   private void stampAhead() throws IOException {
@@ -177,9 +191,9 @@ class RepublishIT {
 
   @Test
   void aCopyThatCannotBeReadFromHereIsSaidToBeInDoubt() throws IOException {
-    assertThat(lumen(0, "unpublish", id)).doesNotContain("would come back");
+    assertThat(lumen(0, "unpublish", id)).doesNotContain("No copy could be read");
     Folders.delete(cluster.settings().shows());
-    assertThat(lumen(0, "unpublish", id)).contains("would come back");
+    assertThat(lumen(0, "unpublish", id)).contains("No copy could be read");
   }
 
   @Test

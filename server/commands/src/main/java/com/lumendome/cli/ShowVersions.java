@@ -7,7 +7,6 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.SeenStamps;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.util.HashMap;
@@ -26,7 +25,7 @@ import java.util.stream.Stream;
  * unpublished or lost.
  *
  * @param titles by id; empty if nobody knows it
- * @param highestSerial of any unpublishing, or any copy that has been on sale
+ * @param rules what the nodes know between them
  * @param stamps of the stored copies that origins have read, by id
  * @param noOrigin why no origin answered, if none did
  * @param unsearched why each origin that did not list all its shows did not, by its id
@@ -34,7 +33,7 @@ import java.util.stream.Stream;
  */
 record ShowVersions(
     Map<String, String> titles,
-    long highestSerial,
+    AccessRules rules,
     Map<String, Long> stamps,
     Optional<String> noOrigin,
     Map<String, String> unsearched,
@@ -74,13 +73,7 @@ record ShowVersions(
             .map(UnfinishedShow::id)
             .distinct()
             .toList();
-    return new ShowVersions(
-        titles,
-        Math.max(rules.join().highestShowSerial(), SeenStamps.highest(rules.join())),
-        stamps,
-        noOrigin,
-        unsearched,
-        nameless);
+    return new ShowVersions(titles, rules.join(), stamps, noOrigin, unsearched, nameless);
   }
 
   /**

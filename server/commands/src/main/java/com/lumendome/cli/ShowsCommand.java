@@ -92,15 +92,22 @@ final class ShowsCommand implements Callable<Integer> {
 
   private static String unfinished(UnfinishedShow show, String place) {
     String title = show.title().isEmpty() ? "a show" : "'" + Excerpt.of(show.title()) + "'";
-    String state =
-        show.damage() == null
-            ? "unfinished in " + place
-            : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
     String advice =
         show.title().isEmpty() && show.id().isEmpty()
             ? "The next publish there removes it"
             : "Publish it again, or unpublish it";
     return "lumen: %s%s is %s. %s"
-        .formatted(title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state, advice);
+        .formatted(
+            title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place), advice);
+  }
+
+  private static String state(UnfinishedShow show, String place) {
+    if (Boolean.TRUE.equals(show.heldBack())) {
+      return "kept off sale in %s, since it may have been published before it was unpublished or after"
+          .formatted(place);
+    }
+    return show.damage() == null
+        ? "unfinished in " + place
+        : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
   }
 }

@@ -6,16 +6,20 @@ import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.SeenStamps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -75,16 +79,24 @@ final class UnpublishCommand implements Callable<Integer> {
   private int takeDown(AccessClient nodes, ShowVersions versions, Map<String, String> titles)
       throws IOException {
     ClusterFile cluster = nodes.cluster();
-    Map<String, Long> stamps = new HashMap<>(versions.stamps());
+    StoredStamps stored = new StoredStamps(cluster, LOOKUP_TIMEOUT);
     if (!versions.unsearched().isEmpty() || versions.noOrigin().isPresent()) {
-      StoredStamps.read(cluster, titles.keySet(), LOOKUP_TIMEOUT)
-          .forEach((id, stamp) -> stamps.merge(id, stamp, Math::max));
+      stored.read(titles.keySet());
     }
-    long highest = stamps.values().stream().reduce(versions.highestSerial(), Math::max);
-    AccessClient.Delivery delivery =
-        nodes.send(
-            serial -> unpublishing(titles, serial),
-            Math.max(highest, System.currentTimeMillis()) + 1);
+    AccessRules copies = AccessRules.NONE;
+    long highest = Math.max(versions.rules().highestShowSerial(), System.currentTimeMillis());
+    boolean allRead = true;
+    for (String id : titles.keySet()) {
+      Set<Long> stamps = new HashSet<>(stored.of(id));
+      Optional.ofNullable(versions.stamps().get(id)).ifPresent(stamps::add);
+      allRead &= !stamps.isEmpty();
+      stamps.addAll(SeenStamps.ON_SALE.of(versions.rules(), id));
+      for (long stamp : stamps) {
+        copies = copies.merge(SeenStamps.UNPUBLISHED.note(id, stamp));
+        highest = Math.max(highest, stamp);
+      }
+    }
+    AccessClient.Delivery delivery = send(nodes, titles, copies, highest + 1, stored);
     List<String> lines = new ArrayList<>();
     titles.forEach((id, title) -> lines.add("Unpublished " + id + named(title)));
     if (cluster.origins().stream().anyMatch(origin -> delivery.down().contains(origin.id()))) {
@@ -93,9 +105,9 @@ final class UnpublishCommand implements Callable<Integer> {
         lines.add("If it has a version that it never listed, repeat this once it is back.");
       }
     }
-    if (!versions.unsearched().isEmpty() && !stamps.keySet().containsAll(titles.keySet())) {
+    if (!versions.unsearched().isEmpty() && !allRead) {
       lines.add(
-          "No copy could be read from here. One that was published on a clock ahead of this one would come back, so check 'lumen shows' once every origin is up.");
+          "No copy could be read from here. One that no origin has listed is kept off sale, and not deleted, so check 'lumen shows' once every origin is up.");
     }
     versions.unsearched().entrySet().stream()
         .filter(origin -> !delivery.down().contains(origin.getKey()))
@@ -116,6 +128,26 @@ final class UnpublishCommand implements Callable<Integer> {
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
     return doubts.isEmpty() ? status : Lumen.FAILED;
+  }
+
+  private static AccessClient.Delivery send(
+      AccessClient nodes,
+      Map<String, String> titles,
+      AccessRules copies,
+      long firstSerial,
+      StoredStamps stored) {
+    AtomicLong sent = new AtomicLong();
+    AccessClient.Delivery delivery =
+        nodes.send(
+            serial -> {
+              sent.set(serial);
+              return unpublishing(titles, serial).merge(copies);
+            },
+            firstSerial);
+    if (delivery.saved() > 0) {
+      stored.mark(sent.get());
+    }
+    return delivery;
   }
 
   private static AccessRules unpublishing(Map<String, String> titles, long serial) {

@@ -191,6 +191,7 @@ public final class Publisher {
         Optional<Catalog> earlier = findEarlier();
         Manifest show =
             earlier.isPresent() && repair(earlier.get()) ? earlier.get().manifest() : create();
+        new UnpublishMarks(shows).follow(show.id(), rules.get());
         deleteDraft();
         return show;
       } finally {

@@ -3,36 +3,43 @@ package com.lumendome.origin;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.KeyUse;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * The highest {@link UnpublishMarks stamp} that each origin has read on each show while it was on
- * sale. They are kept in the {@link AccessRules}, and so can be had while the origins are down.
+ * Names copies of shows in the {@link AccessRules}, by their {@link UnpublishMarks stamps}. They
+ * can be had there while the origins are down. Nodes of every version pass them on, as entries of
+ * {@link AccessRules#keys}.
  */
-public final class SeenStamps {
-  /** Names entries of {@link AccessRules#keys}, as {@link VersionOrder} does. */
-  private static final String KEY = "stamp/";
+public enum SeenStamps {
+  /** The copies that an origin has sold. */
+  ON_SALE("stamp/"),
 
-  private SeenStamps() {}
+  /** The copies that were known to be there when their show was unpublished. */
+  UNPUBLISHED(AccessRules.UNPUBLISHED_COPY);
 
-  /** Of any show, at any origin. */
-  public static long highest(AccessRules rules) {
-    return rules.keys().keySet().stream()
-        .filter(key -> key.startsWith(KEY))
-        .mapToLong(key -> rules.keyUse(key).lastExpiryS())
-        .max()
-        .orElse(0);
+  private final String prefix;
+
+  SeenStamps(String prefix) {
+    this.prefix = prefix;
   }
 
-  /** 0 if it has read none. */
-  static long of(AccessRules rules, String show, String origin) {
-    return rules.keyUse(key(show, origin)).lastExpiryS();
+  public Set<Long> of(AccessRules rules, String show) {
+    return rules.keys().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix + show + "/"))
+        .map(entry -> entry.getValue().lastExpiryS())
+        .collect(Collectors.toSet());
   }
 
-  static AccessRules note(String show, String origin, long stamp) {
-    return AccessRules.ofKeys(Map.of(key(show, origin), new KeyUse("", stamp)));
+  public AccessRules note(String show, long stamp) {
+    return AccessRules.ofKeys(Map.of(key(show, stamp), new KeyUse("", stamp)));
   }
 
-  private static String key(String show, String origin) {
-    return KEY + show + "/" + origin;
+  boolean has(AccessRules rules, String show, long stamp) {
+    return rules.keys().containsKey(key(show, stamp));
+  }
+
+  private String key(String show, long stamp) {
+    return prefix + show + "/" + stamp;
   }
 }

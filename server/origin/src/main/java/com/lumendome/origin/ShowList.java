@@ -158,7 +158,9 @@ final class ShowList {
             || unpublisher.spares(show)) {
           String title = found.title().isEmpty() ? listing.title() : found.title();
           String damage = unread.containsKey(show) ? unread.get(show) : damaged.get(show);
-          unfinished.add(new UnfinishedShow(id, title, found.stamp(), damage));
+          // One that has no stamp yet is still arriving.
+          boolean heldBack = listing.unpublished() && unpublisher.spares(show) && found.stamp() > 0;
+          unfinished.add(new UnfinishedShow(id, title, found.stamp(), damage, heldBack));
         }
       }
     }

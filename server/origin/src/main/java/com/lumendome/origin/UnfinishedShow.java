@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param title empty if an earlier version wrote the files
  * @param stamp see {@link UnpublishMarks}
  * @param damage what is wrong with a show whose publish did finish
+ * @param heldBack true if nobody can tell whether it came before its show's unpublishing or after
  */
-public record UnfinishedShow(String id, String title, long stamp, @Nullable String damage) {
+public record UnfinishedShow(
+    String id, String title, long stamp, @Nullable String damage, @Nullable Boolean heldBack) {
   /** Holds the title, from a publish's first write to its last. */
   public static final String TITLE_FILE = "unfinished";
 
   public UnfinishedShow(String id, String title, long stamp) {
-    this(id, title, stamp, null);
+    this(id, title, stamp, null, null);
   }
 
   static UnfinishedShow read(ShowStorage storage, String folder, String id) throws IOException {

@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.tickets.AccessRules;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.OptionalLong;
@@ -10,10 +11,10 @@ import java.util.UUID;
 
 /**
  * Tells a copy of a show that was published after its unpublishing from one that was left over.
- * Each unpublishing has a serial, and leaves a mark beside the shows. Each copy has a stamp. Either
- * command picks a number above all those of the other that it can find, and no lower than its wall
- * clock. So clocks decide only between two commands that shared neither a node nor the storage, and
- * {@link SeenStamps} narrow that further.
+ * Each unpublishing has a serial, and each copy has a stamp. Either command picks a number above
+ * all those of the other that it can find, and no lower than its wall clock. A mark beside the
+ * shows says that a copy there whose stamp reaches that serial came after it; see {@link
+ * CopyOrder}.
  */
 public record UnpublishMarks(ShowStorage storage) {
   public static final String STAMP_FILE = "after-unpublish";
@@ -26,6 +27,16 @@ public record UnpublishMarks(ShowStorage storage) {
 
   public void leave(Digest show, long serial) throws IOException {
     storage.write(FOLDER + "/" + show + "." + serial, new byte[0]);
+  }
+
+  /**
+   * For a publisher that has stamped its copy: marks the unpublishing that the nodes told it of.
+   */
+  public void follow(Digest show, AccessRules rules) throws IOException {
+    AccessRules.Listing listing = rules.listing(show.toString());
+    if (listing.unpublished() && latest(show) < listing.serial()) {
+      leave(show, listing.serial());
+    }
   }
 
   /** The serial of the show's latest mark, or 0. */

@@ -8,6 +8,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.origin.CopyOrder.Verdict;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -46,10 +47,8 @@ final class Unpublisher implements AutoCloseable {
 
   private final String origin;
   private final ArrivingCopies arriving;
+  private final CopyOrder order;
   private final Set<Digest> spared = ConcurrentHashMap.newKeySet();
-
-  /** The serial of each show's latest unpublishing that the operator sent to this very process. */
-  private final Map<String, Long> toldDirectly = new ConcurrentHashMap<>();
 
   private volatile String lastNews = "";
   private volatile boolean closed;
@@ -67,6 +66,7 @@ final class Unpublisher implements AutoCloseable {
     this.access = access;
     this.parts = parts;
     marks = new UnpublishMarks(storage);
+    order = new CopyOrder(marks, access, arriving);
   }
 
   void start() {
@@ -100,25 +100,35 @@ final class Unpublisher implements AutoCloseable {
 
   private Listing review(Digest show, Listing listing) throws IOException {
     String id = show.toString();
-    if (marks.stampOf(id) < listing.serial()) {
+    Verdict verdict = judge(show, listing.serial());
+    if (verdict == Verdict.BEFORE) {
       removals.computeIfPresent(id, (_, last) -> last.done.isDone() ? null : last);
       removal(id, listing.serial());
-    } else if (arriving.isWhole(show)) {
+    } else if (verdict == Verdict.AFTER && arriving.isWhole(show)) {
       access.merge(AccessRules.ofShows(Map.of(id, listing.returned())));
       LOG.info("show {} has been published again", id);
     }
     return listing;
   }
 
+  private Verdict judge(Digest show, long serial) throws IOException {
+    Verdict verdict = order.of(show, serial);
+    if (verdict == Verdict.UNKNOWN) {
+      spared.add(show);
+    } else {
+      spared.remove(show);
+    }
+    return verdict;
+  }
+
   /** Notes the stamp of a copy that is on sale. */
   void saw(String id, long stamp) {
-    AccessRules rules = access.rules();
-    if (stamp > SeenStamps.of(rules, id, origin) && !rules.listing(id).unpublished()) {
-      access.merge(SeenStamps.note(id, origin, stamp));
+    if (stamp > 0 && !SeenStamps.ON_SALE.has(access.rules(), id, stamp)) {
+      access.merge(SeenStamps.ON_SALE.note(id, stamp));
     }
   }
 
-  /** Whether a copy of this unpublished show may be a newer one, and so was left alone. */
+  /** Whether a copy of this unpublished show may be older or newer, and so was left alone. */
   boolean spares(Digest show) {
     return spared.contains(show);
   }
@@ -182,7 +192,7 @@ final class Unpublisher implements AutoCloseable {
   }
 
   private Optional<String> workLeft(AccessRules change) {
-    change.shows().forEach((id, listing) -> toldDirectly.merge(id, listing.serial(), Math::max));
+    change.shows().forEach((id, listing) -> order.toldDirectly(id, listing.serial()));
     long untilUs = MachineLoop.nowUs() + REPORT_WAIT.toNanos() / 1_000;
     for (Removal first : await(removalsOf(change), untilUs)) {
       // It may have begun before the line above, and spared the copy.
@@ -201,6 +211,13 @@ final class Unpublisher implements AutoCloseable {
       return Optional.of(
           "is still deleting files from " + storage.name() + ", and finishes by itself");
     }
+    Optional<Removal> undecided =
+        all.stream().filter(each -> spares(Digest.parse(each.id))).findFirst();
+    if (undecided.isPresent()) {
+      return Optional.of(
+          "keeps a copy of %s off sale, which may be newer than this command; repeat it to delete that"
+              .formatted(undecided.get().id));
+    }
     List<String> kept =
         all.stream().flatMap(each -> Stream.ofNullable(each.linked)).map(Path::toString).toList();
     return kept.isEmpty()
@@ -214,20 +231,6 @@ final class Unpublisher implements AutoCloseable {
         .completeOnTimeout(null, untilUs - MachineLoop.nowUs(), TimeUnit.MICROSECONDS)
         .join();
     return all;
-  }
-
-  /**
-   * Whether the show was published again while this origin was away, as it was for the unpublishing
-   * too. Only clocks say which came last, and nothing is deleted on their word.
-   */
-  private boolean mayBeNewer(String id, long serial) throws IOException {
-    long seen = SeenStamps.of(access.rules(), id, origin);
-    if (seen == 0 || toldDirectly.getOrDefault(id, 0L) >= serial) {
-      return false;
-    }
-    long stamp = marks.stampOf(id);
-    // A serial just above the stamp was picked by a command that had read it.
-    return seen < stamp && stamp + 1 < serial;
   }
 
   /** Tries until the files are gone, or the rules have moved on. */
@@ -268,14 +271,14 @@ final class Unpublisher implements AutoCloseable {
     private boolean attempt() {
       Digest show = Digest.parse(id);
       try {
-        boolean removedBefore = marks.latest(show) >= serial;
-        if (removedBefore ? arriving.awaitsStamp(show) : mayBeNewer(id, serial)) {
-          spared.add(show);
-          return true;
+        Verdict verdict = judge(show, serial);
+        if (verdict != Verdict.UNKNOWN) {
+          storage.remove(show, serial, origin).ifPresent(folder -> linked = folder);
         }
-        spared.remove(show);
-        storage.remove(show, serial, origin).ifPresent(folder -> linked = folder);
-        if (!removedBefore) {
+        // Beside a copy whose stamp reaches the serial, or is yet to come, a mark would settle it.
+        long stamp = marks.stampOf(id);
+        boolean mayMark = verdict != Verdict.UNKNOWN || (stamp > 0 && stamp < serial);
+        if (mayMark && marks.latest(show) < serial) {
           marks.leave(show, serial);
         }
         return true;

@@ -57,6 +57,7 @@ public final class ShowUpload {
     UnpublishMarks marks = new UnpublishMarks(store);
     long stamp = marks.nextStamp(id, lowestStamp);
     new BucketClaim(store, id).make(stamp, BucketClaim.PATIENCE);
+    marks.follow(id, rules);
     Stored title =
         store.put(id + "/" + UnfinishedShow.TITLE_FILE, manifest.title().getBytes(UTF_8));
     Map<String, String> stored = store.tags(id + "/");

@@ -42,7 +42,8 @@ final class AccessChanges {
   }
 
   Response take(AccessRules change) {
-    if (!change.keys().isEmpty()) {
+    if (!change.keys().keySet().stream()
+        .allMatch(key -> key.startsWith(AccessRules.UNPUBLISHED_COPY))) {
       throw new BadInputException("only origins record the use of keys");
     }
     Map<String, Long> revoked = access.rules().viewers();

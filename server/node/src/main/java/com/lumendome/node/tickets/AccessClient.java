@@ -142,17 +142,13 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
 
   /** Empty if the node is known not to run. */
   private Optional<Confirmation> post(String node, AccessRules change) throws IOException {
-    boolean byShow = change.viewers().keySet().stream().anyMatch(key -> key.contains("/"));
     try {
-      return Optional.of(
-          client.post(
-              node,
-              change.needsExactNames()
-                  ? SharedAccess.EXACT_PATH
-                  : byShow ? SharedAccess.BY_SHOW_PATH : SharedAccess.OPERATOR_PATH,
-              change,
-              Confirmation.class));
+      return Optional.of(client.post(node, pathFor(change), change, Confirmation.class));
     } catch (HttpError e) {
+      if (e.status() == 404 && !change.keys().isEmpty()) {
+        // It learns of the copies from other nodes.
+        return post(node, AccessRules.ofShows(change.shows()));
+      }
       throw e.status() == 404 ? new HttpError(404, node + ": its version is too old for this") : e;
     } catch (IOException e) {
       if (isDown(node)) {
@@ -160,6 +156,17 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
       }
       throw e;
     }
+  }
+
+  private static String pathFor(AccessRules change) {
+    if (!change.keys().isEmpty()) {
+      return SharedAccess.COPIES_PATH;
+    }
+    if (change.needsExactNames()) {
+      return SharedAccess.EXACT_PATH;
+    }
+    boolean byShow = change.viewers().keySet().stream().anyMatch(key -> key.contains("/"));
+    return byShow ? SharedAccess.BY_SHOW_PATH : SharedAccess.OPERATOR_PATH;
   }
 
   /**

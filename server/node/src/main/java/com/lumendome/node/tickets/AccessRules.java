@@ -39,6 +39,9 @@ public record AccessRules(
    */
   public static final String DATED_SALES = "dated-sales";
 
+  /** Begins the only entries of {@link #keys} that the operator may send. */
+  public static final String UNPUBLISHED_COPY = "unpublished/";
+
   private static final String EXACT = "=";
 
   /** A show's title, and its latest unpublishing or return. The serial is 0 before the first. */

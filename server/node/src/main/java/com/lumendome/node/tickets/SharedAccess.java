@@ -41,6 +41,9 @@ public final class SharedAccess implements AutoCloseable {
   /** Likewise, for a name that is not in Unicode's normal form. */
   static final String EXACT_PATH = "/v1/access/exact";
 
+  /** For an unpublishing that names the copies which it covers. An earlier version lacks it. */
+  static final String COPIES_PATH = "/v1/access/copies";
+
   /** Acts on the rules. */
   public interface Listener {
     /**
@@ -121,6 +124,7 @@ public final class SharedAccess implements AutoCloseable {
         .get(OPERATOR_PATH, Access.OPERATOR, _ -> access.gossip.summary())
         .post(OPERATOR_PATH, Access.OPERATOR, access::take)
         .post(BY_SHOW_PATH, Access.OPERATOR, access::take)
+        .post(COPIES_PATH, Access.OPERATOR, access::take)
         .post(EXACT_PATH, Access.OPERATOR, access::take);
     access.gossip.start();
     return access;
