@@ -8,6 +8,6 @@
 
 **Fix.** The site answers full until some origin's clock has reached it. If that is not the ticket's own origin, its clock and the site's must both allow the ticket. Passes, which last 36 hours more, still go by the best clock at hand.
 
-**Cost.** After a stop of the whole cluster, no new viewing begins until an origin has run.
+**Cost.** After a stop of the whole cluster, no new viewing began until an origin had run. [A later fix](restart-without-origins-refuses-tickets.md) lets the registrars stand in.
 
 **Test.** `TicketJudgeTest.aSiteThatHasOnlyItsOwnClockSendsTheViewerOn`, which used to expect the admission.

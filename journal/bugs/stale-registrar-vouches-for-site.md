@@ -6,10 +6,15 @@
 
 **Cause.** Every registrar and origin called itself up to date, whatever it had missed.
 
-**Fix.** `AccessCatchUp`: a node is up to date once it has heard one that is, most registrars of the first group, or all origins. While a site is stopped, `revoke` exits with 0 only if an origin and most of those registrars have saved it, so the site must hear one of them. An origin with an empty disk is taken at its word only by a node whose disk is empty too, or a new cluster could admit nobody until its registrars ran.
+**Fix.** `AccessCatchUp`: a node is up to date once it has heard one that is, most registrars of the first group, or all origins. While a site is stopped, `revoke` exits with 0 only if an origin and most of those registrars have saved it, so the site must hear one of them.
 
-**Cost.** After a stop of the whole cluster, sites answer full until two registrars or all origins are back.
+A node that has lost its disk may have been that one. So it notes in `access.json` that it has not caught up, and counts only once every registrar of the group has answered. That holds unless most of them lose their disks together.
 
-**What is left.** An origin and a site that have both lost their disks, and start while every other node is away, cannot be told from a new cluster. They go by no revocations until they hear another node. `AccessTest.anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket` shows it. Closing it takes a quorum at every first start, so that an origin and a site could no longer run without registrars.
+A new cluster must admit viewers before that. Each ticket names the process that sold it. Whoever has heard that process knows every revocation that followed the sale, and may admit the ticket.
 
-**Test.** `AccessTest.aNodeThatMissedARevocationDoesNotVouchForASiteThatDid`. An older test expected one registrar with an empty disk to be enough, and now starts two.
+**Failed attempt.** The first fix took an origin with an empty disk at its word, if the site's disk was empty too. We thought that two lost disks could not be told from a new cluster. The nodes cannot tell, but the ticket can, since a new cluster has no older tickets.
+That fix also let a registrar with an empty disk make a majority.
+
+**Cost.** After a stop of the whole cluster, sites answer full to earlier tickets until two registrars or all origins are back. A new cluster must have had all registrars of its first group up once for that. A ticket is about 33 characters longer.
+
+**Test.** In `AccessTest`: `aNodeThatMissedARevocationDoesNotVouchForASiteThatDid`, `anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket` and `aRegistrarThatLostItsDiskMakesNoMajority`. An older test expected some registrars with empty disks to be enough, and now starts all three.

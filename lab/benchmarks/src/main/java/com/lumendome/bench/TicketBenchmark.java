@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -47,7 +48,8 @@ public class TicketBenchmark {
         AccessRules.ofKeys(Map.of(issuer.keyId(), new AccessRules.KeyUse("0".repeat(64), 0)));
     Tickets tickets = new Tickets(keys, InstantSource.system());
     Folders.delete(AtomicFiles.folderOf(keys.folder()));
-    judge = new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty());
+    judge =
+        new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
     admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
     pass = judge.pass(admitted).orElseThrow();
   }

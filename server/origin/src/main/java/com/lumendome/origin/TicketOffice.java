@@ -161,7 +161,18 @@ public final class TicketOffice {
       long serial =
           Math.max(
               leastSerial, rules.viewerSerial(AccessRules.revocationKey(viewer), show.toString()));
-      tickets.add(new Ticket(viewer, show, keyId, node.id(), opens, expires, serial, showSerial));
+      tickets.add(
+          new Ticket(
+              viewer,
+              show,
+              keyId,
+              node.id(),
+              opens,
+              expires,
+              serial,
+              showSerial,
+              false,
+              access.run()));
     }
     recordUse(keyId, expires, Duration.ofSeconds(lifeS / 8));
     recordUse(show.toString(), expires, SHOW_LEAD);
@@ -211,7 +222,9 @@ public final class TicketOffice {
                     Ticket.OPEN,
                     expires,
                     old.viewerSerial(),
-                    old.showSerial()));
+                    old.showSerial(),
+                    false,
+                    old.run()));
     recordUse(old.keyId(), expires, Duration.ofSeconds(lifeS / 8));
     renewed.increment();
     return Response.bytes("application/jwt", fresh.getBytes(UTF_8));

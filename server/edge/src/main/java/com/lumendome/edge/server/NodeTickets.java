@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Checks tickets by the node's keys and access rules, and goes on checking those it let in. */
 final class NodeTickets implements TicketCheck, AutoCloseable {
@@ -44,8 +45,7 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   public Holder check(String text) {
     access.caughtUpRules();
     // Before the judge takes its copy of the rules, which is then at least as new.
-    boolean informed = access.isInformed();
-    Admitted admitted = admit(text, informed);
+    Admitted admitted = admit(text, access.judgeable());
     access.learnFrom(admitted.ticket());
     return new Holder(
         admitted.ticket().viewer(),
@@ -60,16 +60,16 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   /** A site that is not informed can still tell that a ticket is bad. */
-  private Admitted admit(String text, boolean informed) {
+  private Admitted admit(String text, Predicate<Ticket> judgeable) {
     Optional<Ticket> ticket;
     try {
       Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
-      if (informed) {
+      if (judgeable.test(admitted.ticket())) {
         return admitted;
       }
       ticket = Optional.of(admitted.ticket());
     } catch (Denial denial) {
-      if (informed || denial.kind() != Denial.Kind.SITE) {
+      if (denial.kind() != Denial.Kind.SITE || denial.ticket().map(judgeable::test).orElse(true)) {
         throw denial;
       }
       ticket = denial.ticket();

@@ -66,6 +66,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Passes, revocations and unpublishing, among whole nodes over TLS on loopback. */
 class AccessTest {
@@ -111,7 +112,7 @@ class AccessTest {
     assertRefused("s2", ticket, Reason.BAD_TICKET, "expired");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
     stop("s1", "s2");
-    start("registrar1", "registrar2", "s2");
+    start("registrar1", "registrar2", "registrar3", "s2");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
   }
 
@@ -201,9 +202,7 @@ class AccessTest {
       Folders.delete(folder.resolve("data/" + stale));
     }
     start(stale, "s1");
-    TestViewer early = connect("s1", pass);
-    assertThat(next(SiteMessage.class, early)).isInstanceOf(Neighbors.class);
-    assertThat(next(Goodbye.class, early).cause()).contains("up to date");
+    assertSentOn("s1", pass, "up to date");
 
     start("registrar2", "registrar3");
     await()
@@ -240,7 +239,6 @@ class AccessTest {
   }
 
   @Test
-  @KnownBug(journal = "stale-registrar-vouches-for-site", failsWith = "Welcome")
   void anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket() throws Exception {
     start("origin1", "registrar1", "registrar2", "s1");
     String ticket = ticket("ann", 600);
@@ -250,7 +248,88 @@ class AccessTest {
     Folders.delete(folder.resolve("data/s1"));
 
     start("origin1", "s1");
-    assertThat(answer("s1", ticket)).isNotInstanceOf(Welcome.class);
+    assertThat(answer("s1", ticket("bob", 600))).isInstanceOf(Welcome.class);
+    assertSentOn("s1", ticket, "up to date");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegistrarThatLostItsDiskMakesNoMajority(boolean restartsAgain) throws Exception {
+    startAllAndStop("registrar1", "s1");
+    String ticket = ticket("ann", 600);
+    revoke("ann", System.currentTimeMillis());
+    stop("origin1", "registrar2", "registrar3");
+    Folders.delete(folder.resolve("data/registrar2"));
+
+    start("registrar1", "registrar2");
+    if (restartsAgain) {
+      await().atMost(WAIT).until(() -> saved("registrar2").contains(show.toString()));
+      stop("registrar2");
+      start("registrar2");
+    }
+    start("s1");
+
+    assertSentOn("s1", ticket, "up to date");
+  }
+
+  @Test
+  void aTicketPlaysAfterAStopOfTheWholeClusterWithEveryOriginStillDown() throws Exception {
+    startAllAndStop();
+    await().atMost(WAIT).until(() -> isWarm("s1"));
+    String ticket = ticket("ann", 600);
+    stop("origin1", "registrar1", "registrar2", "registrar3", "s1");
+
+    start("registrar1", "registrar2", "s1");
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "registrar1", "s1 registrar1"})
+  void aTicketThatHasExpiredDoesNotThoughSomeClocksLostAnHour(String behind) throws Exception {
+    startAllAndStop();
+    String ticket = ticket("ann", 2);
+    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Goodbye);
+    stop("origin1", "registrar1", "registrar2", "registrar3", "s1");
+    // To lose an hour is the same as to recall the origin's clock an hour behind.
+    for (String node : behind.split(" ", -1)) {
+      Files.writeString(
+          savedFile(node),
+          saved(node).replaceFirst("\"origin1\":-?[0-9]+", "\"origin1\":-3600000"));
+    }
+
+    start("registrar1", "registrar2", "s1");
+
+    assertSentOn("s1", ticket, "expired");
+  }
+
+  /** Lets origin1, s1 and the registrars catch up and save that, and then stops some. */
+  private void startAllAndStop(String... stopped) throws IOException {
+    start("registrar1", "registrar2", "registrar3", "origin1", "s1");
+    for (String node : nodes.keySet()) {
+      await()
+          .ignoreExceptions()
+          .atMost(WAIT)
+          .untilAsserted(
+              () ->
+                  assertThat(saved(node))
+                      .contains("\"partial\":false", "\"origin1\":", show.toString()));
+    }
+    stop(stopped);
+  }
+
+  private String saved(String node) throws IOException {
+    return Files.exists(savedFile(node)) ? Files.readString(savedFile(node)) : "";
+  }
+
+  private Path savedFile(String node) {
+    return folder.resolve("data/" + node + "/access.json");
+  }
+
+  private void assertSentOn(String site, String ticket, String cause) {
+    TestViewer viewer = connect(site, ticket);
+    assertThat(next(SiteMessage.class, viewer)).isInstanceOf(Neighbors.class);
+    assertThat(next(Goodbye.class, viewer).cause()).contains(cause);
   }
 
   @Test

@@ -99,6 +99,6 @@ class TicketWatchTest {
   }
 
   private TicketJudge judge() {
-    return new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty());
+    return new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
   }
 }

@@ -17,6 +17,7 @@ import java.time.Instant;
  * @param showSerial of the show's latest return after an unpublishing, or 0
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
+ * @param run names the issuer's process; empty if the ticket does not say
  */
 public record Ticket(
     String viewer,
@@ -27,7 +28,8 @@ public record Ticket(
     Instant expires,
     long viewerSerial,
     long showSerial,
-    boolean lookalikesCount) {
+    boolean lookalikesCount,
+    String run) {
   public static final int MAX_VIEWER_BYTES = 128;
 
   /** The longest show, begun at the last moment, and half a day of pauses. */
@@ -38,18 +40,6 @@ public record Ticket(
 
   public Ticket {
     checkViewer(viewer);
-  }
-
-  public Ticket(
-      String viewer,
-      Digest show,
-      String keyId,
-      String issuer,
-      Instant opens,
-      Instant expires,
-      long viewerSerial,
-      long showSerial) {
-    this(viewer, show, keyId, issuer, opens, expires, viewerSerial, showSerial, false);
   }
 
   public static boolean isNormalForm(String viewer) {

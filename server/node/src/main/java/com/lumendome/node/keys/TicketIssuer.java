@@ -55,7 +55,17 @@ public final class TicketIssuer {
   /** A ticket that is open at once, for a viewer who has never been revoked. */
   public String issue(String viewer, Digest show, Duration life) {
     return sign(
-        new Ticket(viewer, show, keyId(), "", Ticket.OPEN, wallClock.instant().plus(life), 0, 0));
+        new Ticket(
+            viewer,
+            show,
+            keyId(),
+            "",
+            Ticket.OPEN,
+            wallClock.instant().plus(life),
+            0,
+            0,
+            false,
+            ""));
   }
 
   public String sign(Ticket ticket) {
@@ -74,6 +84,7 @@ public final class TicketIssuer {
                 .notBeforeTime(
                     ticket.opens().equals(Ticket.OPEN) ? null : Date.from(ticket.opens()))
                 .expirationTime(Date.from(ticket.expires()))
+                .claim(Tickets.RUN_CLAIM, ticket.run().isEmpty() ? null : ticket.run())
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(

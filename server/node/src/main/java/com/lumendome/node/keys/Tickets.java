@@ -29,6 +29,7 @@ public final class Tickets {
   public static final String SHOW_CLAIM = "show";
   static final String VIEWER_SERIAL_CLAIM = "rev";
   static final String SHOW_SERIAL_CLAIM = "pub";
+  static final String RUN_CLAIM = "run";
   static final String EXACT_NAME_CLAIM = "exact";
 
   private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
@@ -144,7 +145,8 @@ public final class Tickets {
           expires.toInstant(),
           Objects.requireNonNullElse(claims.getLongClaim(VIEWER_SERIAL_CLAIM), 0L),
           Objects.requireNonNullElse(claims.getLongClaim(SHOW_SERIAL_CLAIM), 0L),
-          !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null);
+          !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
+          Objects.requireNonNullElse(claims.getStringClaim(RUN_CLAIM), ""));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);

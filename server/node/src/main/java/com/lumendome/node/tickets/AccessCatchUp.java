@@ -2,41 +2,79 @@ package com.lumendome.node.tickets;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.keys.Ticket;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
- * Whether a node that has started knows the changes that were made while it was down. One other
- * node's word is not enough, since that may have been down too. Any thread may use it.
+ * Which of the changes that were made while it was down a node is sure to know. One other node's
+ * word is not enough, since that may have been down too, or have lost its disk. Any thread may use
+ * it.
  */
 final class AccessCatchUp {
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
-  private volatile boolean done;
 
-  AccessCatchUp(String self) {
-    heard.add(self);
-  }
+  /** Those that have lost nothing which they once confirmed. */
+  private final Set<String> heardIntact = ConcurrentHashMap.newKeySet();
+
+  /**
+   * Origins' processes. One that runs is told of every revocation, so whoever has heard it, even
+   * through others, can judge the tickets that it has sold. That is how a new cluster begins.
+   */
+  private final Set<String> runs = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean done;
 
   /**
    * Call once the partner's rules are merged. It is done on the word of a node that has itself
-   * caught up, of most registrars of the first group, or of all origins.
+   * caught up, of most registrars of the first group, or of all origins. A node that began with an
+   * empty disk counts only once the whole group has answered.
    */
-  void heard(String partner, boolean informed, ClusterFile cluster) {
+  void heard(
+      String partner, boolean informed, boolean intact, Set<String> itsRuns, ClusterFile cluster) {
+    runs.addAll(itsRuns);
     heard.add(partner);
+    if (intact) {
+      heardIntact.add(partner);
+    }
     List<Member> spares = AccessPartners.spares(cluster);
     if (informed
-        || 2 * countHeard(spares) > spares.size()
-        || countHeard(cluster.origins()) == cluster.origins().size()) {
+        || 2 * count(spares, heardIntact) > spares.size()
+        || hasAll(cluster.origins(), heardIntact)
+        || (hasAll(spares, heard) && (spares.size() > 1 || hasAll(cluster.origins(), heard)))) {
       done = true;
     }
+  }
+
+  /** This node runs, and so is told of every revocation that follows a sale of that run. */
+  void sawBegin(String run) {
+    runs.add(run);
   }
 
   boolean isDone() {
     return done;
   }
 
-  private long countHeard(List<Member> nodes) {
-    return nodes.stream().filter(node -> heard.contains(node.id())).count();
+  Set<String> runs() {
+    return Set.copyOf(runs);
+  }
+
+  /** The tickets for which no revocation can be missing, as of now. */
+  Predicate<Ticket> judgeable() {
+    if (done) {
+      return _ -> true;
+    }
+    Set<String> known = runs();
+    return ticket -> known.contains(ticket.run());
+  }
+
+  private static boolean hasAll(List<Member> nodes, Set<String> ids) {
+    return count(nodes, ids) == nodes.size();
+  }
+
+  private static long count(List<Member> nodes, Set<String> ids) {
+    return nodes.stream().filter(node -> ids.contains(node.id())).count();
   }
 }

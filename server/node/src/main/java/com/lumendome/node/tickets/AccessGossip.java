@@ -10,19 +10,25 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.OriginClocks.Reading;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +53,9 @@ final class AccessGossip {
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
+  /** An origin names its run in its first round, before it sells anything. */
+  private static final String NEW_RUN = "new_run";
+
   private static final long NEVER = Long.MIN_VALUE;
 
   private final Node node;
@@ -57,7 +66,11 @@ final class AccessGossip {
   private final AtomicLong oldSiteAtMs = new AtomicLong(NEVER);
   private final Counter unanswered;
   private final Thread asker = Thread.ofVirtual().name("access").unstarted(this::keepAsking);
-  private final AccessCatchUp catchUp;
+  private final AccessCatchUp catchUp = new AccessCatchUp();
+  private final RecalledClocks recalled = new RecalledClocks();
+
+  /** Names this process. It is short, since tickets carry it. */
+  private final String run = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** All rules take up to 9 MB, so they are fetched from one partner at a time. */
   private final Semaphore wholeRules = new Semaphore(1);
@@ -65,19 +78,29 @@ final class AccessGossip {
   private final long startedMs = nowMs();
   private volatile long answeredAtMs = startedMs;
   private volatile boolean closed;
-  private volatile boolean startedEmpty;
+  private volatile boolean startedIntact;
   private volatile Supplier<@Nullable String> signsWith = () -> null;
 
   AccessGossip(Node node, SharedAccess access) {
     this.node = node;
     this.access = access;
-    catchUp = new AccessCatchUp(node.id());
     unanswered = node.metrics().counter("lumen.access.unanswered");
   }
 
+  void restore(SavedAccess saved) {
+    startedIntact = saved.isIntact();
+    recalled.restore(Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()));
+  }
+
+  SavedAccess toSave() {
+    // Before the rules, which are then at least as new as this says.
+    boolean partial = !isIntact();
+    return SavedAccess.of(access.rules(), partial, recalled.offsetsMs());
+  }
+
   void start() {
-    startedEmpty = access.rules().equals(AccessRules.NONE);
-    catchUp.heard(node.id(), false, node.cluster());
+    catchUp.heard(
+        node.id(), false, startedIntact, isOrigin() ? Set.of(run) : Set.of(), node.cluster());
     asker.start();
   }
 
@@ -97,12 +120,29 @@ final class AccessGossip {
     return nowMs() - answeredAtMs > CUT_OFF_MS;
   }
 
-  /**
-   * Nobody in a new cluster has caught up, so an origin with an empty disk speaks for it. A node
-   * whose own disk shows that the cluster is not new does not listen.
-   */
-  private boolean isFounder() {
-    return startedEmpty && isOrigin();
+  String run() {
+    return run;
+  }
+
+  /** A ticket that names no origin is of version 0.2, and has no run to name either. */
+  Predicate<Ticket> judgeable() {
+    boolean isNew = seemsNew();
+    return catchUp.judgeable().or(ticket -> isNew && ticket.issuer().isEmpty());
+  }
+
+  private boolean isIntact() {
+    return startedIntact || isInformed();
+  }
+
+  /** Whether this may well be a new cluster whose registrars do not all run yet. */
+  private boolean seemsNew() {
+    return !startedIntact && !catchUp.runs().isEmpty();
+  }
+
+  /** See {@link RecalledClocks#bounds}. */
+  List<Instant> recalledTimeAt(String origin) {
+    return recalled.bounds(
+        origin, AccessPartners.spares(node.cluster()).size(), node.tickets().now(), nowMs());
   }
 
   boolean hasOldSite() {
@@ -131,27 +171,29 @@ final class AccessGossip {
   }
 
   Response tell(Request request) {
+    request.query(NEW_RUN).ifPresent(catchUp::sawBegin);
     // Before the rules, which are then at least as new as this says.
     boolean informed = isInformed();
+    Set<String> runs = informed ? Set.of() : catchUp.runs();
     SharedAccess.Tagged now = access.tagged();
     List<String> have = request.query().getOrDefault("have", List.of());
     if (have.contains(now.tag())) {
-      return Response.json(state(now.tag(), null, informed));
+      return Response.json(state(now.tag(), null, informed, runs));
     }
     Optional<AccessRules> news = access.history().since(have);
     if (news.isPresent() || now.rules().size() <= AccessHistory.MAX_ENTRIES) {
-      return Response.json(state(now.tag(), news.orElse(now.rules()), informed));
+      return Response.json(state(now.tag(), news.orElse(now.rules()), informed, runs));
     }
     if (request.query().containsKey("brief")) {
-      return Response.json(state(now.tag(), null, informed));
+      return Response.json(state(now.tag(), null, informed, runs));
     }
     byte[] rules = now.json();
-    return withRules(state(now.tag(), null, informed), rules);
+    return withRules(state(now.tag(), null, informed, runs), rules);
   }
 
   /** For the operator. */
   Response summary() {
-    return Response.json(state("", access.rules().summary(), isInformed()));
+    return Response.json(state("", access.rules().summary(), isInformed(), Set.of()));
   }
 
   /** All askers are sent the same bytes, of which no copy is made. */
@@ -169,7 +211,8 @@ final class AccessGossip {
         });
   }
 
-  private AccessState state(String tag, @Nullable AccessRules rules, boolean informed) {
+  private AccessState state(
+      String tag, @Nullable AccessRules rules, boolean informed, Set<String> runs) {
     hearOwnClock();
     Long oldSiteAgeMs = hasOldSite() ? nowMs() - oldSiteAtMs.get() : null;
     return new AccessState(
@@ -177,8 +220,10 @@ final class AccessGossip {
         rules,
         clocks.readings(nowMs()),
         oldSiteAgeMs,
-        informed || isFounder(),
-        !informed && isFounder(),
+        informed,
+        informed || startedIntact,
+        runs,
+        recalled.timesMs(node.tickets().now()),
         signsWith.get());
   }
 
@@ -202,10 +247,14 @@ final class AccessGossip {
           ask.join();
         }
         caughtUp.complete(null);
+        hearOwnClock();
+        long wallMs = node.tickets().now().toEpochMilli();
+        clocks
+            .readings(nowMs())
+            .forEach((origin, at) -> recalled.note(origin, at.nowMs() - wallMs));
         // Puts the file back if its folder has been emptied, or could not be written before.
         access.save();
         tellOperator();
-        hearOwnClock();
         boolean settled = isInformed() && slowestOriginTime().isPresent();
         Duration period = settled ? ROUND : ROUND_UNTIL_INFORMED;
         Thread.sleep(Math.max(0, period.toMillis() - (nowMs() - startMs)));
@@ -219,15 +268,20 @@ final class AccessGossip {
     if (!hasRole(node.id(), Role.EDGE)) {
       return;
     }
-    if (!isInformed() && nowMs() - startedMs > CUT_OFF_MS) {
-      node.parts().fails(NEWS, "it has not caught up since it started, and admits nobody");
+    if (!isInformed() && !seemsNew() && nowMs() - startedMs > CUT_OFF_MS) {
+      node.parts()
+          .fails(
+              NEWS,
+              "it has not caught up since it started, and admits no ticket that was sold before");
     } else if (isCutOff()) {
       node.parts()
           .fails(NEWS, "no other node answers, so viewers who are revoked now play on here");
     } else {
       node.parts().works(NEWS);
     }
-    if (slowestOriginTime().isPresent()) {
+    if (slowestOriginTime().isPresent()
+        || node.cluster().origins().stream()
+            .anyMatch(each -> !recalledTimeAt(each.id()).isEmpty())) {
       node.parts().works(CLOCK);
     } else if (nowMs() - startedMs > CUT_OFF_MS) {
       // It stays ready: viewers who hold passes need a site, and all sites may be in this state.
@@ -244,7 +298,8 @@ final class AccessGossip {
 
   private void hear(String partner) {
     try {
-      if (!take(partner, "&brief=1")) {
+      String begun = isOrigin() && !caughtUp.isDone() ? "&" + NEW_RUN + "=" + run : "";
+      if (!take(partner, "&brief=1" + begun)) {
         wholeRules.acquireUninterruptibly();
         try {
           take(partner, "");
@@ -257,7 +312,7 @@ final class AccessGossip {
       if (e.getCause() instanceof HttpError error && error.status() == 404) {
         // A node of version 0.2 has no rules to tell.
         answeredAtMs = nowMs();
-        catchUp.heard(partner, true, node.cluster());
+        catchUp.heard(partner, true, true, Set.of(), node.cluster());
         if (hasRole(partner, Role.EDGE)) {
           oldSiteAtMs.accumulateAndGet(nowMs(), Math::max);
         }
@@ -287,8 +342,15 @@ final class AccessGossip {
     }
     mergedTags.put(partner, state.tag());
     answeredAtMs = nowMs();
-    boolean guessing = Boolean.TRUE.equals(state.founder());
-    catchUp.heard(partner, state.informed() && (startedEmpty || !guessing), node.cluster());
+    if (hasRole(partner, Role.REGISTRAR)) {
+      recalled.hear(partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), nowMs());
+    }
+    catchUp.heard(
+        partner,
+        state.informed(),
+        Boolean.TRUE.equals(state.intact()),
+        Objects.requireNonNullElse(state.runs(), Set.of()),
+        node.cluster());
     return true;
   }
 

@@ -10,6 +10,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,7 +27,7 @@ final class AccessRulesFile implements AutoCloseable {
 
   private final Path path;
   private final FailingParts parts;
-  private final Supplier<AccessRules> current;
+  private final Supplier<SavedAccess> current;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("access-file").daemon().factory());
 
@@ -33,23 +35,27 @@ final class AccessRulesFile implements AutoCloseable {
   private @Nullable CompletableFuture<Void> waiting;
 
   // The writer's thread only.
-  private AccessRules written = AccessRules.NONE;
+  private SavedAccess written = SavedAccess.NONE;
 
-  AccessRulesFile(Path path, Supplier<AccessRules> current, FailingParts parts) {
+  AccessRulesFile(Path path, Supplier<SavedAccess> current, FailingParts parts) {
     this.parts = parts;
     this.path = path;
     this.current = current;
   }
 
   /** A file that is missing or damaged counts as empty: other nodes have the rules too. */
-  AccessRules read() {
+  SavedAccess read() {
     try {
-      return Json.read(Files.readAllBytes(path), AccessRules.class);
+      SavedAccess saved = Json.read(Files.readAllBytes(path), SavedAccess.class);
+      return SavedAccess.of(
+          saved.rules(),
+          !saved.isIntact(),
+          Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()));
     } catch (NoSuchFileException e) {
-      return AccessRules.NONE;
+      return SavedAccess.NONE;
     } catch (IOException | BadInputException e) {
       LOG.warn("{} cannot be read, and is taken from other nodes: {}", path, e.toString());
-      return AccessRules.NONE;
+      return SavedAccess.NONE;
     }
   }
 
@@ -68,8 +74,8 @@ final class AccessRulesFile implements AutoCloseable {
     synchronized (this) {
       waiting = null;
     }
-    AccessRules rules = current.get();
-    if (rules.equals(AccessRules.NONE) || (rules.equals(written) && Files.exists(path))) {
+    SavedAccess rules = current.get();
+    if (rules.equals(SavedAccess.NONE) || (rules.equals(written) && Files.exists(path))) {
       return;
     }
     String part = "the writing of " + path;

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *     much and the asker wanted a brief answer
  * @param oldSiteAgeMs how long ago anybody met a site that takes no passes, if anybody has
  * @param informed false for a node that may have missed changes while it was down
- * @param founder true if it is informed only on the guess that the cluster is new
+ * @param intact true if it has been informed since its disk was last empty
+ * @param runs of a node that is not informed; see {@link AccessCatchUp}
+ * @param recalledMs each origin's time by its own wall clock; see {@link RecalledClocks}
  * @param signsWith the id of the ticket key that an origin signs with
  */
 public record AccessState(
@@ -24,7 +27,9 @@ public record AccessState(
     Map<String, Reading> clocks,
     @Nullable Long oldSiteAgeMs,
     boolean informed,
-    @Nullable Boolean founder,
+    @Nullable Boolean intact,
+    @Nullable Set<String> runs,
+    @Nullable Map<String, Long> recalledMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signsWith) {
   /** The earliest of the origins' times. */
   public Optional<Instant> slowestClock() {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -98,9 +99,11 @@ public final class SharedAccess implements AutoCloseable {
         node.membership().self().role() == Role.EDGE
             ? node.dataFolder()
             : node.cluster().settings().data().resolve(node.id());
-    file = new AccessRulesFile(folder.resolve("access.json"), this::rules, node.parts());
     gossip = new AccessGossip(node, this);
-    current = new Tagged(file.read());
+    file = new AccessRulesFile(folder.resolve("access.json"), gossip::toSave, node.parts());
+    SavedAccess saved = file.read();
+    current = new Tagged(saved.rules());
+    gossip.restore(saved);
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
     node.metrics()
         .gauge(
@@ -147,12 +150,17 @@ public final class SharedAccess implements AutoCloseable {
     return rules();
   }
 
-  /** False while this node may lack changes that were made before it started. */
-  public boolean isInformed() {
-    return gossip.isInformed();
+  /** The tickets that no change can have ended which this node missed before it started. */
+  public Predicate<Ticket> judgeable() {
+    return gossip.judgeable();
   }
 
-  /** Whether it is not informed, or has heard no other node for a while. */
+  /** For an origin's {@link Ticket#run}. */
+  public String run() {
+    return gossip.run();
+  }
+
+  /** Whether it may lack changes from before it started, or has heard no other node for a while. */
   public boolean mayBeBehind() {
     return !gossip.isInformed() || gossip.isCutOff();
   }
@@ -206,6 +214,10 @@ public final class SharedAccess implements AutoCloseable {
   /** That origin's wall clock. For one that has left the cluster, the slowest stands in. */
   Optional<Instant> timeAt(String origin) {
     return gossip.timeAt(origin);
+  }
+
+  List<Instant> recalledTimeAt(String origin) {
+    return gossip.recalledTimeAt(origin);
   }
 
   Optional<Instant> slowestOriginTime() {

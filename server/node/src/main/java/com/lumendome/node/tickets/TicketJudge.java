@@ -8,6 +8,7 @@ import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.tickets.Denial.Kind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -16,12 +17,14 @@ import java.util.function.Function;
  *
  * @param timeAt an origin's wall clock, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
+ * @param recalledTimeAt the bounds of an origin's time, if enough nodes recall its clock
  */
 public record TicketJudge(
     Tickets tickets,
     AccessRules rules,
     Function<String, Optional<Instant>> timeAt,
-    Optional<Instant> slowestTime) {
+    Optional<Instant> slowestTime,
+    Function<String, List<Instant>> recalledTimeAt) {
   /**
    * A ticket that was let in.
    *
@@ -66,13 +69,18 @@ public record TicketJudge(
   /** Waits, just after the node has started, until it has caught up. */
   public static TicketJudge of(Tickets tickets, SharedAccess access) {
     return new TicketJudge(
-        tickets, access.caughtUpRules(), access::timeAt, access.slowestOriginTime());
+        tickets,
+        access.caughtUpRules(),
+        access::timeAt,
+        access.slowestOriginTime(),
+        access::recalledTimeAt);
   }
 
   /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
   public static void rehearse(Tickets tickets) {
     tickets.rehearse();
-    Ticket ticket = new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0);
+    Ticket ticket =
+        new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0, false, "");
     String secret = AccessRules.viewerKey(ticket.viewer());
     String pass = Pass.seal(secret.repeat(8), ticket, secret);
     if (Pass.parse(pass).filter(parsed -> parsed.isSealedWith(secret)).isEmpty()) {
@@ -123,11 +131,18 @@ public record TicketJudge(
       }
     }
     Optional<Instant> issuersTime = timeAt.apply(ticket.issuer());
-    Instant now = issuersTime.or(() -> slowestTime).orElseGet(tickets::now);
+    List<Instant> recalled =
+        issuersTime.isEmpty() && pass.isEmpty() ? recalledTimeAt.apply(ticket.issuer()) : List.of();
+    Instant now =
+        recalled.isEmpty()
+            ? issuersTime.or(() -> slowestTime).orElseGet(tickets::now)
+            : recalled.getLast();
     try {
       if (pass.isEmpty()) {
         tickets.checkBeginning(ticket, now);
-        if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
+        if (!recalled.isEmpty()) {
+          ticket.checkWindow(recalled.getFirst());
+        } else if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
           checkWithoutIssuersClock(ticket);
         }
       } else if (!now.isBefore(ticket.ends())) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,7 +148,8 @@ class TicketJudgeTest {
                     atOrigin.plus(HOUR),
                     0,
                     0,
-                    true));
+                    true,
+                    ""));
     rules =
         rules.merge(new AccessRules(Map.of(AccessRules.viewerKey(name), 1L), Map.of(), Map.of()));
     assertDenied(ticket, Kind.TICKET, "revoked");
@@ -249,7 +251,16 @@ class TicketJudgeTest {
     return issuer()
         .sign(
             new Ticket(
-                viewer, SHOW, issuer().keyId(), "origin1", opens, expires, serial, showSerial));
+                viewer,
+                SHOW,
+                issuer().keyId(),
+                "origin1",
+                opens,
+                expires,
+                serial,
+                showSerial,
+                false,
+                ""));
   }
 
   private String pass(String ticket) {
@@ -265,7 +276,8 @@ class TicketJudgeTest {
         new Tickets(keys, () -> atOrigin.plus(siteAhead)),
         rules,
         origin -> Optional.ofNullable(heard.get(origin)),
-        heard.values().stream().min(Instant::compareTo));
+        heard.values().stream().min(Instant::compareTo),
+        _ -> List.of());
   }
 
   private void assertDenied(String text, Kind kind, String cause) {
