@@ -6,7 +6,7 @@
 
 **Cause.** Every registrar and origin called itself up to date, whatever it had missed.
 
-**Fix.** `AccessCatchUp`: a node is up to date once it has heard one that is, most registrars of the first group, or all origins. While a site is stopped, `revoke` exits with 0 only if an origin and most of those registrars have saved it, so the site must hear one of them.
+**Fix.** `AccessCatchUp`: a node is up to date once it has heard an origin or site that is, most registrars of the first group, or all origins. While a site is stopped, `revoke` exits with 0 only if an origin and most of those registrars have saved it, so the site must hear one of them.
 
 A node that has lost its disk may have been that one. So it notes in `access.json` that it has not caught up, and counts only once every registrar of the group has answered. That holds unless most of them lose their disks together.
 

@@ -22,6 +22,7 @@ import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessClient.Delivery;
@@ -301,6 +302,36 @@ class AccessTest {
     start("registrar1", "registrar2", "s1");
 
     assertSentOn("s1", ticket, "expired");
+  }
+
+  @Test
+  void oneRegistrarDoesNotVouchForASiteThoughItHasRunAllAlong() throws Exception {
+    startAllAndStop();
+    String ticket = ticket("ann", 600);
+    // For all that registrar3 knows, these are only cut off, and have saved a revocation.
+    stop("origin1", "registrar1", "registrar2", "s1");
+
+    start("s1");
+
+    assertSentOn("s1", ticket, "up to date");
+  }
+
+  @Test
+  void aTicketFromAnOriginThatIsCutOffWithOneRegistrarFollowsARevocation() throws Exception {
+    startAllAndStop("registrar1", "registrar2");
+    long revokedAtMs = System.currentTimeMillis();
+    Tickets reader = new Tickets(keys, InstantSource.system());
+    String ticket =
+        await()
+            .atMost(WAIT)
+            .until(
+                () -> ticket("ann", 600),
+                sold -> reader.verify(sold).viewerSerial() >= revokedAtMs);
+
+    operator.post(
+        "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
   }
 
   /** Lets origin1, s1 and the registrars catch up and save that, and then stops some. */

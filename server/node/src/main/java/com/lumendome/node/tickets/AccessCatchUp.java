@@ -28,9 +28,9 @@ final class AccessCatchUp {
   private volatile boolean done;
 
   /**
-   * Call once the partner's rules are merged. It is done on the word of a node that has itself
-   * caught up, of most registrars of the first group, or of all origins. A node that began with an
-   * empty disk counts only once the whole group has answered.
+   * Call once the partner's rules are merged. It is done on the word of an origin or site that has
+   * itself caught up, of most registrars of the first group, or of all origins. A node that began
+   * with an empty disk counts only once the whole group has answered.
    */
   void heard(
       String partner, boolean informed, boolean intact, Set<String> itsRuns, ClusterFile cluster) {

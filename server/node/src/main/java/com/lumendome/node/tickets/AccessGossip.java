@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
@@ -50,6 +51,9 @@ final class AccessGossip {
   /** A revocation may take this long to reach a site. */
   private static final long CUT_OFF_MS = 10_000;
 
+  /** A round and a little. A revocation waits as long for a node that it cannot reach. */
+  private static final long FRESH_MS = 2_500;
+
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
@@ -62,6 +66,10 @@ final class AccessGossip {
   private final SharedAccess access;
   private final OriginClocks clocks = new OriginClocks();
   private final Map<String, String> mergedTags = new ConcurrentHashMap<>();
+
+  /** When each registrar was last asked, if it answered. */
+  private final Map<String, Long> registrarAskedAtMs = new ConcurrentHashMap<>();
+
   private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
   private final AtomicLong oldSiteAtMs = new AtomicLong(NEVER);
   private final Counter unanswered;
@@ -116,7 +124,17 @@ final class AccessGossip {
     return catchUp.isDone();
   }
 
-  boolean isCutOff() {
+  /** Whether most registrars of the first group have answered in the last round. */
+  boolean hearsMostRegistrars() {
+    List<Member> spares = AccessPartners.spares(node.cluster());
+    long fresh =
+        spares.stream()
+            .filter(each -> registrarAskedAtMs.getOrDefault(each.id(), NEVER) > nowMs() - FRESH_MS)
+            .count();
+    return 2 * fresh > spares.size();
+  }
+
+  private boolean isCutOff() {
     return nowMs() - answeredAtMs > CUT_OFF_MS;
   }
 
@@ -342,15 +360,16 @@ final class AccessGossip {
     }
     mergedTags.put(partner, state.tag());
     answeredAtMs = nowMs();
+    boolean intact = Objects.requireNonNullElse(state.intact(), state.informed());
     if (hasRole(partner, Role.REGISTRAR)) {
       recalled.hear(partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), nowMs());
+      registrarAskedAtMs.put(partner, askedMs);
+      // A revocation can succeed without it, so it is only one voice of a majority.
+      catchUp.heard(partner, false, intact, Set.of(), node.cluster());
+    } else {
+      Set<String> runs = Objects.requireNonNullElse(state.runs(), Set.of());
+      catchUp.heard(partner, state.informed(), intact, runs, node.cluster());
     }
-    catchUp.heard(
-        partner,
-        state.informed(),
-        Boolean.TRUE.equals(state.intact()),
-        Objects.requireNonNullElse(state.runs(), Set.of()),
-        node.cluster());
     return true;
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.node.tickets;
 
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,7 @@ final class AccessPartners {
     cluster.origins().forEach(origin -> ids.add(origin.id()));
     List<Member> spares = spares(cluster);
     for (int i = 0; i < spares.size(); i++) {
-      if (round == 0 || round % spares.size() == i) {
+      if (round == 0 || self.role() == Role.ORIGIN || round % spares.size() == i) {
         ids.add(spares.get(i).id());
       }
     }

@@ -160,9 +160,9 @@ public final class SharedAccess implements AutoCloseable {
     return gossip.run();
   }
 
-  /** Whether it may lack changes from before it started, or has heard no other node for a while. */
+  /** Whether it may lack changes from before it started, or from the other side of a cut. */
   public boolean mayBeBehind() {
-    return !gossip.isInformed() || gossip.isCutOff();
+    return !gossip.isInformed() || !gossip.hearsMostRegistrars();
   }
 
   /** Tells the operator which ticket key an origin signs with, so that it is not retired. */
