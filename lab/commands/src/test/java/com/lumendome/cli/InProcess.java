@@ -2,6 +2,8 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.node.config.LocalCluster;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -11,6 +13,12 @@ import java.util.List;
 /** Runs an operator's command in the test's own process, which saves starting a JVM for each. */
 final class InProcess {
   private InProcess() {}
+
+  /** Writes {@code cluster.yaml} and the keys, for one site on free ports and very small tiles. */
+  static void init(Path folder) throws IOException {
+    int port = LocalCluster.freePorts(LocalCluster.ports(1));
+    lumen(folder, 0, "init", "--port=" + port, "--sites=1", "--byte-scale=0.01");
+  }
 
   /** Puts the cluster file after the command, and returns all that was printed. */
   static String lumen(Path clusterFile, int status, String command, String... arguments) {

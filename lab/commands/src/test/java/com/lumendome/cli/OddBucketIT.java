@@ -55,7 +55,7 @@ class OddBucketIT {
     minio.keepVersions();
     gateway = new OddGateway(minio);
     file = folder.resolve("cluster.yaml");
-    lumenInit();
+    InProcess.init(folder);
     Files.writeString(
         file,
         "s3: {endpoint: 'http://127.0.0.1:%d', region: us-east-1, bucket: lumen, prefix: shows}\n"
@@ -72,15 +72,6 @@ class OddBucketIT {
       node.start();
     }
     operator = new OperatorClient(ClusterFile.read(file), WAIT);
-  }
-
-  private static void lumenInit() throws IOException {
-    int port = LocalCluster.freePorts(LocalCluster.ports(1));
-    assertThat(
-            Lumen.commandLine()
-                .execute(
-                    "init", folder.toString(), "--port=" + port, "--sites=1", "--byte-scale=0.01"))
-        .isZero();
   }
 
   @AfterEach
@@ -308,6 +299,33 @@ class OddBucketIT {
     return operator
         .post("origin1", TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class)
         .show();
+  }
+
+  @Test
+  void twoPublishesOfOneShowFromOneMachineBothSucceed() throws Exception {
+    CountDownLatch uploading = new CountDownLatch(1);
+    CountDownLatch goOn = new CountDownLatch(1);
+    gateway.manner =
+        request -> {
+          if (request.startsWith("PUT")
+              && request.contains("/catalog")
+              && uploading.getCount() > 0) {
+            uploading.countDown();
+            goOn.await();
+          }
+          return null;
+        };
+    try (Launched first = Launched.lumen(folder, "publish", file, "twice", "--seconds=2")) {
+      await().atMost(WAIT).until(() -> uploading.getCount() == 0);
+      try (Launched second = Launched.lumen(folder, "publish", file, "twice", "--seconds=2")) {
+        await().atMost(WAIT).until(() -> second.output().matches("(?s).*(waiting|Uploaded).*"));
+        goOn.countDown();
+        first.exitsWith(0);
+        assertThat(second.exitsWith(0)).contains("waiting for another publish");
+      }
+    } finally {
+      goOn.countDown();
+    }
   }
 
   @Test

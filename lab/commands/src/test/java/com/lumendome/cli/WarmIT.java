@@ -8,7 +8,6 @@ import com.lumendome.auction.Auction;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
@@ -31,6 +30,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What `warm` and `unpublish` say of a site's disk, against what is on it. A second takes 0.2 MB.
@@ -92,6 +93,34 @@ class WarmIT {
     Folders.delete(cached(show));
 
     assertThat(lumen(0, "warm")).doesNotContain("100%");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 97, 100", "5, 45, 55"})
+  void aWarmingThatVersion040NotedCountsAgainstTheWholeShow(int lost, int least, int most)
+      throws Exception {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    lumen(0, "warm", "encore");
+    started.removeLast().close();
+    long bytes = 0;
+    for (int segment = 0; segment < 10; segment++) {
+      Path stored = cached(show).resolve(segment + ".segment");
+      if (segment < lost) {
+        Files.delete(stored);
+      } else {
+        bytes += Files.size(stored);
+      }
+    }
+    Files.writeString(
+        folder.resolve("data/s1/warmed.json"),
+        "[{\"id\":\"%s\",\"title\":\"encore\",\"bytes\":%d,\"at\":\"2027-01-01T00:00:00Z\"}]"
+            .formatted(show, bytes));
+    startSite();
+
+    String listed = await().atMost(WAIT).until(() -> lumen(0, "warm"), text -> text.contains("%"));
+    assertThat(Integer.parseInt(listed.replaceFirst("(?s).*?([0-9]+)%.*", "$1")))
+        .isBetween(least, most);
   }
 
   @Test
@@ -167,12 +196,7 @@ class WarmIT {
   }
 
   private void start(int diskMb, String settings) throws IOException {
-    int port = LocalCluster.freePorts(LocalCluster.ports(1));
-    assertThat(
-            Lumen.commandLine()
-                .execute(
-                    "init", folder.toString(), "--port=" + port, "--sites=1", "--byte-scale=0.01"))
-        .isZero();
+    InProcess.init(folder);
     Files.writeString(
         file(),
         settings
@@ -183,6 +207,10 @@ class WarmIT {
     started.add(origin);
     OriginServer.install(origin);
     origin.start();
+    startSite();
+  }
+
+  private void startSite() throws IOException {
     Node site = new Node(file(), "s1", Role.EDGE);
     started.add(site);
     new EdgeServer(site, new Auction(), null);

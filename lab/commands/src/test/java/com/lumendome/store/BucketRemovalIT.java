@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.store.OddGateway.S3Refusal;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,7 +79,7 @@ class BucketRemovalIT {
   }
 
   @Test
-  void aDeleteThatGotNoAnswerHoldsPublishersOffUntilItsOwnOriginSaysOtherwise() throws IOException {
+  void aDeleteThatGotNoAnswerHoldsPublishersOffThoughItsOriginRestarts() throws IOException {
     gateway.manner =
         request ->
             request.startsWith("DELETE") && request.contains(".pack")
@@ -94,8 +96,48 @@ class BucketRemovalIT {
       other.tidy("origin2");
       assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
       restarted.tidy("origin1");
+      assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
+
+      AtomicLong nowNs = new AtomicLong();
+      RemovalFlags others = new RemovalFlags(other, nowNs::get);
+      RemovalFlags own = new RemovalFlags(restarted, nowNs::get);
+      others.tidy("origin2");
+      own.tidy("origin1");
+      nowNs.set(RemovalFlags.REQUEST_LIFE.toNanos());
+      others.tidy("origin2");
+      assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
+      own.tidy("origin1");
     }
     claim();
+  }
+
+  @Test
+  @KnownBug(journal = "full-bucket-takes-no-flag", failsWith = "the new copy's file")
+  void anOriginThatIsHeldUpInAFullBucketSparesANewCopy() throws Exception {
+    CountDownLatch deleting = new CountDownLatch(1);
+    CountDownLatch goOn = new CountDownLatch(1);
+    gateway.manner =
+        request -> {
+          if (request.startsWith("DELETE") && request.contains(".pack")) {
+            deleting.countDown();
+            goOn.await();
+          }
+          return request.startsWith("PUT") ? new S3Refusal(507, "StorageFull", Map.of()) : null;
+        };
+    try (S3Storage origin = origin()) {
+      FutureTask<?> removal = new FutureTask<>(() -> origin.remove(show, SERIAL, "origin1"));
+      Thread.startVirtualThread(removal);
+      deleting.await();
+      try {
+        // The publisher finds room, which somebody has made meanwhile.
+        claim();
+        minio.storage.write(show + "/0/0.pack", new byte[1]);
+      } finally {
+        goOn.countDown();
+      }
+      removal.get();
+    }
+    assertThat(minio.storage.filesOf(show)).as("the new copy's file").contains(show + "/0/0.pack");
   }
 
   @Test

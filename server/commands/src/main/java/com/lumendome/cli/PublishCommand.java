@@ -18,9 +18,11 @@ import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.SyntheticShow;
+import com.lumendome.origin.UploadLock;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.store.S3Storage;
 import com.lumendome.store.ShowUpload;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -184,7 +186,8 @@ final class PublishCommand implements Callable<Integer> {
       Supplier<AccessRules> rules)
       throws IOException {
     FolderStorage waiting = new FolderStorage(LocalLeftovers.uploadFolder(cluster));
-    try (S3Storage store = S3Storage.patient(bucket, new Keys(cluster.settings().keys()))) {
+    try (S3Storage store = S3Storage.patient(bucket, new Keys(cluster.settings().keys()));
+        Closeable _ = UploadLock.take(waiting.path(), title, this::note)) {
       // A wrong bucket or key shows now, and not after the show has been made.
       store.names("");
       Digest id = write(maker, new Publisher(waiting.path(), () -> 0, this::note));

@@ -256,6 +256,9 @@ final class ShowList {
     try {
       Manifest manifest = FolderStorage.manifest(storage, id);
       titles.put(id, manifest.title());
+      if (isArriving(id)) {
+        throw new NoSuchFileException(id.toString());
+      }
       Show show = FolderStorage.describe(storage, manifest);
       // On slow storage, a new show is on sale one read sooner.
       known.merge(id, show, (before, _) -> before.dated(show.published()));
@@ -268,6 +271,16 @@ final class ShowList {
     } finally {
       readingSinceUs.remove(id);
     }
+  }
+
+  /**
+   * A tool may copy the manifest into a folder first. Once an origin has listed the show, sites can
+   * fetch all of it. A bucket is slow to list, and {@code publish} sends its manifest last.
+   */
+  private boolean isArriving(Digest id) throws IOException {
+    return storage.listingPeriod().isZero()
+        && access.rules().listing(id.toString()).title().isEmpty()
+        && !new ArrivingCopies(storage).isWhole(id);
   }
 
   private static String part(Digest show) {

@@ -31,6 +31,21 @@ class RepairTest {
   }
 
   @Test
+  void whatAKilledRepairLeftInsideTheShowGoesWithTheNext() throws IOException {
+    ShowFolder show = publish(1);
+    byte[] right = Files.readAllBytes(show.pack(1, 2));
+    Files.write(show.pack(1, 2), new byte[3]);
+    ShowFolder left = new ShowFolder(show.path().resolve(".draft"));
+    Files.createDirectories(left.segment(1));
+    Files.write(left.pack(1, 2), new byte[2 * right.length]);
+
+    publish(1);
+
+    assertThat(show.pack(1, 2)).hasBinaryContent(right);
+    assertThat(left.path()).doesNotExist();
+  }
+
+  @Test
   void aDamagedSegmentsFolderIsNeverAway() throws IOException {
     ShowFolder show = publish(1);
     Path witness = Files.createFile(show.segment(1).resolve("witness"));

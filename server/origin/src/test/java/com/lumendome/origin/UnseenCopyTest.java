@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Copies that an unpublishing did not know of, and that were published with no node up. */
+/** Copies that no origin has listed, and that were published with no node up. */
 class UnseenCopyTest {
   private static final long PUBLISHER_CLOCK_MS = 1_000_000;
   private static final Duration WAIT = Duration.ofSeconds(30);
@@ -119,6 +119,19 @@ class UnseenCopyTest {
     await().atMost(WAIT).until(() -> marks.latest(Digest.parse(id)) == serial);
 
     publish(PUBLISHER_CLOCK_MS);
+
+    assertThat(origins.shows()).hasSize(1);
+  }
+
+  @Test
+  void aShowThatWasNeverUnpublishedGoesOnSaleOnlyWithItsLastFile() throws IOException {
+    Path last = stored().resolve("0/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    startOrigin();
+    assertThat(origins.shows()).isEmpty();
+    assertThat(origins.unfinished().shows()).extracting(UnfinishedShow::id).containsExactly(id);
+
+    Files.move(aside, last);
 
     assertThat(origins.shows()).hasSize(1);
   }

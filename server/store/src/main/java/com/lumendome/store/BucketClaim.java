@@ -20,7 +20,7 @@ record BucketClaim(S3Storage store, Digest show) {
     long deadlineNs = System.nanoTime() + patience.toNanos();
     while (true) {
       marks.stamp(show.toString(), stamp);
-      Set<String> flags = new RemovalFlags(store).of(show);
+      Set<String> flags = new RemovalFlags(store, System::nanoTime).of(show);
       // A remover that has just finished may have taken the stamp with it.
       if (flags.isEmpty() && marks.stampOf(show.toString()) >= stamp) {
         return;
@@ -30,7 +30,7 @@ record BucketClaim(S3Storage store, Digest show) {
         throw new IOException(
             ("%s may still be deleting this show's earlier copy, and would damage a new one. It"
                     + " must run and reach the bucket, and waits %d minutes after a delete that got"
-                    + " no answer. If it has stopped for good, delete %s from %s")
+                    + " no answer, or after a restart. If it has stopped for good, delete %s from %s")
                 .formatted(
                     RemovalFlags.owner(flag),
                     RemovalFlags.REQUEST_LIFE.toMinutes(),

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * The files by which an origin says that it may yet delete a show's files. Only that origin takes
@@ -23,6 +24,7 @@ final class RemovalFlags {
   private static final String BY = "-by-";
 
   private final S3Storage store;
+  private final LongSupplier clockNs;
 
   /** Tells this run's flags from those of the origin's earlier runs. */
   private final String run = UUID.randomUUID().toString();
@@ -32,7 +34,8 @@ final class RemovalFlags {
 
   private volatile boolean sweptEarlierRuns;
 
-  RemovalFlags(S3Storage store) {
+  RemovalFlags(S3Storage store, LongSupplier clockNs) {
+    this.clockNs = clockNs;
     this.store = store;
   }
 
@@ -63,19 +66,22 @@ final class RemovalFlags {
 
   /** Has {@link #lowerDue} take the flag away once that time has passed. */
   void release(Stored flag, Duration after) {
-    dueNs.put(flag, System.nanoTime() + after.toNanos());
+    dueNs.put(flag, clockNs.getAsLong() + after.toNanos());
   }
 
   void lowerDue(Digest show) throws IOException {
     lowerDue(start(show));
   }
 
-  /** Lowers all that are due, and those that the origin left up when it last ended. */
+  /**
+   * Lowers all that are due. Deletes of the origin's last run may still be on their way, so its
+   * flags wait as long.
+   */
   void tidy(String origin) throws IOException {
     if (!sweptEarlierRuns) {
       store.files(UnpublishMarks.FOLDER + "/").stream()
           .filter(path -> path.contains(BY) && owner(path).equals(origin) && !path.contains(run))
-          .forEach(path -> release(new Stored(path, null), Duration.ZERO));
+          .forEach(path -> release(new Stored(path, null), REQUEST_LIFE));
       sweptEarlierRuns = true;
     }
     lowerDue("");
@@ -83,7 +89,8 @@ final class RemovalFlags {
 
   private void lowerDue(String pathStart) throws IOException {
     for (Map.Entry<Stored, Long> flag : Map.copyOf(dueNs).entrySet()) {
-      if (flag.getKey().path().startsWith(pathStart) && System.nanoTime() - flag.getValue() >= 0) {
+      if (flag.getKey().path().startsWith(pathStart)
+          && clockNs.getAsLong() - flag.getValue() >= 0) {
         store.erase(flag.getKey());
         dueNs.remove(flag.getKey());
       }

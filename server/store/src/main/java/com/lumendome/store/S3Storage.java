@@ -62,7 +62,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   private final Bucket bucket;
   private final S3Client s3;
-  private final RemovalFlags flags = new RemovalFlags(this);
+  private final RemovalFlags flags = new RemovalFlags(this, System::nanoTime);
 
   private S3Storage(Bucket bucket, Keys keys, boolean patient) {
     this.bucket = bucket;

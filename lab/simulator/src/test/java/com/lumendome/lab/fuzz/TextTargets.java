@@ -136,7 +136,8 @@ final class TextTargets {
             .merge(AccessRules.ofViewerInShows("cy", Set.of("1".repeat(64)), 8))
             .merge(
                 AccessRules.ofShows(Map.of("1".repeat(64), new AccessRules.Listing(3, true, "a"))));
-    TicketJudge judge = new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
+    TicketJudge judge =
+        new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
     String pass = judge.pass(judge.admit(jwt)).orElseThrow();
     String[] passParts = pass.split("\\.", -1);
     Consumer<String> admit =

@@ -31,8 +31,9 @@ final class WarmedShows {
    * One finished warming.
    *
    * @param bytes what the show then took on disk
+   * @param whole true if that was all of it. Version 0.4.0 did not check
    */
-  record Warmed(String id, String title, long bytes, Instant at) {
+  record Warmed(String id, String title, long bytes, Instant at, @Nullable Boolean whole) {
     Warmed {
       Json.requirePresent(id, title, at);
       Digest.parse(id);

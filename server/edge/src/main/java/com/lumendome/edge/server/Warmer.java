@@ -80,8 +80,20 @@ final class Warmer {
                     show.id(),
                     show.title(),
                     show.at(),
-                    (int) (100 * left(show, onDisk) / Math.max(1, show.bytes()))))
+                    (int) (100 * left(show, onDisk) / Math.max(1, wholeBytes(show)))))
         .toList();
+  }
+
+  /** An estimate if its warming was not checked, or all that is known if no source has the show. */
+  private long wholeBytes(WarmedShows.Warmed show) {
+    if (Boolean.TRUE.equals(show.whole())) {
+      return show.bytes();
+    }
+    return Answers.await(
+        cache
+            .catalog(Digest.parse(show.id()))
+            .thenApply(catalog -> Math.max(show.bytes(), Cache.diskBytes(catalog.manifest())))
+            .exceptionally(_ -> show.bytes()));
   }
 
   private static long left(WarmedShows.Warmed show, Map<Digest, Long> onDisk) {
@@ -184,7 +196,8 @@ final class Warmer {
               .formatted(kept, whole.segments()));
     }
     long bytes = cache.showBytesOnDisk().join().getOrDefault(whole.id(), 0L);
-    warmed.add(new WarmedShows.Warmed(whole.id().toString(), whole.title(), bytes, Instant.now()));
+    warmed.add(
+        new WarmedShows.Warmed(whole.id().toString(), whole.title(), bytes, Instant.now(), true));
     LOG.info("warmed show {}", whole.id());
   }
 

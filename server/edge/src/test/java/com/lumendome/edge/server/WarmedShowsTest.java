@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WarmedShowsTest {
   private static final WarmedShows.Warmed GALA =
-      new WarmedShows.Warmed(Digest.ZERO.toString(), "gala", 9, Instant.EPOCH);
+      new WarmedShows.Warmed(Digest.ZERO.toString(), "gala", 9, Instant.EPOCH, true);
 
   @TempDir Path folder;
 
