@@ -7,7 +7,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -21,10 +20,12 @@ import org.apache.hc.client5.http.impl.DefaultHttpRequestRetryStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpHost;
 import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.io.EofSensorInputStream;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.io.CloseMode;
@@ -46,6 +47,11 @@ final class StoreClient implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 65_536;
 
   private static final int PIECE_BYTES = 32 << 10;
+
+  private static final RequestConfig FETCH =
+      RequestConfig.custom().setMaxRedirects(5).setProtocolUpgradeEnabled(false).build();
+  private static final RequestConfig PING =
+      RequestConfig.copy(FETCH).setRedirectsEnabled(false).build();
 
   record Reply(int status, byte[] body) {}
 
@@ -81,8 +87,6 @@ final class StoreClient implements AutoCloseable {
                     .setMaxConnPerRoute(MOST_CONNECTIONS)
                     .setMaxConnTotal(MOST_CONNECTIONS)
                     .build())
-            .setDefaultRequestConfig(
-                RequestConfig.custom().setMaxRedirects(5).setProtocolUpgradeEnabled(false).build())
             .setRetryStrategy(new IfHungUp())
             .evictIdleConnections(TimeValue.ofSeconds(30))
             .disableContentCompression()
@@ -113,15 +117,20 @@ final class StoreClient implements AutoCloseable {
     long deadlineNs = System.nanoTime() + MOST_STALLS * stall.toNanos();
     HttpHost host = new HttpHost(scheme, at.getAddress(), address.host(), address.port());
     try {
-      return http.execute(host, request, answer -> read(answer, deadlineNs));
-    } catch (ConnectTimeoutException | SocketException e) {
-      names.unreachable(address, at);
-      throw failed("it cannot be reached: " + Failures.describe(e));
-    } catch (SocketTimeoutException e) {
-      names.unreachable(address, at);
-      throw failed("it sent nothing for " + stall.toMillis() + " ms");
+      HttpClientContext context = HttpClientContext.create();
+      // A ping asks only whether this very server answers.
+      context.setRequestConfig(request.getMethod().equals("HEAD") ? PING : FETCH);
+      Reply reply = http.execute(host, request, context, answer -> read(answer, deadlineNs));
+      if (reply.status() >= HttpStatus.SC_SERVER_ERROR && !request.getMethod().equals("HEAD")) {
+        names.unreachable(address, at);
+      }
+      return reply;
     } catch (IOException e) {
-      throw failed("it cannot be reached: " + Failures.describe(e));
+      names.unreachable(address, at);
+      throw failed(
+          e instanceof SocketTimeoutException && !(e instanceof ConnectTimeoutException)
+              ? "it sent nothing for " + stall.toMillis() + " ms"
+              : "it cannot be reached: " + Failures.describe(e));
     }
   }
 

@@ -52,7 +52,9 @@ record StoreSource(StoreClient client, StoreClient sharpClient, URI base) implem
   /** Has no body, and asks for nothing that a cache would have to fetch from behind it. */
   @Override
   public CompletableFuture<?> ping() {
-    return send(client, ClassicRequestBuilder.head(base + "/ping"));
+    return client
+        .send(base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build())
+        .thenApply(answer -> answer.status() / 100 == 3 ? answer : accepted(answer));
   }
 
   private static boolean isNear(Part.Range one, Part.Range next) {
@@ -84,7 +86,7 @@ record StoreSource(StoreClient client, StoreClient sharpClient, URI base) implem
   }
 
   private ClassicRequestBuilder request(Part part, String file) {
-    return ClassicRequestBuilder.get(base + "/" + part.show() + "/" + file);
+    return ClassicRequestBuilder.get(base.toASCIIString() + "/" + part.show() + "/" + file);
   }
 
   private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request) {

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A static server on loopback, which misbehaves in the way that a path's first part names. */
 class StoreSourceTest {
@@ -211,6 +212,54 @@ class StoreSourceTest {
 
       assertThat(files.index(1)).hasBinaryContent(index);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAddressWhoseBackendIsDeadGivesWayToTheNext(boolean hangsUp) throws Exception {
+    InetAddress[] both = {InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()};
+    int port = server.getAddress().getPort();
+    HttpServer broken = HttpServer.create(new InetSocketAddress(both[0], port), 0);
+    broken.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (!hangsUp) {
+              exchange.sendResponseHeaders(502, -1);
+            }
+          }
+        });
+    broken.start();
+    try (StoreSources named = new StoreSources(_ -> both)) {
+      Source store = named.source(URI.create("http://cache.invalid:" + port + "/RIGHT"));
+      assertThat(files.index(1))
+          .hasBinaryContent(
+              soon(() -> store.get(Part.whole(show, "1/index")).exceptionally(_ -> null).get()));
+    } finally {
+      broken.stop(0);
+    }
+  }
+
+  @Test
+  void aRedirectIsAnAnswerToAPing() {
+    assertThat(http.source(url(Way.REDIRECTS)).ping()).succeedsWithin(WAIT);
+    assertThat(asked).containsExactly("/REDIRECTS/ping");
+  }
+
+  @Test
+  void aPathMayHaveAnyLetter() throws Exception {
+    server.createContext(
+        "/\u00e9t\u00e9/",
+        exchange -> {
+          try (exchange) {
+            asked.add(exchange.getRequestURI().getRawPath());
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
+
+    http.source(url(Way.RIGHT).resolve("/\u00e9t\u00e9")).get(Part.whole(show, "manifest")).get();
+
+    assertThat(asked).containsExactly("/%C3%A9t%C3%A9/" + show + "/manifest");
   }
 
   private static void trickle(byte[] body, OutputStream out) throws IOException {

@@ -24,7 +24,9 @@ public final class Names {
   }
 
   private final LookUp lookUp;
-  private final Map<String, Name> names = new ConcurrentHashMap<>();
+
+  /** By port too, since one that is dead must not move the others to another address. */
+  private final Map<Address, Name> names = new ConcurrentHashMap<>();
 
   public Names(LookUp lookUp) {
     this.lookUp = lookUp;
@@ -35,13 +37,13 @@ public final class Names {
     return address
         .literal()
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> names.computeIfAbsent(address.host(), Name::new).resolve())
+        .orElseGet(() -> names.computeIfAbsent(address, _ -> new Name(address.host())).resolve())
         .thenApply(host -> new InetSocketAddress(host, address.port()));
   }
 
   /** A name may have an address that nothing listens on, IPv6 for example. Moves on to its next. */
   public void unreachable(Address address, InetSocketAddress tried) {
-    Name name = names.get(address.host());
+    Name name = names.get(address);
     if (name != null) {
       name.passOver(tried.getAddress());
     }

@@ -54,6 +54,14 @@ class NamesTest {
     assertThat(names.resolve(NODE)).isCompletedWithValue(at("127.0.0.1"));
   }
 
+  @Test
+  void aDeadPortDoesNotMoveAnotherOfItsHost() {
+    awaitAddress("127.0.0.1", "::1");
+    Address dead = new Address(NODE.host(), NODE.port() + 1);
+    names.unreachable(dead, names.resolve(dead).join());
+    assertThat(names.resolve(NODE)).isCompletedWithValue(at("127.0.0.1"));
+  }
+
   private void awaitAddress(String... addresses) {
     answer = CompletableFuture.completedFuture(List.of(addresses));
     await().ignoreExceptions().until(() -> names.resolve(NODE).join().equals(at(addresses[0])));
