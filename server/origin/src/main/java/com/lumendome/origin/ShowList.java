@@ -122,7 +122,10 @@ final class ShowList {
                     .formatted(id, why));
           }
         });
-    Optional<String> newer = newest.flatMap(show -> VersionOrder.successor(rules, show));
+    Optional<String> newer =
+        newest
+            .map(show -> VersionOrder.successor(rules, show))
+            .orElseGet(() -> VersionOrder.newest(rules, title));
     if (newer.isPresent()) {
       throw new HttpError(
           503,

@@ -92,7 +92,11 @@ public final class TicketOffice {
     signing =
         new Signing(
             readKeys(node, access),
-            SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
+            SigningSchedule.atStart(
+                node.keys(),
+                key -> access.rules().keyUse(key).lastExpiryS() > 0,
+                Instant.now(),
+                MachineLoop.nowUs()));
   }
 
   private void followKeys() {

@@ -74,8 +74,16 @@ public final class VersionOrder {
 
   /** The id of the newest version that comes after this one, and has not been unpublished. */
   public static Optional<String> successor(AccessRules rules, Show show) {
-    Instant date = later(show.published(), dateOf(rules, show.id()));
-    return versions(rules, show.title())
+    return newestAfter(rules, show.title(), later(show.published(), dateOf(rules, show.id())));
+  }
+
+  /** The same, among all versions of a title. */
+  static Optional<String> newest(AccessRules rules, String title) {
+    return newestAfter(rules, title, Instant.EPOCH);
+  }
+
+  private static Optional<String> newestAfter(AccessRules rules, String title, Instant date) {
+    return versions(rules, title)
         .filter(id -> !rules.listing(id).unpublished() && dateOf(rules, id).isAfter(date))
         .max(Comparator.comparing(id -> dateOf(rules, id)));
   }
