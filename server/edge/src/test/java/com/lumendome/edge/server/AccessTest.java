@@ -334,6 +334,15 @@ class AccessTest {
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
   }
 
+  @Test
+  void aNewClusterCatchesUpThoughOneRegistrarHasNeverRun() throws Exception {
+    start("registrar1", "registrar2", "origin1", "s1");
+
+    for (String node : nodes.keySet()) {
+      await().atMost(WAIT).until(() -> saved(node).contains("\"partial\":false"));
+    }
+  }
+
   /** Lets origin1, s1 and the registrars catch up and save that, and then stops some. */
   private void startAllAndStop(String... stopped) throws IOException {
     start("registrar1", "registrar2", "registrar3", "origin1", "s1");

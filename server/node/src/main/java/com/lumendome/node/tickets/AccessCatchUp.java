@@ -26,11 +26,13 @@ final class AccessCatchUp {
   private final Set<String> runs = ConcurrentHashMap.newKeySet();
 
   private volatile boolean done;
+  private volatile boolean clusterIsOld;
 
   /**
    * Call once the partner's rules are merged. It is done on the word of an origin or site that has
    * itself caught up, of most registrars of the first group, or of all origins. A node that began
-   * with an empty disk counts only once the whole group has answered.
+   * with an empty disk counts only once the whole group has answered, or an origin and most of the
+   * group have and none shows that the cluster is old.
    */
   void heard(
       String partner, boolean informed, boolean intact, Set<String> itsRuns, ClusterFile cluster) {
@@ -40,7 +42,12 @@ final class AccessCatchUp {
       heardIntact.add(partner);
     }
     List<Member> spares = AccessPartners.spares(cluster);
+    boolean founded =
+        !clusterIsOld
+            && count(cluster.origins(), heard) > 0
+            && 2 * count(spares, heard) > spares.size();
     if (informed
+        || founded
         || 2 * count(spares, heardIntact) > spares.size()
         || hasAll(cluster.origins(), heardIntact)
         || (hasAll(spares, heard) && (spares.size() > 1 || hasAll(cluster.origins(), heard)))) {
@@ -51,6 +58,11 @@ final class AccessCatchUp {
   /** This node runs, and so is told of every revocation that follows a sale of that run. */
   void sawBegin(String run) {
     runs.add(run);
+  }
+
+  /** Some node has come back with its disk, and has yet to catch up. Call before {@link #heard}. */
+  void sawOldDisk() {
+    clusterIsOld = true;
   }
 
   boolean isDone() {

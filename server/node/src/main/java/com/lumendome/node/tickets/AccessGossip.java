@@ -107,6 +107,9 @@ final class AccessGossip {
   }
 
   void start() {
+    if (startedIntact) {
+      catchUp.sawOldDisk();
+    }
     catchUp.heard(
         node.id(), false, startedIntact, isOrigin() ? Set.of(run) : Set.of(), node.cluster());
     asker.start();
@@ -361,6 +364,9 @@ final class AccessGossip {
     mergedTags.put(partner, state.tag());
     answeredAtMs = nowMs();
     boolean intact = Objects.requireNonNullElse(state.intact(), state.informed());
+    if (intact && !state.informed()) {
+      catchUp.sawOldDisk();
+    }
     if (hasRole(partner, Role.REGISTRAR)) {
       recalled.hear(partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), nowMs());
       registrarAskedAtMs.put(partner, askedMs);
