@@ -65,7 +65,7 @@ export class Reporter {
     const sparing = failover.playing?.pace.slowness === 'SHORT_OF_CPU';
     if (sparing ? Math.min(sinceMs, nowMs - this.#openedAtMs) >= SPARING_MS : sinceMs >= (news ? NEWS_MS : PERIOD_MS)) this.report(false, nowMs);
     const served = failover.playing && nowMs < failover.playing.silentFromMs;
-    if (this.#asker && !this.#asker.closed && !served && sinceMs >= WAITING_GAP_MS) this.#send(this.#asker, false, nowMs);
+    if (this.#asker?.asks && !this.#asker.closed && !served && sinceMs >= WAITING_GAP_MS) this.#send(this.#asker, false, nowMs);
     this.#asker = undefined;
   }
 

@@ -87,7 +87,7 @@ final class ExperienceReporter {
     if (playing != null && playing.equals(taker) && isDue(playing, leaving, nowUs)) {
       send(playing, moves, leaving, nowUs);
       sentHere = true;
-    } else if (asker != null && !served && nowUs >= sentAtUs + WAITING_GAP_US) {
+    } else if (asker != null && asker.asks() && !served && nowUs >= sentAtUs + WAITING_GAP_US) {
       send(asker, moves, leaving, nowUs);
       sentHere = false;
     }
