@@ -51,6 +51,9 @@ export class Connection {
   /** When it last came a step nearer to the base layer that the player needs next, and when it last sent a piece of that. */
   progressAtMs = 0;
   fedAtMs = -Infinity;
+
+  /** When a standby last brought the news that it has lost this site. */
+  missedAtMs = -Infinity;
   pingedAtMs = -Infinity;
   helloAtMs = 0;
   burst = new Burst(0);

@@ -82,6 +82,8 @@ export class Connections {
   /** One that has crossed an ask changes nothing. @param {Connection} connection @param {Message<'ready'>} ready */
   ready(connection, { hears }) {
     if (connection.asks) return;
+    const { playing } = this;
+    if (playing && connection.hears.includes(playing.site) && !hears.includes(playing.site)) playing.missedAtMs = connection.heardAtMs;
     connection.state = 'standby';
     connection.site = hears.at(0) ?? connection.site;
     connection.lost = [...connection.hears, ...connection.lost].filter(site => !hears.includes(site)).slice(0, 255);

@@ -80,6 +80,15 @@ export class Deadline {
     return this.#nowMs - this.lateMs >= connection.silentFromMs && this.#nowMs - this.#busyAtMs >= PATIENCE_MS;
   }
 
+  /**
+   * Whether a late page should go by a standby's news that it has lost this site. Silence would take it too long to be sure of,
+   * and what it read along with the news may be older.
+   * @param {Connection} connection
+   */
+  isMissed(connection) {
+    return this.lateMs > 0 && !connection.isStrained && connection.heardAtMs < connection.missedAtMs + PATIENCE_MS;
+  }
+
   /** A site that speaks, and has delivered, owes nothing while there is slack. @param {Connection} connection */
   waitedMs(connection) {
     const excused = connection.delivered && !this.isSilent(connection);

@@ -16,6 +16,9 @@ export const PATIENCE_MS = 250;
 /** TCP, TLS 1.3 and the WebSocket request. */
 const DIAL_ROUND_TRIPS = 3;
 
+/** A late page has read its site's last word late, asks late, and reads the answer late. */
+const LATE_TURNS = 3;
+
 /** @type {Step} */
 const NOTHING = { action: 'NOTHING', source: -1, lastResort: false };
 
@@ -44,7 +47,8 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
   if (!moving && slackMs > HORIZON_MS) return NOTHING;
 
   // The slack that it takes to dial a site and ask it, and for TCP to open its window and repair a loss.
-  const lastChance = slackMs <= expectedMs('DIALED', roundTripMs, 0) + expectedMs('ASKED', roundTripMs, 0) + 2 * PATIENCE_MS;
+  const lastChanceMs = expectedMs('DIALED', roundTripMs, 0) + expectedMs('ASKED', roundTripMs, 0) + 2 * PATIENCE_MS;
+  const lastChance = slackMs <= lastChanceMs;
   const feeding = awaitedAt('FEEDING');
   const slow = sources.filter(it => it.says !== 'NONE');
   // At the last chance, if the site that feeds stopped, there would be no time left to notice and ask another.
@@ -54,10 +58,11 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
   // Sites that send at once share the viewer's link.
   const mayAsk = asked < (lastChance ? 2 : 1);
   const mayDial = feeding === 0 && awaited < mostAwaited(slow, lastChance, lateMs);
+  const anyWillDo = awaited === 0 || slackMs - LATE_TURNS * lateMs <= lastChanceMs;
   for (const poor of [false, true]) {
     const ready = sources.findIndex(it => it.stage === 'READY' && it.poor === poor && it.says !== 'NO_SOURCE');
     const closed = sources.findIndex(it => it.stage === 'CLOSED' && it.poor === poor);
-    if (ready >= 0 && mayAsk && (!poor || lastChance || awaited === 0)) return { action: 'ASK', source: ready, lastResort: poor || lastChance };
+    if (ready >= 0 && mayAsk && (!poor || anyWillDo)) return { action: 'ASK', source: ready, lastResort: poor || lastChance };
     if (closed >= 0 && mayDial) return { action: 'DIAL', source: closed, lastResort: poor || lastChance };
   }
   return { action: 'WAIT', source: -1, lastResort: false };

@@ -95,7 +95,7 @@ export class MovePolicy {
     this.#blamed = this.#blamed ? this.#blameMs > MOST_BLAME_MS / 2 : this.#blameMs === MOST_BLAME_MS;
 
     if ((lost && !playing.isStrained) || this.#blamed || (silent && playing.leaving)) return 'lost';
-    if (!playing.delivered || (silent && !vouched)) return 'in-doubt';
+    if (!playing.delivered || (silent ? !vouched : this.#deadline.isMissed(playing))) return 'in-doubt';
     if (playing.leaving) return 'drained';
     if (nowMs - playing.cutOffSinceMs >= CUT_OFF_MS || playing.badTiles >= MOST_BAD_TILES) return 'no-sharp-tiles';
     return this.#errands.isUnderWay(nowMs) && this.#deadline.inHandMs >= SAFE_MS ? 'errand' : 'none';

@@ -136,6 +136,11 @@ final class Connections {
     if (connection.asks()) {
       return;
     }
+    if (playing != null
+        && connection.hears.contains(playing.site)
+        && !ready.hears().contains(playing.site)) {
+      playing.missedAtUs = connection.heardAtUs;
+    }
     connection.state = State.STANDBY;
     connection.site = ready.hears().isEmpty() ? connection.site : ready.hears().get(0);
     if (connection.lost.size() < Ready.MAX) {

@@ -94,6 +94,16 @@ final class Deadline {
     return nowUs - lateUs >= connection.silentFromUs() && nowUs - busyAtUs >= Hedge.PATIENCE_US;
   }
 
+  /**
+   * Whether a late player should go by a standby's news that it has lost this site. Silence would
+   * take it too long to be sure of, and what it read along with the news may be older.
+   */
+  boolean isMissed(SiteConnection connection) {
+    return lateUs > 0
+        && !connection.isStrained()
+        && connection.heardAtUs < connection.missedAtUs + Hedge.PATIENCE_US;
+  }
+
   /** A site that speaks, and has delivered, owes nothing while there is slack. */
   long waitedUs(SiteConnection connection) {
     boolean excused = connection.delivered && !isSilent(connection);

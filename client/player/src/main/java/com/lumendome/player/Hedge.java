@@ -22,6 +22,9 @@ final class Hedge {
   /** TCP, TLS 1.3 and the WebSocket request. */
   private static final int DIAL_ROUND_TRIPS = ConnectionCost.HANDSHAKE_ROUND_TRIPS + 1;
 
+  /** A late player has read its site's last word late, asks late, and reads the answer late. */
+  private static final int LATE_TURNS = 3;
+
   /** Where the player stands with a site. */
   enum Stage {
     /** It has been asked, and has sent base layer. */
@@ -117,10 +120,12 @@ final class Hedge {
     // Sites that send at once share the viewer's link.
     boolean mayAsk = asked < (lastChance ? 2 : 1);
     boolean mayDial = feeding == 0 && awaited < mostAwaited(lastChance);
+    boolean anyWillDo =
+        awaited == 0 || outlook.slackUs - LATE_TURNS * outlook.lateUs <= lastChanceUs();
     for (boolean poor : new boolean[] {false, true}) {
       int ready = first(it -> it.stage == Stage.READY && it.poor == poor && hasSource(it));
       int closed = first(it -> it.stage == Stage.CLOSED && it.poor == poor);
-      if (ready >= 0 && mayAsk && (!poor || lastChance || awaited == 0)) {
+      if (ready >= 0 && mayAsk && (!poor || anyWillDo)) {
         return new Step(Action.ASK, ready, poor || lastChance);
       }
       if (closed >= 0 && mayDial) {

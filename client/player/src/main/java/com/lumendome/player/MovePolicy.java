@@ -153,7 +153,7 @@ final class MovePolicy {
     if ((lost && !playing.isStrained()) || blamed || (silent && playing.askedToLeave())) {
       return Motive.LOST;
     }
-    if (!playing.delivered || (silent && !vouched)) {
+    if (!playing.delivered || (silent ? !vouched : deadline.isMissed(playing))) {
       return Motive.IN_DOUBT;
     }
     if (playing.askedToLeave()) {

@@ -83,6 +83,9 @@ final class SiteConnection {
   /** When it last sent a piece of that. */
   long fedAtUs = LONG_AGO;
 
+  /** When a standby last brought the news that it has lost this site. */
+  long missedAtUs = LONG_AGO;
+
   /** The playhead that it was last told without a bid, and when. */
   Playhead told;
 

@@ -194,11 +194,8 @@ class HedgingTest {
     rig.runTo(2_000, 500);
     Socket noSeats = rig.last().hedging().say(new Ready(0, List.of(rig.last().address)));
     assertThat(noSeats).isNotSameAs(home);
-    rig.runTo(2_590, 590);
-    assertThat(noSeats.sent(Start.class)).isEmpty();
-    rig.runTo(2_600);
 
-    assertThat(noSeats.sent(Start.class)).as("1.6 s after home's last word").hasSize(1);
+    assertThat(noSeats.sent(Start.class)).as("1 s after home's last word").hasSize(1);
     assertThat(noSeats.asked().need()).isEqualTo(Need.LAST_RESORT);
   }
 
