@@ -188,8 +188,10 @@ export class Failover {
     const outranked = connections.counters.isOutranked(other.hello.counter);
     // With no other site to give up, the seat may as well be claimed at the welcome.
     const first = !playing && other === connections.all.find(it => it.asks);
+    // A move rests the playing site, whose first segment may be just behind the other's.
+    const racing = playing && !playing.delivered && other.hedges && this.#deadline.awaits(other.hello.playhead.baseFrom);
     // A second welcome from the playing site means that it has ended the first connection.
-    const wanted = connections.isTwin(other) || (other.delivered ? this.#policy.prefers(other) : first);
+    const wanted = connections.isTwin(other) || (other.delivered ? !racing && this.#policy.prefers(other) : first);
     // The site that has played is given its time to deliver on a fresh connection.
     const rejoining = !other.rejoins && connections.all.some(it => it.rejoins && it.asks && !this.#deadline.isOverdue(it) && !(it.delivered && it === playing));
     if (wanted && !outranked && !rejoining) {

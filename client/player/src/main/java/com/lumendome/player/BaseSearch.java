@@ -19,6 +19,12 @@ final class BaseSearch {
   /** Promise 5 makes a site's silence a deadline too. */
   static final long RESUME_US = 3_000_000;
 
+  /**
+   * So many sites are dialed at once in place of a newcomer's first, if that is gone. One leaves
+   * too little time for a second fault, and all would overload them in a rush.
+   */
+  private static final int EARLY_DIALS = 2;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Connections connections;
@@ -110,7 +116,10 @@ final class BaseSearch {
   private Step takeStep(long nowUs) {
     Motive motive = policy.motive();
     long slackUs = deadline.slackUs();
-    if (motive.isLoss()) {
+    if (connections.all().size() <= EARLY_DIALS
+        && connections.first(it -> it.asks() && isGone(it, nowUs)) != null) {
+      slackUs = 0;
+    } else if (motive.isLoss()) {
       slackUs = servedAtUs == NEVER ? slackUs : Math.min(slackUs, servedAtUs + RESUME_US - nowUs);
     } else if (slackUs <= Hedge.HORIZON_US) {
       motive = Motive.NONE; // A better place can wait.
@@ -132,6 +141,16 @@ final class BaseSearch {
       turnTo(candidates.get(step.source()), plea, nowUs);
     }
     return step;
+  }
+
+  /**
+   * A busy site's machine still answers TCP at once, and to dial around it early would only spread
+   * the rush. One that does not is gone, so a newcomer has nothing to wait for.
+   */
+  private boolean isGone(SiteConnection it, long nowUs) {
+    return servedAtUs == NEVER
+        && it.isUnreached()
+        && nowUs - deadline.lateUs() - it.helloAtUs >= Hedge.PATIENCE_US;
   }
 
   private void turnTo(Candidate site, Plea plea, long nowUs) {
@@ -200,7 +219,7 @@ final class BaseSearch {
       case DIALING ->
           new Source(
               it.asks() ? Stage.DIALED_TO_ASK : Stage.DIALED,
-              nowUs - it.helloAtUs,
+              isGone(it, nowUs) ? NEVER : nowUs - it.helloAtUs,
               poor,
               Slowness.NONE);
       case ASKED ->
@@ -252,7 +271,22 @@ final class BaseSearch {
   }
 
   private boolean isBurdened(String address) {
-    return book.isBurdened(address) || connections.first(it -> it.address.equals(address)) != null;
+    return book.isBurdened(address)
+        || (connections.first(it -> it.address.equals(address)) != null
+            && !deservesSecondDial(address));
+  }
+
+  /**
+   * A connection that TCP has made may be deep in its backoff, or its site may have restarted.
+   * While a dial elsewhere reaches nobody, there is more wrong than a rush, and such a site gets a
+   * second dial without waiting for a full budget.
+   */
+  private boolean deservesSecondDial(String address) {
+    List<SiteConnection> own =
+        connections.all().stream().filter(it -> it.address.equals(address)).collect(toList());
+    return own.size() == 1
+        && !own.get(0).isUnreached()
+        && connections.first(SiteConnection::isUnreached) != null;
   }
 
   private boolean isPlayingSilent() {

@@ -29,6 +29,11 @@ public interface Dialer {
 
     void close();
 
+    /** Whether it is known that not even TCP has connected yet. */
+    default boolean isUnreached() {
+      return false;
+    }
+
     /** How many bytes reach the player only together: a record with TLS, and otherwise 0. */
     default int recordBytes() {
       return 0;

@@ -8,6 +8,7 @@ import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Slowness;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -147,13 +148,15 @@ final class Failover {
 
   /**
    * A site that was late for want of CPU is not lost. The dials that went out meanwhile most likely
-   * wait in such queues too, so all but the oldest are called off before they cost a handshake.
+   * wait in such queues too, so all but one are called off before they cost a handshake: the oldest
+   * that has reached its site.
    */
   void paced(SiteConnection connection, Pace pace, long nowUs) {
     connections.paced(connection, pace, nowUs);
     if (connection.asks() && pace.slowness() == Slowness.SHORT_OF_CPU) {
       connections.all().stream()
           .filter(it -> it.state == State.DIALING)
+          .sorted(Comparator.comparing(SiteConnection::isUnreached))
           .skip(1)
           .forEach(connections::close);
     }
@@ -225,7 +228,7 @@ final class Failover {
     // With no other site to give up, the seat may as well be claimed at the welcome.
     boolean first = playing == null && other.equals(connections.first(SiteConnection::asks));
     // A second welcome from the playing site means that it has ended the first connection.
-    boolean wanted = connections.isTwin(other) || (other.delivered ? policy.prefers(other) : first);
+    boolean wanted = connections.isTwin(other) || (other.delivered ? hasWon(other) : first);
     if (wanted && !outranked && !isRejoiningElsewhere(other)) {
       play(other, nowUs);
     } else if (other.delivered && other.askedToLeave() && policy.motive() == Motive.DRAINED) {
@@ -234,6 +237,17 @@ final class Failover {
     } else if ((outranked && deadline.isSafe()) || (playing != null && !isNeeded(other, playing))) {
       connections.withdraw(other);
     }
+  }
+
+  /** A move rests the playing site, whose first segment may be just behind the other's. */
+  private boolean hasWon(SiteConnection other) {
+    SiteConnection playing = connections.playing();
+    boolean racing =
+        playing != null
+            && !playing.delivered
+            && other.hedges
+            && deadline.awaits(other.hello.playhead().baseFrom());
+    return !racing && policy.prefers(other);
   }
 
   /** The site that has played is given its time to deliver on a fresh connection. */

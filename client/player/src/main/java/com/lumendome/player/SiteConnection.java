@@ -148,6 +148,11 @@ final class SiteConnection {
     return state == State.ASKED || (state == State.DIALING && !hello.can(Ability.STANDBY));
   }
 
+  /** Whether it is known that not even TCP has connected yet. */
+  boolean isUnreached() {
+    return state == State.DIALING && socket.isUnreached();
+  }
+
   /** Whether it was dialed only to be at hand, and displaces nobody even at the oldest site. */
   boolean isSpare() {
     return hello.counter() == 0;

@@ -42,6 +42,7 @@ final class PlayerRig implements Dialer, PlayerListener {
     final List<ViewerMessage> sent = new ArrayList<>();
     boolean open = true;
     boolean beating;
+    boolean unreached;
     Standing standing = Standing.SEATED;
     boolean leave;
     int refusals;
@@ -110,6 +111,11 @@ final class PlayerRig implements Dialer, PlayerListener {
     @Override
     public void close() {
       open = false;
+    }
+
+    @Override
+    public boolean isUnreached() {
+      return unreached;
     }
   }
 

@@ -22,6 +22,10 @@ final class DialSockets extends SocketFactory {
     undeliveredBytes.set(0);
   }
 
+  boolean isAnswered() {
+    return answered;
+  }
+
   /** The answer was a proxy's demand for a password, after which it may hang up. */
   void challenged() {
     answered = false;

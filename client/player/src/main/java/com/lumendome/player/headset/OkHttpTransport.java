@@ -138,6 +138,11 @@ public final class OkHttpTransport implements Transport {
           socket.cancel();
         }
       }
+
+      @Override
+      public boolean isUnreached() {
+        return !sockets.isAnswered();
+      }
     };
   }
 

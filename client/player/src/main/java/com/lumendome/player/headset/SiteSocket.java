@@ -61,6 +61,11 @@ final class SiteSocket implements Dialer.Connection, Transport.Listener {
   }
 
   @Override
+  public boolean isUnreached() {
+    return socket != null && socket.isUnreached();
+  }
+
+  @Override
   public int recordBytes() {
     return secure ? Dialer.TLS_RECORD_BYTES : 0;
   }

@@ -22,6 +22,14 @@ public interface Transport {
 
     /** Ends the connection or the attempt, after a last try at what has not been sent. */
     void close();
+
+    /**
+     * Whether it is known that not even TCP has connected yet. A transport that can tell lets a
+     * player whose first site is down start 300 ms sooner.
+     */
+    default boolean isUnreached() {
+      return false;
+    }
   }
 
   /** Hears one WebSocket, on any thread, one call at a time. */

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import okhttp3.Dispatcher;
 import okhttp3.OkHttpClient;
@@ -71,6 +72,21 @@ class OkHttpTransportTest implements Transport.Listener {
       } finally {
         first.close();
       }
+    }
+  }
+
+  @Test
+  void aDialIsUnreachedUntilTcpHasConnected() throws Exception {
+    CompletableFuture<List<InetAddress>> lookup = new CompletableFuture<>();
+    Transport.Socket dial =
+        new OkHttpTransport(new OkHttpClient.Builder().dns(_ -> lookup.join()).build())
+            .open("ws://localhost" + port, this);
+    assertThat(dial.isUnreached()).isTrue();
+
+    lookup.complete(List.of(site.getInetAddress()));
+    try (Socket socket = winner()) {
+      readKey(socket);
+      assertThat(dial.isUnreached()).isFalse();
     }
   }
 

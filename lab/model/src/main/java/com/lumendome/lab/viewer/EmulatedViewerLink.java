@@ -171,6 +171,11 @@ final class EmulatedViewerLink implements Dialer {
     }
 
     @Override
+    public boolean isUnreached() {
+      return socket != null && socket.isUnreached();
+    }
+
+    @Override
     public void received(SiteMessage message, long nowUs) {
       arrive(message, Line.wireBytes(SiteCodec.size(message)), nowUs);
     }

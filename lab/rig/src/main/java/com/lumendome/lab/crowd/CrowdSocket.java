@@ -51,6 +51,11 @@ final class CrowdSocket extends SimpleChannelInboundHandler<BinaryWebSocketFrame
     }
   }
 
+  @Override
+  public boolean isUnreached() {
+    return !connected.isDone();
+  }
+
   boolean isOpen() {
     return connected.isSuccess() ? connected.getNow().isOpen() : !connected.isDone();
   }

@@ -19,4 +19,9 @@ record CheatingLine(Dialer.Connection line, Cheat cheat, Runnable hangUp)
   public void close() {
     line.close();
   }
+
+  @Override
+  public boolean isUnreached() {
+    return line.isUnreached();
+  }
 }

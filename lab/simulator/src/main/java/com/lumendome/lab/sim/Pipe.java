@@ -82,7 +82,7 @@ final class Pipe {
           carrier.requestUs(connectedUs),
           () -> siteEnd.accept(hello, TcpSender.LEAST_TIMEOUT_US));
     }
-    return new ViewerEnd();
+    return new ViewerEnd(connectedUs);
   }
 
   /** When a dial that has had no answer sends this SYN, counting those of all its attempts. */
@@ -92,7 +92,17 @@ final class Pipe {
   }
 
   private final class ViewerEnd implements Dialer.Connection {
+    private final long connectedUs;
     private long lastArrivalUs = Long.MIN_VALUE;
+
+    ViewerEnd(long connectedUs) {
+      this.connectedUs = connectedUs;
+    }
+
+    @Override
+    public boolean isUnreached() {
+      return connectedUs == LOST || caller.lane().nowUs() < connectedUs;
+    }
 
     @Override
     public void send(ViewerMessage message) {
