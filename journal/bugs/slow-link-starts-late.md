@@ -2,8 +2,25 @@
 
 **Found by** the project's own [measurements of slow starts](../slow-start.md#the-measured-boundary) and [runs on recorded LTE links](../real-paths.md).
 
-**How it shows.** At 1.6 Mbps and a round trip of 200 ms, a start 0.78 to 0.82 s into a segment is late by up to 40 ms. On fading links, three real runs had 18, 7 and 4 such base layers. Those have not been shown again, and the simulator does not show them.
+## On a steady link
 
-**Cause.** For the start, mostly the wait for the site's next tick. No fix has been tried.
+At 1.6 Mbps and a round trip of 200 ms, a start 0.78 to 0.82 s into a segment is late by up to 40 ms. A hello waits up to 25 ms for the site's next tick, and the viewer's link is idle meanwhile.
 
-**Test.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime`, which is expected to fail.
+**Failed attempt.** The site welcomed a hello at once and sent base layer with it, up to an eighth of a tick, which the next tick paid for and logged.
+In the simulator the second base layer then came 9 ms after the link's own bound, in place of 13 to 33 ms, and the test passed. But each form made a worse fault:
+
+| What was sent early | What broke |
+|---|---|
+| 50 ms of the slowest link | TCP's slow start was split between two bursts, which the site foresees badly. A queue of 10 ms dropped 14 packets in one of ten runs, against none |
+| The whole first burst | In a rush on a [narrow network](narrow-network-misses.md), 3 of 14 runs missed deadlines, against none. Sending nothing early once the site had noticed the network did not help |
+
+So it was taken out. An edge would also have to wake its site's thread for each hello, which it now reads at a tick.
+
+## On a fading link
+
+Three real runs had 18, 7 and 4 such base layers. Two simulated runs of 120 viewers on the two slow traces, with that attempt in place, had 4 and 1. All three viewers had joined just before a long fade to about 1 Mbps or less.
+
+The link was fast for only 250 to 300 ms. The checker counts three quarters of its rate from three round trips on, but TCP's slow start needs four more round trips for one segment.
+Two of the viewers also took the fade for a dead connection and dialed again, which gives up what was queued for them. What that cost them was not measured, and no fix for either has been tried.
+
+**Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

@@ -1,0 +1,57 @@
+package com.lumendome.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.lab.link.LinkTrace;
+import com.lumendome.lab.link.LinkTrace.Step;
+import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.scenario.LinkConditions;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FadingLinkTest {
+  /** After the handshakes, the link has 110 ms for a base layer that takes it 63. */
+  @Test
+  @KnownBug(journal = "slow-link-starts-late", failsWith = "late base layers")
+  void aViewerThatJoinsJustBeforeAFadeStartsInTime(@TempDir Path folder) throws IOException {
+    List<Step> rates = List.of(new Step(0, 20), new Step(230_000, 0.1), new Step(3_000_000, 20));
+    Scenario plain = new Story(8).viewer("early", "A", 0).viewer("late", "A", 1).scenario();
+    Scenario.Viewer late = plain.viewers().getLast();
+    Scenario.Viewer fading =
+        new Scenario.Viewer(
+            late.id(),
+            late.site(),
+            late.show(),
+            late.joinUs(),
+            0,
+            late.watchUs(),
+            20,
+            40_000,
+            late.trace(),
+            new LinkConditions(0, LinkTrace.of(rates, 10_000_000, true)));
+    Scenario scenario =
+        new Scenario(
+            plain.name(),
+            plain.seed(),
+            plain.durationUs(),
+            plain.byteScale(),
+            plain.shows(),
+            plain.sites(),
+            List.of(plain.viewers().getFirst(), fading),
+            plain.faults(),
+            plain.backend());
+    SimulationSettings settings =
+        new SimulationSettings(new LumenPolicy(), 1, 1, SimulatedConditions.CALM, List.of());
+
+    Simulation.Checked result = new Simulation(scenario, settings, new Assets()).check(folder);
+
+    assertThat(result.verdict().promises().get("base_deadline").violations())
+        .as("late base layers")
+        .isZero();
+  }
+}
