@@ -46,6 +46,8 @@ so the page does not, and the schedules' figures do not hold for it.
 
 ## The storms' limits
 
+The last two limits [have since been removed](bugs/fault-in-first-seconds.md#the-storms).
+
 | Limit | Now |
 |---|---|
 | Every site of a ring knew the one that the storm spares | Removed |

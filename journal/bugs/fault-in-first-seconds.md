@@ -1,9 +1,60 @@
 # A fault or dropout in the first 2 s can make a viewer start late (open)
 
-**Found by** the project's random schedules, in 2 to 6 of 10,000. [Late starts](../late-starts.md#twenty-thousand-more) has each seed's course, and the options that were tried.
+**Found by** the project's random schedules, in 2 to 6 of 10,000. [Late starts](../late-starts.md#twenty-thousand-more) has each seed's course, and earlier attempts.
 
-**Cause.** A newcomer has no buffer, and a dropout or a dying site can cost TCP more than a second before another site is asked.
+**Cause.** A newcomer has no buffer. A dead home cost it 550 ms, a dial and a segment take seven round trips, and one dropout costs TCP about 600 ms more.
 
-**Since then.** One of the nine seeds was [the simulator's fault](simulator-drops-message-to-crashed-site.md), one does not fail again, and seed 4,008,206 has passed since the players were mended. No new fix has been tried for the rest, and storms still leave out early dropouts of over 160 ms.
+## What was mended
 
-**Test.** `LateStartsTest.theViewerShouldStartInTime`, which is expected to fail for each of its seeds.
+- A newcomer dials two other sites once home has left TCP unanswered for 250 ms. A busy site's machine answers at once, so a rush sets off no such dials. A browser cannot see TCP, and waits as before.
+- While a dial reaches nobody, a site whose connection hangs is dialed once more after 1.2 s. It had waited its turn behind the dead one, for 3 s or more.
+- When a site said that it was short of CPU, the player kept only its oldest other dial, which could be to a dead site. It now keeps one that has reached its site.
+- Both players let home go at another site's first piece, though home's was just behind. They now wait until the segment is whole.
+
+Seeds 8,000,638 and 8,008,914 pass by these. Of the first nine, one was [the simulator's fault](simulator-drops-message-to-crashed-site.md), and two had passed before.
+
+## What was tried
+
+All is simulated, in one run each. *Storms* are 2,013 joins in stormy schedules, each with a dropout of over 160 ms between 0.6 and 1.6 s; a difference of six is noise.
+A *rush* is 240 joins at four sites whose one core is 10 or 15 times slower. The figures are missed deadlines. The harness was not kept.
+The rows on unanswered SYNs, the cost below and the seeds' times also had [base layer sent between ticks](slow-link-starts-late.md#on-a-steady-link), which saved a join up to 25 ms and was not kept.
+
+| Option | Storms | Rush | Kept |
+|---|---|---|---|
+| Before | 37 | 22, with one site dead | |
+| At an unanswered SYN, dial one other site | 28 | 7 | No: seed 8,000,638 fails |
+| Dial two | Not measured | 18 | Yes |
+| Dial all | 19 | 33 | No |
+| Dial two more sites at 300 ms, whatever TCP says | 12 for 21, in another set | 86 for 0, with all sites up | No |
+| Dial a standby while home still feeds | 39, with no mend but that home is kept | The last start at 2,017 ms for 1,707 | No, though it wins seed 2,006,374 |
+| Also let a hedging dial ask in its hello | 27, likewise | | No: it lost a pinned seed, and would send a far, slow link two copies |
+| Also keep one standby unasked, for after a dropout | 34, likewise | | No |
+
+The rushes were measured before sites put handshakes first. A first version of the second dial cut the missed deadlines from 8 to 3, in six runs of 200 joins and a crash on Wi-Fi that drops out every 2 s.
+
+**Cost.** In three rushes with a dead site, over 2, 3 and 5 s, the players made 969, 815 and 483 dials and asks, against 803, 774 and 527 when they could not see TCP. They missed 44, 8 and 0 deadlines, against 43, 28 and 4.
+
+## What still fails
+
+None is shown to be unavoidable. Each could be won by handshakes or copies that lose more deadlines in a rush or on a slow link. Times are ms after the join.
+At a round trip of `R`, a segment takes `4R` from a standby and `7R` with the dial. An ask or a handshake that meets a dropout is repeated after `200 + R`.
+
+| Seed | What happens | What would have been in time |
+|---|---|---|
+| 6,002,920 | `R` is 71. The link is out at 169-460, 797-898 and 1,257-1,543 | No gap holds `7R`. A standby must be asked at 898-973 or 1,543-1,716, so a player that cannot see the link must ask a new one every 170 ms |
+| 6,008,420 | `R` is 59. The link is out at 374-611, 1,168-1,405 and 2,047-2,228 | Three sites were feeding at 1,168, and all met the dropout. A fourth, asked at 1,405, was not yet dialed |
+| 4,009,728 | `R` is 61. The link is out at 290-562, 1,171-1,356 and 1,591-1,798 | The second site had sent 109 of 150 kB by 1,171. It lacked one round trip, less than it had spent on its origin |
+| 2,006,374 | Home dies just after a piece at 500, and the only other site takes 0.9 s for a handshake | A dial about 90 ms sooner, when home had been quiet for only 290 ms |
+| 2 | `R` is 65. Home dies just after a piece at 490. The link is out at 998-1,240 and 1,489-1,671 | A dial by 540, while home still looked well, or an ask of a standby at 1,240 or 1,671 |
+
+## The players' own starts are shorter
+
+The schedules give a start 2 s, but the Java player's default is 1 s and the browser's 0.6 s. Of 298 simulated joins in storms, on clean links of 30 to 80 ms, none was late by the checker.
+Their first segment came after 1 s in 8, and after 0.6 s in 75. Those viewers wait that much longer for a first picture, and their players report a stall.
+From the same arrival times, 7 would also have frozen before their second segment with 0.6 s, and none with 1 s. The defaults are unchanged.
+
+## The storms
+
+Tame schedules again draw early dropouts of any length, and cores of any slowness. Seeds from 500,000 to 9,999,999 keep the [former limits](../late-starts.md#the-storms-limits), so that those named here stay what they were.
+
+**Tests.** `FirstSecondsTest`, and `LateStartsTest`, whose `theViewerShouldStartInTime` is expected to fail for each of its seeds.

@@ -39,14 +39,9 @@ final class TrialMaker {
    */
   private static final int VIEWERS_A_CORE = 1_600;
 
-  /**
-   * A handshake then takes 52 ms, so the six viewers of a site can all join in one second on the
-   * third of a core that handshakes get.
-   */
-  private static final double MAX_TAME_SLOWDOWN = 40;
-
-  /** TCP repeats the last packet of a flight after two round trips, here the longest tame ones. */
-  private static final int LOSS_PROBE_MS = 160;
+  // The limits of a tame trial in release 0.4.0: on its cores, and on a storm's early dropouts.
+  private static final double FORMER_SLOWDOWN = 40;
+  private static final int FORMER_DROPOUT_MS = 160;
 
   private static final List<Scenario.Show> SHOWS =
       List.of(
@@ -67,6 +62,9 @@ final class TrialMaker {
   /** Seeds whose schedules stay as release 0.3.0 drew them, since 40 of them failed there. */
   private final boolean asReleased;
 
+  /** Seeds that keep the limits of release 0.4.0, since tests and the journal name some of them. */
+  private final boolean formerLimits;
+
   /** Whether every site begins with as many viewers as it admits, or one fewer. */
   private final boolean crowded;
 
@@ -81,6 +79,7 @@ final class TrialMaker {
     links = new SplittableRandom(~seed).split();
     strains = new SplittableRandom(Long.reverse(seed)).split();
     asReleased = seed >= 500_000 && seed < 510_000;
+    formerLimits = seed >= 500_000 && seed < 10_000_000;
     crowded = strained(4);
     lopsided = !asReleased && !stormy && !crowded && new SplittableRandom(-seed).nextInt(6) == 0;
   }
@@ -127,8 +126,8 @@ final class TrialMaker {
     List<ViewerAction> antics = wild ? antics(viewers) : List.of();
     if (oneCore) {
       double coresForAll = strains.nextDouble(0.1, wild ? 4 : 0.5);
-      double slowdown =
-          Math.min(coresForAll * VIEWERS_A_CORE / viewers.size(), wild ? 1_000 : MAX_TAME_SLOWDOWN);
+      double most = formerLimits && !wild ? FORMER_SLOWDOWN : 1_000;
+      double slowdown = Math.min(coresForAll * VIEWERS_A_CORE / viewers.size(), most);
       return new Trial(scenario, weather.withCpuSlowdown(slowdown), antics, wild);
     }
     return new Trial(
@@ -223,11 +222,6 @@ final class TrialMaker {
     };
   }
 
-  /**
-   * In a storm, a viewer's link is not out for long enough in its first 2 s to lose TCP's probe
-   * too. Otherwise only a player that dials every site at each join is sure to start in time. See
-   * journal/late-starts.md.
-   */
   private LinkTrace wifi() {
     LinkTrace trace =
         WifiModel.trace(
@@ -240,7 +234,7 @@ final class TrialMaker {
         LongStream.range(0, Scenario.STARTUP_US / 1_000)
             .filter(ms -> trace.drops(ms * 1_000))
             .count();
-    return stormy && outMs > LOSS_PROBE_MS ? wifi() : trace;
+    return formerLimits && stormy && outMs > FORMER_DROPOUT_MS ? wifi() : trace;
   }
 
   /** Each is done by a different viewer, and only by one with a single player that stays. */
