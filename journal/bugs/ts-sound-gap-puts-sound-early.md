@@ -6,8 +6,10 @@
 
 **Cause.** ffmpeg takes a step of over 10 s in any one stream for a jump of the file's clock, and closes it.
 
-**Fix.** `TransportStream` tells dropouts, during which the other stream goes on, from jumps. ffmpeg's limit is raised above the longest dropout.
+**Fix.** `TransportStream` takes a gap for a jump only if both streams have it and come back together. ffmpeg's limit is raised above every other gap.
+
+**Failed attempt.** The first rule called a gap a dropout only if the other stream went on. A second tester lost the signal of both, and let them return 1.4 s apart: the sound was 11 s early again.
 
 **Cost.** In such a file, a jump that is shorter than the dropout stays as a held frame with silence, as one under 10 s always does.
 
-**Test.** `BroadcastFilesTest.pictureAndSoundStayInStepWhenOneDropsOut` and `aJumpOfBothIsClosedBesideADropoutOfOne`.
+**Test.** `BroadcastFilesTest.pictureAndSoundStayInStepWhenOneDropsOut`, `theyStayInStepWhenBothDropOutAndReturnApart` and `aJumpOfBothIsClosedBesideADropoutOfOne`.

@@ -68,6 +68,19 @@ class BroadcastFilesTest {
     assertThat(toneS(video)).isCloseTo(14, within(0.05));
   }
 
+  @ParameterizedTest
+  @CsvSource({"10.4, 11.8", "11.8, 10.4", "14, 11.5", "10.8, 11.2", "7, 14"})
+  void theyStayInStepWhenBothDropOutAndReturnApart(double pictureBackS, double soundBackS)
+      throws IOException {
+    String outage =
+        "-fps_mode passthrough -vf select='not(between(t,1,%s))' -af aselect='not(between(t,1,%s))'"
+            .formatted(pictureBackS, soundBackS);
+    SourceVideo video =
+        SourceVideo.probe(make("film.ts", picture(16), sound(16, 15), outage, H264, "-c:a ac3"));
+    assertThat(decodedSeconds(video)).isBetween(16, 17);
+    assertThat(toneS(video)).isCloseTo(15, within(0.05));
+  }
+
   /** A minute lies between the timestamps of the two recordings, which is no dropout. */
   @Test
   void aJumpOfBothIsClosedBesideADropoutOfOne() throws IOException {
