@@ -6,6 +6,6 @@
 
 **Cause.** The [earlier fix](restore-drops-show-for-earlier-delete.md) read a delete's time from the stores. The log of deletes had no times.
 
-**Fix.** The log and the sites keep each delete's intent, so the restore names the show and exits with 3. A delete that version 0.4.0 logged has no time, and still counts as later.
+**Fix.** The log and the sites keep each delete's intent, so the restore names the show and exits with 3. A delete by version 0.4.0 [has no time](old-delete-drops-later-backup.md).
 
 **Test.** `TraceStoresIT.theLogAloneDoesNotDropAShowForAnEarlierOrAForeignDelete`.

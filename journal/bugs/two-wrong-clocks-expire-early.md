@@ -12,6 +12,6 @@
 
 **A first version** compared the clocks once a second, so a store that had rebooted could date its peers' marks before its stop was counted.
 
-**Cost.** If all three machines of a group reboot at once, nobody knows for how long, and the chunks of that moment expire later by the length of the stop and up to a minute. A store writes 64 bytes a minute, and a status has 32 more.
+**Cost.** If all three machines of a group reboot at once, nobody knows for how long, and the chunks of that moment expire later by the length of the stop and up to a minute. A store writes up to 160 bytes a minute, and a status has 32 more.
 
-**Test.** `ExpiryTest.clocksThatLeapAheadTogetherDeleteNothing` and the five after it, and `RandomMovesAndClocksTest`.
+**Test.** `ExpiryTest.clocksThatLeapAheadTogetherDeleteNothing` and those after it, and `RandomMovesAndClocksTest`.

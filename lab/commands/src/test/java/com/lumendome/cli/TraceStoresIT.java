@@ -506,6 +506,8 @@ class TraceStoresIT {
     save(chunk("ann", 0)).join();
     said("traces", "backup", cluster, "--out", folder + "/backup");
     deleteOverHttp(SHOW);
+    said("traces", "backup", cluster, "--out", folder + "/later");
+    Folders.delete(folder.resolve("keys/operator/deletes"));
     Process site = startSite();
     try {
       Path erased = rig.cluster().dataFolder("s1").resolve("viewings/erased");
@@ -515,6 +517,8 @@ class TraceStoresIT {
       assertThat(said("traces", "restore", cluster, folder + "/backup")).contains("did not answer");
 
       site = startSite();
+      assertThat(lumen("traces", "restore", cluster, folder + "/later")).isEqualTo(Lumen.FAILED);
+      assertThat(errors.toString()).contains("knows a delete of show " + SHOW);
       assertThat(lumen("traces", "restore", cluster, folder + "/backup")).isEqualTo(Lumen.FAILED);
       assertThat(errors.toString()).contains("hold chunks of it from the backup");
     } finally {

@@ -3,6 +3,7 @@ package com.lumendome.traces.disk;
 import com.lumendome.traces.wire.ClockReading;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ final class MeasuredTime {
   /** The wall clock bounds each step too, in case a machine's snapshot is resumed elsewhere. */
   private static final long WALL_SLACK_MS = 1_000;
 
+  private static final int MOST_BOOTS = 8;
+
   /** One moment on this time, on the wall clock, and on the monotonic clock of each boot. */
   private record Moment(long measuredMs, long wallMs, Map<Long, Long> uptimesMs) {
     long carriedTo(long nowWallMs, ClockReading witness) {
@@ -31,7 +34,10 @@ final class MeasuredTime {
   private @Nullable Moment beforeStop;
 
   private ClockReading own = ClockReading.NONE;
-  private List<ClockReading> peers = List.of();
+
+  /** How far each peer's monotonic clock led this time. Its machine may run on after it stops. */
+  private final LinkedHashMap<Long, Long> leadsMs = new LinkedHashMap<>();
+
   private long nowMs;
 
   MeasuredTime(Storage storage) {
@@ -59,11 +65,14 @@ final class MeasuredTime {
 
   /** Takes the readings of the peers that answer now. */
   void compare(List<ClockReading> readings) {
-    peers = readings;
     if (beforeStop != null) {
       for (ClockReading peer : readings) {
         nowMs = Math.max(nowMs, beforeStop.carriedTo(own.wallMs(), peer));
       }
+    }
+    readings.forEach(peer -> leadsMs.putLast(peer.boot(), peer.uptimeMs() - nowMs));
+    while (leadsMs.size() > MOST_BOOTS) {
+      leadsMs.pollFirstEntry();
     }
   }
 
@@ -82,9 +91,9 @@ final class MeasuredTime {
   /** To be written together with whatever is dated by this time. */
   Storage.Change save() {
     beforeStop = null;
-    ByteBuffer out = ByteBuffer.allocate(16 * (2 + peers.size()));
+    ByteBuffer out = ByteBuffer.allocate(16 * (2 + leadsMs.size()));
     out.putLong(nowMs).putLong(own.wallMs());
-    peers.forEach(peer -> out.putLong(peer.boot()).putLong(peer.uptimeMs()));
+    leadsMs.forEach((boot, leadMs) -> out.putLong(boot).putLong(nowMs + leadMs));
     return new Storage.Change(
         Layout.TIME_KEY, out.putLong(own.boot()).putLong(own.uptimeMs()).array());
   }

@@ -54,7 +54,13 @@ final class DeletedShows {
           (remembered.intents(delete).isEmpty() ? stores : remembered).intents(delete);
       if (!backedUp.contains(delete.record()) || isOfOtherStores(intents)) {
         Tombstone imported = RestoreNote.IMPORTED.on(delete);
-        if (stores.has(imported) || remembered.has(imported) || cameBeforeElsewhere(intents)) {
+        // Version 0.4.0 announced no delete, and wrote no list of intents in a backup.
+        boolean undated =
+            intents.isEmpty() && backup.intents() != null && !stores.has(delete.tombstone());
+        if (undated
+            || stores.has(imported)
+            || remembered.has(imported)
+            || cameBeforeElsewhere(intents)) {
           verdicts.putIfAbsent(delete.show(), Verdict.DOUBTFUL);
         } else {
           verdicts.put(delete.show(), Verdict.AFTER_THE_BACKUP);
@@ -66,7 +72,8 @@ final class DeletedShows {
 
   /** Rebuilt stores can use a generation again, but its intent then has another time. */
   private boolean isOfOtherStores(List<DeleteIntent> intents) {
-    return !intents.isEmpty() && intents.stream().noneMatch(this::isInBackup);
+    return (!intents.isEmpty() && intents.stream().noneMatch(this::isInBackup))
+        || intents.stream().anyMatch(intent -> !isInBackup(intent) && !precedesBackup(intent));
   }
 
   /** A backup of version 0.4.0 lists no intents. It has the delete's record, and its own time. */

@@ -215,7 +215,7 @@ public final class Restore {
     missing.removeAll(DeleteLog.portable(known.stores));
     Set<Entry> news = new HashSet<>(backedUp);
     news.removeAll(logged);
-    noteShowDeletes();
+    noteShowDeletes(logged);
     Set<Entry> withheld = withhold(news.stream().filter(missing::contains).toList());
     missing.removeAll(withheld);
     news.removeAll(withheld);
@@ -264,29 +264,30 @@ public final class Restore {
   }
 
   /** The stores keep each question, so that a repeat asks it too until it is answered. */
-  private void noteShowDeletes() throws IOException {
+  private void noteShowDeletes(Set<Entry> logged) throws IOException {
     Deletes stores = known.stores;
     Set<Entry> knownHere = DeleteLog.portable(stores);
-    knownHere.addAll(deletedShows.remembered());
+    knownHere.addAll(logged);
     Set<Entry> notes = new HashSet<>();
     Set<Entry> history = new HashSet<>();
     Set<Digest> doubted = new HashSet<>();
     for (ShowDelete delete :
         backedUp.stream().flatMap(it -> ShowDelete.recordedIn(it).stream()).toList()) {
       Digest show = delete.show();
-      boolean imported = !knownHere.contains(delete.record());
+      // What only the sites know, an earlier restore may have missed.
+      boolean news = !knownHere.contains(delete.record());
       boolean open =
           stores.has(RestoreNote.DOUBTED.on(delete))
               && !stores.has(RestoreNote.DISMISSED.on(delete))
               && stores.generation(show) < delete.generation();
-      if (imported) {
+      if (news && !deletedShows.remembered().contains(delete.record())) {
         history.add(RestoreNote.IMPORTED.on(delete));
       }
       if (despiteDelete.contains(show)) {
         if (open) {
           notes.add(RestoreNote.DISMISSED.on(delete));
         }
-      } else if (open || (imported && client.countShow(show) > 0)) {
+      } else if (open || (news && client.countShow(show) > 0)) {
         notes.add(RestoreNote.DOUBTED.on(delete));
         doubted.add(show);
       }

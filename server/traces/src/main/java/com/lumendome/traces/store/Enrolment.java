@@ -90,7 +90,7 @@ final class Enrolment {
   }
 
   /** Whether it has all that it ever confirmed. */
-  boolean isIntact() {
+  private boolean isIntact() {
     return done && holdsId() && ledger.knownGroups().has(group);
   }
 

@@ -413,8 +413,8 @@ public final class TraceStore implements PeerMachine {
       }
       case SampleReply reply -> maps.receive(from, reply);
       case TombstoneQuery query -> {
-        // A peer asks the third store too. Another group takes this list for the whole.
-        if (caughtUp || enrolment.isIntact() || peer != null) {
+        // A peer asks the third store too. A group that joins takes this list for the whole.
+        if (caughtUp || peer != null || (query.joining().isEmpty() && enrolment.isOnDisk())) {
           exchange.receive(from, query);
         }
       }

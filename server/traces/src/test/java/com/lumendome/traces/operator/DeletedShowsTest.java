@@ -15,6 +15,7 @@ import com.lumendome.traces.wire.ShowDelete;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The stores are empty, and a site remembers what they once held. */
@@ -32,6 +33,20 @@ class DeletedShowsTest {
   }
 
   @Test
+  void aLostDeleteOfVersion040MayHaveComeBeforeALaterVersionsBackup() {
+    assertThat(verdict(Set.of(), DELETE.tombstone())).isEqualTo(DOUBTFUL);
+  }
+
+  @Test
+  void anIntentThatARestoreBroughtBackDoesNotHideTheStoresOwn() {
+    Deletes stores = new Deletes();
+    List.of(DELETE.tombstone(), LATER, EARLIER).forEach(stores::learn);
+    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(EARLIER.viewer()), null);
+    assertThat(new DeletedShows(backup, Set.of(DELETE.record()), Stream.of()).judge(stores))
+        .containsEntry(SHOW, AFTER_THE_BACKUP);
+  }
+
+  @Test
   void anIntentAloneIsNoDelete() {
     assertThat(verdict(Set.of(), LATER)).isNull();
   }
@@ -45,7 +60,7 @@ class DeletedShowsTest {
 
   @Test
   void aDeleteThatOnlyAnotherBackupKnewIsDoubtful() {
-    assertThat(verdict(Set.of(), DELETE.record(), RestoreNote.IMPORTED.on(DELETE)))
+    assertThat(verdict(Set.of(), DELETE.record(), LATER, RestoreNote.IMPORTED.on(DELETE)))
         .isEqualTo(DOUBTFUL);
   }
 

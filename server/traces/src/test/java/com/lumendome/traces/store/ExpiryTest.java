@@ -139,6 +139,19 @@ class ExpiryTest {
   }
 
   @Test
+  void aMachineWhoseStoreStoppedEarlierStillMeasuresTheOthersStop() {
+    group.crash("c");
+    group.run(5);
+    day(11, KEEP, ALL, 5);
+    ALL.forEach(group::crash);
+    day(30, KEEP, ALL, 0);
+    List.of("a", "b").forEach(group::reboot);
+    group.restart("c");
+    day(30, KEEP, ALL, 140);
+    assertAllHold(young);
+  }
+
+  @Test
   void aStopThatNoMachineHasMeasuredDelaysExpiryByItsLength() {
     ALL.forEach(group::crash);
     day(15, KEEP, ALL, 0);

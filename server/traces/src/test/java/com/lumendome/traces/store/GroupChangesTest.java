@@ -126,6 +126,15 @@ class GroupChangesTest {
   }
 
   @Test
+  void afterAPowerCutOneDeadStoreStopsOnlyItsOwnGroup() {
+    group.regroup(Group.TWO);
+    group.crash("f");
+    List.of("a", "b", "c", "d", "e").forEach(group::reboot);
+    group.run(2);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
   void aGroupThatIsRebuiltBesideAnotherKeepsItsIds() {
     group.regroup(Group.TWO);
     group.restartWith("d", new MemoryStorage());
