@@ -135,6 +135,24 @@ class GroupChangesTest {
   }
 
   @Test
+  void aFormerProcessThatReachesOnlyAnotherGroupDoesNotTakeItsIdBack() {
+    group.regroup(Group.TWO);
+    TraceStore former = group.stores.get("a");
+    group.move("a", "elsewhere", new MemoryStorage());
+    group.run(10);
+    var claim = group.stores.get("d").deletes().orElseThrow().claimOn("a");
+    TraceStore moved = group.stores.put("a", former);
+    group.cut.addAll(List.of("a>b", "a>c", "b>a", "c>a"));
+    group.run(10);
+    assertThat(group.stores.get("d").deletes().orElseThrow().claimOn("a")).isEqualTo(claim);
+
+    group.stores.put("a", moved);
+    group.cut.clear();
+    group.run(10);
+    assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
   void aGroupThatIsRebuiltBesideAnotherKeepsItsIds() {
     group.regroup(Group.TWO);
     group.restartWith("d", new MemoryStorage());
