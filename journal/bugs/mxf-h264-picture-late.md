@@ -6,8 +6,8 @@
 
 **Cause.** ffmpeg's own MXF writer leaves the order of the frames out of the index, so a frame is dated by when it leaves the decoder, [as in an AVI](avi-picture-late.md).
 
-**Fix.** If the codec reorders frames and the index never does, they are dated by their count, since an MXF's rate is constant.
+**Fix.** If H.264 reorders frames and the index never does, the decoder's delay is taken off their times.
 
-**Failed attempt.** The first expression lost one frame in about twenty, since `setpts` cuts 28.999 down to 28. It was at first mistaken for the test film's own coding error.
+**Failed attempts.** Frames were first dated by their count. That lost one in about twenty, since `setpts` cuts 28.999 down to 28, which was mistaken for the test film's own coding error. A second tester then showed that each damaged frame moved all later ones forward, even in MPEG-2 files whose times were right.
 
 **Test.** `FrameOrderTest`, and `OrdinaryFilesTest` with the film `b-frames.mxf`.

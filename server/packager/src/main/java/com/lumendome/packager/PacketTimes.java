@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param pictureSeconds from the first frame to the end of the last
  * @param jumpSeconds a longer gap is a jump of the file's clock, and takes no time
  * @param reordered whether any frame is stored before one that it follows
+ * @param handedOver see {@link Handovers}
  */
 record PacketTimes(
     int frameRate,
@@ -27,36 +28,16 @@ record PacketTimes(
     double pictureSeconds,
     double jumpSeconds,
     boolean reordered,
+    boolean handedOver,
     Map<Integer, Extent> streams) {
   /**
    * What a file holds of one stream.
    *
-   * @param type such as {@code video} or {@code audio}
    * @param heldSeconds the sum of its packets' lengths
-   * @param firstPacket its place among all packets of the file
-   * @param lastPackets the places of its last few. The end of a file brings out up to two that
-   *     ffmpeg had held back, so only the first of these says where the stream ended
    */
-  record Extent(
-      String type,
-      double endSeconds,
-      double heldSeconds,
-      long firstPacket,
-      List<Long> lastPackets) {
-    private static final int LAST_PACKETS = 3;
-
-    Extent plus(Extent later) {
-      List<Long> last = Stream.concat(lastPackets.stream(), later.lastPackets.stream()).toList();
-      return new Extent(
-          type,
-          Math.max(endSeconds, later.endSeconds),
-          heldSeconds + later.heldSeconds,
-          firstPacket,
-          last.subList(Math.max(0, last.size() - LAST_PACKETS), last.size()));
-    }
-
-    boolean endsBefore(Extent other) {
-      return lastPackets.size() == LAST_PACKETS && lastPackets.getFirst() < other.firstPacket;
+  record Extent(double endSeconds, double heldSeconds) {
+    Extent plus(Extent other) {
+      return new Extent(Math.max(endSeconds, other.endSeconds), heldSeconds + other.heldSeconds);
     }
   }
 
@@ -70,9 +51,6 @@ record PacketTimes(
   private static final Pattern PACKET =
       Pattern.compile("([a-z]+),([0-9]{1,9})" + TIME.repeat(3) + ",.[^D]");
 
-  /** A shorter stream is the edge of another program, and no part of this one. */
-  private static final double LEAST_PART_S = 1.5;
-
   /** For a video of one frame. */
   private static final double DEFAULT_INTERVAL_S = 1 / 25.0;
 
@@ -80,7 +58,7 @@ record PacketTimes(
       Stream<String> listing, int pictureStream, List<Integer> sound, boolean transportStream) {
     DoubleStream.Builder frames = DoubleStream.builder();
     DoubleStream.Builder samples = DoubleStream.builder();
-    long place = 0;
+    Handovers handovers = new Handovers();
     Map<Integer, Extent> streams = new HashMap<>();
     for (var lines = listing.iterator(); lines.hasNext(); ) {
       Matcher packet = PACKET.matcher(lines.next());
@@ -88,12 +66,15 @@ record PacketTimes(
         double time = Double.parseDouble(packet.group(packet.group(3) != null ? 3 : 4));
         double length = packet.group(5) == null ? 0 : Double.parseDouble(packet.group(5));
         int stream = Integer.parseInt(packet.group(2));
-        Extent one = new Extent(packet.group(1), time + length, length, ++place, List.of(place));
-        streams.merge(stream, one, Extent::plus);
+        streams.merge(stream, new Extent(time + length, length), Extent::plus);
         if (stream == pictureStream) {
           frames.add(time);
+          handovers.used(packet.group(1));
         } else if (sound.contains(stream)) {
           samples.add(time);
+          handovers.used(packet.group(1));
+        } else {
+          handovers.other(packet.group(1), stream, length);
         }
       }
     }
@@ -128,19 +109,12 @@ record PacketTimes(
         Arrays.stream(intervals).sum() + usual,
         jumpSeconds,
         !Arrays.equals(stored, times),
+        transportStream && handovers.any(),
         streams);
   }
 
   Extent extent(int stream) {
-    return streams.getOrDefault(stream, new Extent("", 0, 0, 0, List.of()));
-  }
-
-  /** Whether another stream of its type takes over from it, or it from another. */
-  boolean isRelieved(int stream) {
-    Extent used = extent(stream);
-    return streams.values().stream()
-        .filter(other -> other.type().equals(used.type()) && other.heldSeconds() > LEAST_PART_S)
-        .anyMatch(other -> used.endsBefore(other) || other.endsBefore(used));
+    return streams.getOrDefault(stream, new Extent(0, 0));
   }
 
   /** About how many segments the show will have. */

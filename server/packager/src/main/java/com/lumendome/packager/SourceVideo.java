@@ -128,11 +128,18 @@ record SourceVideo(
     if (tracks.container().equals("avi")) {
       return String.format(Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", start);
     }
-    // An MXF's rate is constant, and its index may lack the order of the frames.
-    boolean unordered = stream.path("has_b_frames").asInt(0) > 0 && !times.reordered();
-    return tracks.container().equals("mxf") && unordered
-        ? String.format(Locale.ROOT, "setpts=round((N/FRAME_RATE+%f)/TB),", start)
-        : "";
+    // ffmpeg's own MXF lacks the order of H.264's frames. One is then dated late by the decoder's
+    // delay, or by less at the start and the end.
+    int delay = stream.path("has_b_frames").asInt(0);
+    if (tracks.container().equals("mxf") && isH26x(stream) && delay > 0 && !times.reordered()) {
+      return "setpts='if(N,round(max(PREV_OUTPTS+1/FRAME_RATE/TB,PTS-%d/FRAME_RATE/TB)),PTS)',"
+          .formatted(delay);
+    }
+    return "";
+  }
+
+  private static boolean isH26x(JsonNode stream) {
+    return Set.of("h264", "hevc").contains(stream.path("codec_name").asString(""));
   }
 
   private static void requireNothingLeftOut(Tracks tracks, PacketTimes times) {
@@ -143,8 +150,7 @@ record SourceVideo(
           "its sound does not begin within %d s, or cannot be read"
               .formatted(Ffmpeg.PROBED_SECONDS));
     }
-    if (tracks.container().equals(TransportStream.CONTAINER)
-        && tracks.used().stream().anyMatch(it -> times.isRelieved(Tracks.index(it)))) {
+    if (times.handedOver()) {
       throw new BadInputException(
           "its picture or sound moves to another stream midway, as when recordings are joined;"
               + " export it with one stream for each");
@@ -189,7 +195,7 @@ record SourceVideo(
 
   /** Only these codecs can say by themselves that a frame holds two eyes. */
   private static JsonNode firstKeyFrame(Path file, JsonNode stream) throws IOException {
-    return Set.of("h264", "hevc").contains(stream.path("codec_name").asString(""))
+    return isH26x(stream)
         ? json(Ffmpeg.ffprobe().options(FIRST_KEY_FRAMES, Tracks.index(stream)), file)
             .path("frames")
             .path(0)

@@ -112,6 +112,22 @@ class BroadcastFilesTest {
   }
 
   @Test
+  void aPartOnOtherStreamsIsNoDropout() throws IOException {
+    String codecs = H264 + " -c:a ac3 -output_ts_offset";
+    Path first =
+        TestFilms.join(
+            folder.resolve("ab.ts"),
+            make("a.ts", picture(2), sound(2, 1), codecs, "0"),
+            make("b.ts", picture(3), sound(3, 1), codecs, "2 -mpegts_start_pid 512"));
+    Path film =
+        TestFilms.join(
+            folder.resolve("film.ts"), first, make("c.ts", picture(2), sound(2, 1), codecs, "5"));
+    assertThatThrownBy(() -> SourceVideo.probe(film))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("moves to another stream");
+  }
+
+  @Test
   void sixteenChannelsWithNoTagAreNotGuessedAt() throws IOException {
     String sound = TestFilms.sound("TONE|TONE" + "|0".repeat(14), "0xFFFF");
     Path film = make("film.mkv", picture(2), sound, "-c:a pcm_s16le", H264);

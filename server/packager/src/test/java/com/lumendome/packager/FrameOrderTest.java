@@ -6,16 +6,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The show has the film's frames, each once, wherever their times lie between its own. */
 class FrameOrderTest {
   private static final int WIDTH = 384;
+  private static final int KEY_AND_LENGTH_BYTES = 20;
 
   @TempDir Path folder;
 
@@ -45,6 +48,31 @@ class FrameOrderTest {
     assertThat(IntStream.range(1, inner.size()).map(i -> inner.get(i) - inner.get(i - 1)))
         .as("the steps of %s", frames)
         .containsOnly(step);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mpeg2video -q:v 1 -g 1", "libx264 -preset veryfast -bf 3 -qp 1 -g 10"})
+  void framesAfterADamagedStretchOfAnMxfKeepTheirPlaces(String codec) throws IOException {
+    TestFilms.assumeFfmpeg();
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mxf"), counting(25), "-c:v", codec, "-fps_mode passthrough");
+    String[] packets =
+        Ffmpeg.ffprobe()
+            .options("-show_entries packet=size,pos -of csv=p=0")
+            .input(film)
+            .ask()
+            .split("\\s+", -1);
+    byte[] bytes = Files.readAllBytes(film);
+    for (int frame = 20; frame < 30; frame++) {
+      String[] fields = packets[frame].split(",", -1);
+      int from = Integer.parseInt(fields[1]) + KEY_AND_LENGTH_BYTES;
+      Arrays.fill(bytes, from, from + Integer.parseInt(fields[0]), (byte) 0);
+    }
+    Files.write(film, bytes);
+
+    assertThat(numbers(SourceVideo.probe(film)).subList(40, 54))
+        .isEqualTo(IntStream.range(40, 54).boxed().toList());
   }
 
   /** Frame n has the brightness 16 + 4n, so that coding does not change its number. */

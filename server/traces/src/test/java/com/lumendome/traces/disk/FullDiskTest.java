@@ -48,9 +48,10 @@ class FullDiskTest {
     run(NoInodes.class, mount);
   }
 
+  /** The present options name an ordinary user's id, which has no meaning in the namespace. */
   private static void remount(String mount, String options) throws Exception {
     assertThat(
-            new ProcessBuilder("mount", "-o", "remount," + options, mount)
+            new ProcessBuilder("mount", "--options-mode=ignore", "-o", "remount," + options, mount)
                 .inheritIO()
                 .start()
                 .waitFor())
