@@ -87,3 +87,15 @@ One run of `machines/one-down-one-paused`, on five machines of 8 cores with the 
 
 Three later pairs of `cold-join-with-neighbor` ran in turn on 30 cores, with a test suite on the other two. `820eaa15` missed 859, 0 and 0, and `ba0d5c28` 7, 1 and 0. The first run began just as other work ended.
 So the goal of none is **missed**, and the new rule is not cleared.
+
+## Five pairs on idle cores
+
+`cold-join-with-neighbor` was run in turn at `ba0d5c28` and at `2959f1f0`, on a virtual machine of 32 cores that did nothing else.
+
+| Version | Missed deadlines | Ready to play, p99 in ms | `worst5_db` | Longest `regrant_ms` |
+|---|---|---|---|---|
+| `ba0d5c28` | 1,155, 0, 708, no result, 0 | 5,252, 1,205, 2,833, 1,089 | 20.0, 31.3, 26.7, 29.9 | 1,277, 147, 237, 223 |
+| `2959f1f0` | 53, 0, 0, 0, 0 | 2,036, 1,126, 1,219, 898, 1,038 | 29.8, 30.9, 30.0, 31.3, 30.5 | 424, 395, 389, 396, 377 |
+
+In the first pair the machine's host withheld 88 and 21 s of CPU. The fourth old run ended after 6 s, and its output was not kept.
+The old version misses as badly as the redirect rule was suspected to, so the rule was not the cause. [Sharp tiles that crowded out handshakes](bugs/newcomers-wait-behind-sharp-tiles.md) were.
