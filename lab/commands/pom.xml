@@ -214,6 +214,8 @@
             <configuration>
               <groups>alone</groups>
               <forkCount>1</forkCount>
+              <!-- A class that runs in both executions would overwrite its first report. -->
+              <reportsDirectory>${project.build.directory}/alone-reports</reportsDirectory>
             </configuration>
           </execution>
         </executions>

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The browser player's reports, to a site that the test plays. */
 class BrowserReportsIT {
   @Test
-  void aSiteThatKeepsThePlayerWaitingGetsAReportWhenItAsks(@TempDir Path folder)
+  void aSiteThatKeepsThePlayerWaitingGetsAReportWhenItAsksUnlessItIsRested(@TempDir Path folder)
       throws IOException {
     String script =
         """
@@ -21,8 +21,9 @@ class BrowserReportsIT {
         const player = { playhead, buffer: { levels: () => undefined }, failover: { moves: -1 }, trace: { viewing: new Uint8Array(8) } };
         const reporter = new Reporter(player, 0);
         const sentAtMs = [];
-        for (const nowMs of [2000, 2100, 4000]) {
-          reporter.take({ send: () => sentAtMs.push(nowMs) }, { type: 'report-taken', number: 0 });
+        for (const nowMs of [2000, 2100, 4000, 6000]) {
+          const rested = nowMs === 6000;
+          reporter.take({ asks: !rested, send: () => sentAtMs.push(nowMs) }, { type: 'report-taken', number: 0 });
           reporter.tick({ yaw: 0, pitch: 0 }, nowMs);
         }
         return sentAtMs;
