@@ -12,4 +12,6 @@
 
 One of the two promises has to give, and stopping every viewer whenever the registrars are down is the worse. Sites that are far apart could be mended, if operators let every site reach every other. That was not done.
 
+An independent model reviewer found that the third history needs the players to be cut off from the other's site too. If one reaches both, its standby could carry its claim there. That is not built.
+
 **Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther`.

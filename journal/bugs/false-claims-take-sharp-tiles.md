@@ -16,4 +16,4 @@ A trace showed that those viewers get almost no base layer either. The missing b
 
 So no design keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
 
-**Tests.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles` is expected to fail. `falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers` holds the loss to that bound.
+**Tests.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles` and two more, with a neighbor of one viewer, are expected to fail. `falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers` holds the loss to that bound.

@@ -21,5 +21,6 @@ The command reads the same time and gets the same answers in both. The origin re
 
 - The origin could declare, once it has caught up, that its tickets follow all that it has just learned. In the second history that brings a revoked ticket back.
 - The origin could refuse to sell until it has caught up. That ends both histories, but an origin that is alone could then never sell, whatever its clock says, and the first origin of a new cluster is alone. An origin that is cut off while it runs would have to ask a majority before every sale.
+- An independent model reviewer accepted the argument for today's requests. A seller that knows of the revocation could name its serial in a new field.
 
 **Test.** `AccessTest.aTicketFromAnOriginThatMissedARevocationWorksUntilTheNextOne`.

@@ -103,6 +103,27 @@ class ClaimsTest {
   }
 
   @Test
+  @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "share of sharp bytes kept")
+  void falseClaimsBesideANeighborWithOneViewerLeaveMostSharpTiles() {
+    List<Viewer> residents = admitted("v", 20, NEWCOMER);
+    double before = granted(residents);
+    List<Viewer> claimers = admitted("liar", 50, LAST_RESORT);
+
+    assertThat(granted(residents) / before).as("share of sharp bytes kept").isGreaterThan(0.7);
+    assertThat(claimers).hasSize(10);
+  }
+
+  @Test
+  @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "Expected size: 10 but was: 19")
+  void aNeighborThatHasLongHadOneViewerBearsNoClaimOut() {
+    admitted("v", 20, NEWCOMER);
+    report("s2", Condition.WELL, Room.NEWCOMERS, List.of("eve"));
+    run(601_000);
+
+    assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(10);
+  }
+
+  @Test
   void falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers() {
     List<Viewer> residents = admitted("v", 20, NEWCOMER);
     double before = granted(residents);
@@ -120,6 +141,18 @@ class ClaimsTest {
     admitted("v", 20, NEWCOMER);
 
     assertThat(admitted("cut", 19, LAST_RESORT)).hasSize(19);
+  }
+
+  @Test
+  @KnownBug(journal = "cut-before-anybody-came", failsWith = "Expected size: 38 but was: 19")
+  void theAudiencesOfTwoSuchNeighborsAreServed() {
+    rig.site.neighbors(Map.of("s3", "ws://s3", "s4", "ws://s4"));
+    reports.remove("s2");
+    report("s4", Condition.WELL, Room.NEWCOMERS, List.of("eve"));
+    run(250);
+    admitted("v", 20, NEWCOMER);
+
+    assertThat(admitted("cut", 38, LAST_RESORT)).hasSize(38);
   }
 
   @Test
