@@ -6,8 +6,8 @@
 
 **Cause.** The [stores' fix](half-saved-setting-expires-traces.md) had missed the sites, which trimmed their files each second by the setting of that moment. By reading, they also shared the fault of [two wrong clocks](two-wrong-clocks-expire-early.md).
 
-**Fix.** `Retention` uses a setting once it has stood for a minute, and does not count as age what the agreed clock has gained on the monotonic one. A leap [while the site is stopped](wrong-clocks-at-start-expire-records.md) still counts.
+**Fix.** `Retention` uses a setting once it has stood for a minute, and [measures the age of records](wrong-clocks-at-start-expire-records.md).
 
-**Cost.** A site expires nothing in its first minute. After clocks that were behind are put right, records stay for up to 30 days more.
+**Cost.** A site expires nothing in its first minute.
 
 **Test.** `RetentionTest`.

@@ -22,12 +22,14 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
@@ -526,15 +528,72 @@ class TraceStoresIT {
     }
   }
 
+  @Test
+  @KnownBug(journal = "rebuild-lifts-ban", failsWith = "a deleted viewer's upload")
+  void aViewerWithNoChunkInTheBackupIsRefusedAgainAfterARebuild() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    said("traces", "delete", cluster, "--viewer", "ann");
+    Folders.delete(folder.resolve("keys/operator/deletes"));
+    Process site = startSite();
+    try {
+      loseEveryDisk();
+      said("traces", "restore", cluster, folder + "/backup");
+      assertThat(save(chunk("ann", 0)).join())
+          .as("a deleted viewer's upload")
+          .isEqualTo(UploadResult.REFUSED);
+    } finally {
+      site.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
+  @KnownBug(journal = "restore-without-sites-succeeds", failsWith = "no site has answered")
+  void aRestoreThatBringsBackADeletedViewerDoesNotSucceed() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    save(chunk("ann", 0)).join();
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    said("traces", "delete", cluster, "--viewer", "ann");
+    Folders.delete(folder.resolve("keys/operator/deletes"));
+    loseEveryDisk();
+    int status = lumen("traces", "restore", cluster, folder + "/backup");
+    assertThat(status == Lumen.OK ? viewers() : List.<String>of())
+        .as("restored with success, though no site has answered")
+        .isEmpty();
+  }
+
+  @Test
+  void aStoreThatMayHaveLostChunksCountsNone() throws Exception {
+    rig.stores().forEach(rig::kill);
+    Folders.delete(rig.cluster().dataFolder("traces1"));
+    Process store = launch("traces1");
+    try (OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(20))) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .ignoreExceptions()
+          .until(() -> Json.read(call("traces1", "GET", TraceServer.ORIGIN_PATH), Long.class) == 0);
+      byte[] ann = Json.write(new DeleteRequest("ann", null));
+      assertThatThrownBy(() -> operator.call("traces1", "POST", TraceServer.COUNT_PATH, ann))
+          .hasMessageContaining("not yet caught up");
+      assertThatThrownBy(() -> call("traces1", "GET", TraceServer.SHOW_LIST_PATH))
+          .hasMessageContaining("not yet caught up");
+    } finally {
+      store.destroyForcibly().onExit().join();
+    }
+  }
+
+  private Process launch(String node) throws IOException {
+    return new ProcessBuilder(
+            NodeLauncher.command(
+                rig.cluster(), rig.clusterFile(), node, System.getProperty("java.class.path")))
+        .redirectErrorStream(true)
+        .redirectOutput(folder.resolve(node + ".log").toFile())
+        .start();
+  }
+
   /** Returns once it has learned the stores' deletes. */
   private Process startSite() throws IOException {
-    Process site =
-        new ProcessBuilder(
-                NodeLauncher.command(
-                    rig.cluster(), rig.clusterFile(), "s1", System.getProperty("java.class.path")))
-            .redirectErrorStream(true)
-            .redirectOutput(folder.resolve("s1.log").toFile())
-            .start();
+    Process site = launch("s1");
     try (OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
       await()
           .atMost(Duration.ofSeconds(60))

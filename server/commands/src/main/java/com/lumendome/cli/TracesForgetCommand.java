@@ -13,8 +13,7 @@ import picocli.CommandLine.Spec;
 /** {@code lumen traces forget}. */
 @Command(
     name = "forget",
-    description =
-        "Gives up a group that has left the cluster file, and its traces. Erase its disks first.")
+    description = "Gives up a group that has left the cluster file, and its traces. Stop it first.")
 final class TracesForgetCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 

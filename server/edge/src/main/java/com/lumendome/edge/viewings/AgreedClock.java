@@ -1,8 +1,10 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.traces.wire.ClockReading;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ final class AgreedClock implements InstantSource {
   /** From the monotonic clock. Null until the stores have been heard. */
   private volatile @Nullable Long offsetMs;
 
+  /** By boot, how far each store's monotonic clock led this one when it was last heard. */
+  private volatile Map<Long, Long> leadsMs = Map.of();
+
   AgreedClock(InstantSource own, LongSupplier monotonicUs) {
     this.own = own;
     this.monotonicUs = monotonicUs;
@@ -33,9 +38,32 @@ final class AgreedClock implements InstantSource {
   }
 
   void agreeWith(List<Long> othersMs) {
+    agreeWith(othersMs, Map.of());
+  }
+
+  /**
+   * Both hold what {@link #offsetOf} returned: for wall clocks, and for each boot's monotonic one.
+   */
+  void agreeWith(List<Long> othersMs, Map<Long, Long> uptimesMs) {
+    leadsMs = Map.copyOf(uptimesMs);
     List<Long> all =
         Stream.concat(othersMs.stream(), Stream.of(offsetOf(own.millis()))).sorted().toList();
     offsetMs = all.get((all.size() - 1) / 2);
+  }
+
+  /** This time, and the monotonic clock of this machine. */
+  ClockReading reading(long boot) {
+    return reading(boot, 0);
+  }
+
+  /** This time, and the monotonic clocks of the stores' machines. */
+  List<ClockReading> witnesses() {
+    return leadsMs.entrySet().stream().map(it -> reading(it.getKey(), it.getValue())).toList();
+  }
+
+  private ClockReading reading(long boot, long leadMs) {
+    return new ClockReading(
+        millis(), boot, monotonicUs.getAsLong() / 1_000 + leadMs, ClockReading.FOR_EVER);
   }
 
   /** Until it is, the time is this machine's word alone. */

@@ -8,7 +8,9 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.server.DeletesFeed;
+import com.lumendome.traces.wire.ClockReading;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ final class DeleteWatch {
   Optional<String> refresh() {
     List<String> failures = new ArrayList<>();
     List<Long> offsetsMs = new ArrayList<>();
+    Map<Long, Long> uptimesMs = new HashMap<>();
     List<List<String>> all = groups.get();
     for (List<String> group : all) {
       // Those that answered last time go first.
@@ -67,7 +70,7 @@ final class DeleteWatch {
       for (String store : group.stream().sorted(comparing(it -> !answered.contains(it))).toList()) {
         try {
           if (heard < ENOUGH) {
-            hear(store, offsetsMs);
+            hear(store, offsetsMs, uptimesMs);
             heard++;
           }
         } catch (CompletionException | CancellationException | BadInputException e) {
@@ -80,7 +83,7 @@ final class DeleteWatch {
       }
     }
     if (offsetsMs.size() >= ENOUGH || all.isEmpty()) {
-      clock.agreeWith(offsetsMs);
+      clock.agreeWith(offsetsMs, uptimesMs);
     }
     return failures.isEmpty()
         ? Optional.empty()
@@ -91,11 +94,15 @@ final class DeleteWatch {
   }
 
   /** A store's list only grows, so the pages hold at least what the first one's tag stands for. */
-  private void hear(String store, List<Long> offsetsMs) {
+  private void hear(String store, List<Long> offsetsMs, Map<Long, Long> uptimesMs) {
     DeletesFeed.News first = page(store, String.join(",", Set.copyOf(tagsByStore.values())), "");
     Long storeMs = first.nowMs();
     if (storeMs != null) {
       offsetsMs.add(clock.offsetOf(storeMs));
+    }
+    ClockReading clocks = first.clocks();
+    if (clocks != null) {
+      uptimesMs.put(clocks.boot(), clock.offsetOf(clocks.uptimeMs()));
     }
     Set<String> keys = new HashSet<>(first.viewers().keys());
     for (String after = first.next(); after != null; ) {

@@ -14,6 +14,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,14 +65,18 @@ final class ViewingArchive {
     erasedFile = folder.resolve("erased");
   }
 
-  /** One thread calls it, about once a second. Trimming comes first, to free a full disk. */
-  void keepUp(AgreedClock clock, Duration keep) throws IOException {
+  /**
+   * One thread calls it, about once a second. Trimming comes first, to free a full disk. A day goes
+   * once both its date and {@code aged} say so.
+   */
+  void keepUp(AgreedClock clock, Duration keep, Predicate<LocalDate> aged) throws IOException {
     Instant now = clock.instant();
     hold(viewings::takeEnded);
     recover();
     try {
       // What is deleted cannot come back, so one machine's clock is not enough for it.
-      files.trim(dayOf(clock.isAgreed() ? now.minus(keep) : Instant.EPOCH));
+      LocalDate firstDay = dayOf(clock.isAgreed() ? now.minus(keep) : Instant.EPOCH);
+      files.trim(aged.and(firstDay::isAfter));
       erase(deletes.get());
     } finally {
       save(now);

@@ -9,6 +9,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.server.DeletesFeed;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -83,9 +84,9 @@ public final class ViewingDesk implements AutoCloseable {
     node.routes()
         .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
         .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
-    Retention retention = new Retention(wall);
-    thread.scheduleWithFixedDelay(
-        () -> attempt(() -> archive.keepUp(wall, retention.keep(keep()))), 0, 1, TimeUnit.SECONDS);
+    Retention retention =
+        new Retention(wall, MeasuredTime.thisBoot(), node.dataFolder().resolve("viewing-ages"));
+    thread.scheduleWithFixedDelay(() -> attempt(() -> keepUp(retention)), 0, 1, TimeUnit.SECONDS);
     asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
   }
 
@@ -103,6 +104,12 @@ public final class ViewingDesk implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void keepUp(Retention retention) throws IOException {
+    Duration keep = keep();
+    archive.keepUp(wall, keep, retention.due(keep));
+    retention.save();
   }
 
   private Response answer(Request request) {

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +36,8 @@ final class ViewingFiles {
   private static final String NAME = "\\d{4}-\\d\\d-\\d\\d-\\d{6}\\.jsonl";
   private static final int DAY_LENGTH = "2000-01-01".length();
 
+  private static final DateTimeFormatter DAY =
+      DateTimeFormatter.ISO_LOCAL_DATE.withResolverStyle(ResolverStyle.LENIENT);
   private static final long DAY_MS = 86_400_000;
 
   /** The file of the viewings that are under way. */
@@ -123,12 +127,12 @@ final class ViewingFiles {
     }
   }
 
-  /** Deletes the days before this one, and the oldest files that do not fit. */
-  void trim(LocalDate firstDay) throws IOException {
+  /** Deletes the days that are due, and the oldest files that do not fit. */
+  void trim(Predicate<LocalDate> due) throws IOException {
     long bytes = 0;
     for (Path file : list().reversed()) {
       bytes += Files.size(file);
-      if (bytes > maxBytes || dayOf(file).compareTo(firstDay.toString()) < 0) {
+      if (bytes > maxBytes || due.test(LocalDate.parse(dayOf(file), DAY))) {
         Files.delete(file);
       }
     }

@@ -2,72 +2,133 @@ package com.lumendome.edge.viewings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** The site has records of the day on which each test begins. */
 class RetentionTest {
-  private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
+  private static final Instant START = Instant.parse("2027-01-01T12:00:00Z");
+  private static final LocalDate FIRST_DAY = LocalDate.parse("2027-01-01");
   private static final Duration MONTH = ViewingArchive.MAX_AGE;
+
+  @TempDir Path folder;
 
   private Duration passed = Duration.ZERO;
   private Duration error = Duration.ZERO;
+  private Duration bootedAt = Duration.ZERO;
+  private long boot = 1;
+  private long storesBoot = -1;
   private final AgreedClock clock =
-      new AgreedClock(() -> START.plus(passed).plus(error), () -> passed.toMillis() * 1_000);
-  private Retention retention = new Retention(clock);
+      new AgreedClock(
+          () -> START.plus(passed).plus(error), () -> passed.minus(bootedAt).toMillis() * 1_000);
+  private Retention retention;
+
+  @BeforeEach
+  void start() throws IOException {
+    restart();
+    assertThat(isDueWithin(61, MONTH)).isFalse();
+  }
 
   @Test
-  void aShorterSettingCountsOnlyOnceItHasStoodForAMinute() {
+  void aShorterSettingCountsOnlyOnceItHasStoodForAMinute() throws IOException {
     Duration halfSaved = Duration.ofDays(3);
-    assertThat(cutoffAfter(61, MONTH)).isEqualTo(now().minus(MONTH));
-    assertThat(cutoffAfter(60, halfSaved)).isBefore(now().minus(MONTH));
-    assertThat(cutoffAfter(1, halfSaved)).isEqualTo(now().minus(halfSaved));
+    passed = passed.plusDays(10);
+    assertThat(isDueWithin(60, halfSaved)).isFalse();
+    assertThat(isDueWithin(1, halfSaved)).isTrue();
   }
 
   @Test
-  void clocksThatLeapAheadTogetherMakeNoRecordOlder() {
-    cutoffAfter(61, MONTH);
+  void clocksThatLeapAheadTogetherMakeNoRecordOlder() throws IOException {
     error = Duration.ofDays(100);
-    assertThat(cutoffAfter(120, MONTH)).isEqualTo(now().minus(MONTH));
-    error = Duration.ZERO;
-    assertThat(cutoffAfter(1, MONTH)).isEqualTo(now().minus(MONTH));
+    assertExpiresAfter(MONTH);
   }
 
   @Test
-  void clocksThatWereBehindDelayExpiryForAMonthAtMost() {
-    error = Duration.ofDays(-1_000);
-    cutoffAfter(61, MONTH);
+  void clocksThatWereBehindForAMomentDelayNothing() throws IOException {
+    error = Duration.ofDays(-40);
+    assertThat(isDueWithin(25, MONTH)).isFalse();
     error = Duration.ZERO;
-    passed = passed.plus(MONTH).plusHours(1);
-    assertThat(cutoffAfter(1, MONTH)).isEqualTo(now().minus(MONTH));
+    assertExpiresAfter(MONTH);
   }
 
   @Test
-  @KnownBug(journal = "wrong-clocks-at-start-expire-records", failsWith = "after a restart")
-  void aSiteThatStartsWhileTheClocksAreAheadMakesNoRecordOlder() {
-    cutoffAfter(61, MONTH);
+  void recordsThatWereDatedByClocksThatWereBehindGetTheirWholeTime() throws IOException {
+    LocalDate wrongDay = FIRST_DAY.minusDays(40);
+    error = Duration.ofDays(-40);
+    isDueWithin(25, MONTH);
+    error = Duration.ZERO;
+    isDueWithin(1, MONTH);
+    assertThat(retention.due(MONTH)).rejects(wrongDay).accepts(wrongDay.minusDays(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no machine", "the site", "the stores"})
+  void aSiteThatStartsWhileTheClocksAreAheadMakesNoRecordOlder(String rebooted) throws IOException {
+    passed = passed.plusDays(10);
     error = Duration.ofDays(100);
-    retention = new Retention(clock);
-    assertThat(cutoffAfter(120, MONTH)).as("after a restart").isBeforeOrEqualTo(now().minus(MONTH));
+    switch (rebooted) {
+      case "the site" -> rebootSite();
+      case "the stores" -> storesBoot--;
+      default -> {}
+    }
+    restart();
+    assertExpiresAfter(MONTH.minusDays(10));
   }
 
-  /** The latest of so many looks, a second apart. The stores' clocks say what the site's does. */
-  private Instant cutoffAfter(int seconds, Duration setting) {
-    return IntStream.range(0, seconds)
-        .mapToObj(
-            _ -> {
-              passed = passed.plusSeconds(1);
-              clock.agreeWith(List.of());
-              return clock.instant().minus(retention.keep(setting));
-            })
-        .max(Instant::compareTo)
-        .orElseThrow();
+  @Test
+  void aStopThatNoMachineHasMeasuredDoesNotCount() throws IOException {
+    passed = passed.plusDays(10);
+    rebootSite();
+    storesBoot--;
+    restart();
+    assertExpiresAfter(MONTH);
   }
 
-  private Instant now() {
-    return START.plus(passed);
+  @Test
+  void withNoSavedAgesTheDatesDecide() throws IOException {
+    Files.writeString(folder.resolve("ages"), "damaged");
+    passed = passed.plusDays(10).plusHours(12);
+    restart();
+    assertExpiresAfter(MONTH.minusDays(10));
+  }
+
+  private void assertExpiresAfter(Duration rest) throws IOException {
+    assertThat(isDueWithin(120, MONTH)).as("at once").isFalse();
+    passed = passed.plus(rest).minusMinutes(10);
+    assertThat(isDueWithin(1, MONTH)).as("just before its time").isFalse();
+    passed = passed.plusMinutes(15);
+    assertThat(isDueWithin(1, MONTH)).as("just after its time").isTrue();
+  }
+
+  private void rebootSite() {
+    boot++;
+    bootedAt = passed;
+  }
+
+  private void restart() {
+    retention = new Retention(clock, boot, folder.resolve("ages"));
+  }
+
+  /** Looks once a second. The stores' wall clocks say what the site's does. */
+  private boolean isDueWithin(int seconds, Duration setting) throws IOException {
+    boolean due = false;
+    for (int look = 0; look < seconds; look++) {
+      passed = passed.plusSeconds(1);
+      clock.agreeWith(List.of(), Map.of(storesBoot, clock.offsetOf(passed.toMillis())));
+      due |= retention.due(setting).test(FIRST_DAY);
+      retention.save();
+    }
+    return due;
   }
 }

@@ -193,10 +193,12 @@ class ViewingsTest {
     assertThat(Files.getPosixFilePermissions(folder.resolve("viewings")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
 
-    archive.keepUp(agreed(DAY.plus(ViewingArchive.MAX_AGE)), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(DAY.plus(ViewingArchive.MAX_AGE)), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).isNotEmpty();
     archive.keepUp(
-        agreed(DAY.plus(ViewingArchive.MAX_AGE).plus(Duration.ofDays(1))), ViewingArchive.MAX_AGE);
+        agreed(DAY.plus(ViewingArchive.MAX_AGE).plus(Duration.ofDays(1))),
+        ViewingArchive.MAX_AGE,
+        _ -> true);
     assertThat(onDisk()).isEmpty();
   }
 
@@ -235,13 +237,13 @@ class ViewingsTest {
     for (int second = 1; second <= 60; second++) {
       nowUs += 1_000_000;
       tap.received(report(second, false, experience(second * 1_000, 0, 0), Experience.NONE));
-      archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+      archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     }
 
     assertThat(recordsIn(restarted()))
         .extracting("playedMs", "end")
         .containsExactly(tuple(56_000, "disconnected"));
-    restarted().keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    restarted().keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(recordsIn(restarted())).as("after a second crash").hasSize(1);
   }
 
@@ -249,25 +251,25 @@ class ViewingsTest {
   void aDeleteReachesTheSavedViewingsThatAreUnderWay() throws IOException {
     ViewingArchive archive = archive(1 << 20);
     reporter("ann").received(report(1, false, experience(1_000, 0, 0), Experience.NONE));
-    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).contains("ann");
 
     deleted = DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
-    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).doesNotContain("ann");
   }
 
   @Test
   void recordsWaitForADiskThatTakesNone() throws IOException {
     ViewingArchive archive = archive(1 << 20);
-    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     Path obstacle = Files.createFile(folder.resolve("viewings"));
     assertThatIOException().isThrownBy(() -> watch(archive, "ann"));
     assertThatIOException().isThrownBy(() -> watch(archive, "bob"));
 
     Files.delete(obstacle);
     assertThat(recordsIn(archive)).hasSize(2);
-    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(recordsIn(restarted())).extracting("viewer").containsExactly("ann", "bob");
   }
 
@@ -302,7 +304,7 @@ class ViewingsTest {
   void aClockThatNobodyConfirmsExpiresNothing() throws IOException {
     watch(archive(1 << 20), "ann");
     InstantSource ahead = InstantSource.fixed(DAY.plus(Duration.ofDays(40)));
-    restarted().keepUp(new AgreedClock(ahead, () -> 0), ViewingArchive.MAX_AGE);
+    restarted().keepUp(new AgreedClock(ahead, () -> 0), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).contains("ann");
   }
 
@@ -426,7 +428,7 @@ class ViewingsTest {
 
   private void watch(ViewingArchive archive, String viewer) throws IOException {
     reporter(viewer).received(report(1, true, experience(1_000, 0, 0), Experience.NONE));
-    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE);
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
   }
 
   private static String find(ViewingArchive archive, String viewer) throws IOException {

@@ -1,6 +1,7 @@
 package com.lumendome.traces.disk;
 
 import com.lumendome.node.http.Json;
+import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.ExpiryVote;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ public final class ChunkAges {
     this.store = store;
     this.ledger = ledger;
     this.storage = storage;
-    this.time = new MeasuredTime(storage);
+    this.time = new MeasuredTime(storage.get(Layout.TIME_KEY));
   }
 
   /** Takes the readings of the peers that answer now, which may have measured this store's stop. */
@@ -95,7 +96,10 @@ public final class ChunkAges {
     }
     ClockReading own = time.reading();
     markIfDue(own.keep(), mayWrite);
-    if (time.nowMs() - SAVE_MS >= savedMs && hasRoom && mayWrite.getAsBoolean()) {
+    // A full disk lends the room that it holds for deletes, so it writes no more often than for
+    // marks.
+    long saveMs = hasRoom ? SAVE_MS : step(own.keep()).toMillis();
+    if (time.nowMs() - saveMs >= savedMs && mayWrite.getAsBoolean()) {
       writeDated(List.of());
     }
     long peersKeepMs =
@@ -124,7 +128,8 @@ public final class ChunkAges {
   }
 
   private void writeDated(List<Storage.Change> marks) {
-    ledger.apply(Stream.concat(marks.stream(), Stream.of(time.save())).toList());
+    Storage.Change now = new Storage.Change(Layout.TIME_KEY, time.save());
+    ledger.apply(Stream.concat(marks.stream(), Stream.of(now)).toList());
     savedMs = time.nowMs();
   }
 

@@ -57,12 +57,14 @@ public final class TraceClient implements StorePages, AutoCloseable {
   private final List<List<String>> groups;
   private final OperatorClient client;
   private final DeleteLog log;
+  private final KeyReads reads;
 
   public TraceClient(ClusterFile cluster) {
     this.cluster = cluster;
     this.groups = cluster.traceIds();
     this.log = new DeleteLog(new Keys(cluster.settings().keys()).deleteLogFolder());
     this.client = new OperatorClient(cluster, TIMEOUT);
+    this.reads = new KeyReads(groups, this);
   }
 
   /** Every chunk that one store holds. Throws if it is down, or has not caught up. */
@@ -79,44 +81,37 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   public MergedRead readAll() {
-    return new MergedRead(groups, this, RESTART_WAIT);
+    return new MergedRead(groups, new UnbrokenPages(groups, this, this::origin), RESTART_WAIT);
+  }
+
+  private OptionalLong origin(String store) throws IOException {
+    try {
+      return OptionalLong.of(
+          Json.read(client.call(store, "GET", TraceServer.ORIGIN_PATH, new byte[0]), Long.class));
+    } catch (HttpError e) {
+      if (e.status() == 404) {
+        return OptionalLong.empty();
+      }
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   /** Whether the stores hold this chunk, in any generation. */
   boolean holds(Entry.Chunk chunk) throws IOException {
     byte[] key = Layout.key(chunk.inGeneration(0));
     byte[] justBefore = Arrays.copyOf(key, key.length - 1);
-    MergedRead read = readAfter(justBefore);
+    MergedRead read = reads.after(justBefore);
     Entry.Chunk first = read.next();
     checkAnswered(read.gaps());
     return first != null && Arrays.equals(Layout.key(first.inGeneration(0)), key);
   }
 
-  private MergedRead readAfter(byte[] key) {
-    return new MergedRead(groups, (store, after) -> page(store, after == null ? key : after));
-  }
-
-  /**
-   * A restore can put a chunk in a second group, so the groups' counts may add up to too much.
-   * Empty if only one has chunks, if they are too many to read, or if a group cannot be read.
-   */
-  private OptionalLong countOnce(Collection<Long> byGroup, Supplier<List<byte[]>> keyPrefixes) {
-    if (byGroup.stream().filter(chunks -> chunks > 0).count() < 2
-        || byGroup.stream().mapToLong(Long::longValue).sum() >= Ledger.MOST_COUNTED_IN_SHOW) {
-      return OptionalLong.empty();
-    }
-    long chunks = 0;
-    for (byte[] prefix : keyPrefixes.get()) {
-      MergedRead read = readAfter(prefix);
-      for (Entry next;
-          (next = read.next()) != null && Layout.startsWith(Layout.key(next), prefix); ) {
-        chunks++;
-      }
-      if (!read.gaps().isEmpty()) {
-        return OptionalLong.empty();
-      }
-    }
-    return chunks == 0 ? OptionalLong.empty() : OptionalLong.of(chunks);
+  /** Empty if the groups' own counts will do, or if a group cannot be read. */
+  private OptionalLong countOnce(
+      Collection<Long> byGroup, Supplier<List<byte[]>> keyPrefixes, long most) {
+    return byGroup.stream().filter(chunks -> chunks > 0).count() < 2
+        ? OptionalLong.empty()
+        : reads.count(keyPrefixes.get(), most);
   }
 
   /** None if the stores cannot list their shows, which must not hold a delete back. */
@@ -145,7 +140,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       // A store that does not answer is for the delete itself to report.
       before.add(count(group, request, new ArrayList<>()));
     }
-    OptionalLong once = countOnce(before, () -> keyPrefixes(request));
+    OptionalLong once = countOnce(before, () -> keyPrefixes(request), Long.MAX_VALUE);
     for (List<String> group : groups) {
       // A group that is joining has been noted by two stores, so by one of any two.
       long most = before.remove();
@@ -168,7 +163,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /**
    * Deletes everybody's chunks of a show that were saved before the call, and bans nobody.
    *
-   * @return how many went, of which each group counts up to {@link Ledger#MOST_COUNTED_IN_SHOW}
+   * @return how many went, counted up to {@link Ledger#MOST_COUNTED_IN_SHOW}
    */
   public long deleteShow(String id, Instant now) throws IOException {
     String path = TraceServer.SHOWS_PATH + id;
@@ -183,7 +178,10 @@ public final class TraceClient implements StorePages, AutoCloseable {
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
     long chunks =
-        countOnce(byGroup, () -> List.of(Layout.chunksOf(Digest.parse(id))))
+        countOnce(
+                byGroup,
+                () -> List.of(Layout.chunksOf(Digest.parse(id))),
+                Ledger.MOST_COUNTED_IN_SHOW)
             .orElse(byGroup.stream().mapToLong(Long::longValue).sum());
     ShowDelete delete = log.begin(Digest.parse(id), generation);
     List<String> gaps = new ArrayList<>();

@@ -9,8 +9,8 @@ import com.lumendome.node.http.Response;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.store.TraceStore;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +42,14 @@ public final class DeletesFeed {
    * @param viewers none if the asker has named this tag
    * @param next the {@code after} of the next page, if there is one
    * @param nowMs the store's clock, since 1970; null from a store of version 0.4
+   * @param clocks by which a site measures its stops; null from a site too
    */
   public record News(
-      String tag, DeletedViewers viewers, @Nullable String next, @Nullable Long nowMs) {
+      String tag,
+      DeletedViewers viewers,
+      @Nullable String next,
+      @Nullable Long nowMs,
+      @Nullable ClockReading clocks) {
     public News {
       Json.requirePresent(tag, viewers);
     }
@@ -57,7 +63,11 @@ public final class DeletesFeed {
               : keys.tailSet(after, false).stream().limit(PAGE_KEYS).toList();
       boolean more = !page.isEmpty() && keys.higher(page.getLast()) != null;
       return new News(
-          tag, new DeletedViewers(Set.copyOf(page)), more ? page.getLast() : null, nowMs);
+          tag, new DeletedViewers(Set.copyOf(page)), more ? page.getLast() : null, nowMs, null);
+    }
+
+    public News with(ClockReading reading) {
+      return new News(tag, viewers, next, nowMs, reading);
     }
   }
 
@@ -67,18 +77,18 @@ public final class DeletesFeed {
 
   private final Node node;
   private final TraceStore store;
-  private final InstantSource clock;
+  private final Supplier<ClockReading> clock;
 
   /** Kept, so that the names are not hashed again for each page and each site. */
   private volatile Listing latest = new Listing("", new TreeSet<>());
 
-  private DeletesFeed(Node node, TraceStore store, InstantSource clock) {
+  private DeletesFeed(Node node, TraceStore store, Supplier<ClockReading> clock) {
     this.clock = clock;
     this.node = node;
     this.store = store;
   }
 
-  static void install(Node node, TraceStore store, InstantSource clock) {
+  static void install(Node node, TraceStore store, Supplier<ClockReading> clock) {
     node.routes().get(PATH, Access.NODE, new DeletesFeed(node, store, clock)::answer);
   }
 
@@ -90,8 +100,9 @@ public final class DeletesFeed {
         node.loop().call(_ -> store.deletes().map(all -> copy(all, needless))).get();
     Copy copy = held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
     NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
+    ClockReading now = clock.get();
     return Response.json(
-        News.page(copy.tag(), keys, request.query("after").orElse(null), clock.millis()));
+        News.page(copy.tag(), keys, request.query("after").orElse(null), now.wallMs()).with(now));
   }
 
   private NavigableSet<String> keysOf(Copy copy, Listing kept) {

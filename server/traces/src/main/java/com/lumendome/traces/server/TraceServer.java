@@ -16,7 +16,7 @@ import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.RocksStorage;
@@ -34,11 +34,8 @@ import io.micrometer.core.instrument.Timer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,6 +57,7 @@ public final class TraceServer implements PeerMachine {
   public static final String COUNT_PATH = "/v1/traces/count";
   public static final String SHOW_LIST_PATH = "/v1/traces/shows";
   public static final String SHOWS_PATH = "/v1/traces/shows/";
+  public static final String ORIGIN_PATH = "/v1/traces/origin";
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   public static final String RESTORE_PATH = "/v1/traces/restore";
@@ -70,7 +68,6 @@ public final class TraceServer implements PeerMachine {
    */
   private static final int MAX_NAME_BYTES = 3 * Ticket.MAX_VIEWER_BYTES;
 
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final long EXPIRY_CHECK_US = 1_000_000;
   private static final long TICK_US = 25_000;
   private static final long MAX_GATHER_US = 100_000;
@@ -86,7 +83,7 @@ public final class TraceServer implements PeerMachine {
   private final TraceStore store;
   private final AgesFeed ages;
   private final Timer commits;
-  private final long boot = StoreGroups.hash(Files.readString(BOOT_ID));
+  private final long boot = MeasuredTime.thisBoot();
   private long nextCommitUs = MachineLoop.nowUs();
   private long nextExpiryUs = MachineLoop.nowUs();
   private volatile Health health;
@@ -130,6 +127,7 @@ public final class TraceServer implements PeerMachine {
     TraceServer server = new TraceServer(node);
     node.routes()
         .get(READ_PATH, Access.OPERATOR, server::read)
+        .get(ORIGIN_PATH, Access.OPERATOR, server::origin)
         .post(DELETE_PATH, Access.OPERATOR, server::delete)
         .post(COUNT_PATH, Access.OPERATOR, server::count)
         .get(SHOW_LIST_PATH, Access.OPERATOR, server::listShows)
@@ -137,7 +135,7 @@ public final class TraceServer implements PeerMachine {
         .delete(SHOWS_PATH + "{show}/before/{generation}", Access.OPERATOR, server::deleteShow)
         .post(RESTORE_PATH, Access.OPERATOR, server::restore)
         .post(FORGET_PATH, Access.OPERATOR, server::forget);
-    DeletesFeed.install(node, server.store, InstantSource.system());
+    DeletesFeed.install(node, server.store, server::readClocks);
     node.readyUnless(server::problem);
     node.describeWith(() -> server.health);
     server.publishMetrics();
@@ -165,18 +163,18 @@ public final class TraceServer implements PeerMachine {
       }
     }
     if (nowUs >= nextCommitUs) {
-      store.expire(
-          ClockReading.of(
-              Instant.now(),
-              boot,
-              MachineLoop.nowUs() / 1_000,
-              node.cluster().settings().keepTraces()));
+      store.expire(readClocks());
       store.tick(nowUs);
       report(store.health(nowUs));
       long tookUs = MachineLoop.nowUs() - nowUs;
       nextCommitUs = nowUs + tookUs + Math.min(tookUs, MAX_GATHER_US);
       commits.record(tookUs, TimeUnit.MICROSECONDS);
     }
+  }
+
+  private ClockReading readClocks() {
+    return ClockReading.of(
+        Instant.now(), boot, MachineLoop.nowUs() / 1_000, node.cluster().settings().keepTraces());
   }
 
   /** Two copies on one machine are one copy. A cluster on loopback is only a stand-in. */
@@ -245,11 +243,16 @@ public final class TraceServer implements PeerMachine {
     return Response.bytes("application/octet-stream", body.toByteArray());
   }
 
+  private Response origin(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(fromDisk(store::origin));
+  }
+
   private Response delete(Request request) throws InterruptedException, ExecutionException {
     return delete(request.json(DeleteRequest.class).tombstone());
   }
 
   private Response listShows(Request request) throws InterruptedException, ExecutionException {
+    checkIntact();
     return Response.json(fromDisk(store::shows).stream().map(Digest::toString).toList());
   }
 
@@ -301,7 +304,16 @@ public final class TraceServer implements PeerMachine {
 
   /** How many chunks a delete with this body would take from this store. */
   private Response count(Request request) throws InterruptedException, ExecutionException {
-    return Response.json(chunksUnder(request.json(DeleteRequest.class).tombstone()));
+    Tombstone tombstone = request.json(DeleteRequest.class).tombstone();
+    checkIntact();
+    return Response.json(chunksUnder(tombstone));
+  }
+
+  /** A disk that may be old or empty would answer "none" for chunks that it has confirmed. */
+  private void checkIntact() throws InterruptedException, ExecutionException {
+    if (!node.loop().call(_ -> store.isIntact()).get()) {
+      throw notReady();
+    }
   }
 
   private long chunksUnder(Tombstone tombstone) throws InterruptedException, ExecutionException {

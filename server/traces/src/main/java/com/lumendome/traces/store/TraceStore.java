@@ -347,6 +347,11 @@ public final class TraceStore implements PeerMachine {
     return isCurrent() ? Optional.of(ledger.page(afterKey, maxBytes, withNotes)) : Optional.empty();
   }
 
+  /** Changes only when the whole group begins from nothing; 0 until this disk has learned it. */
+  public long origin() {
+    return ledger.origin();
+  }
+
   /** Those of which it holds chunks. */
   public List<Digest> shows() {
     return ledger.shows();
@@ -516,6 +521,11 @@ public final class TraceStore implements PeerMachine {
   /** Empty while it may have lost some that it has confirmed. */
   public Optional<Deletes> deletes() {
     return remembersDeletes() ? Optional.of(ledger.deletes()) : Optional.empty();
+  }
+
+  /** Whether it is known to hold all that it has confirmed. */
+  public boolean isIntact() {
+    return isCurrent() || remembersDeletes();
   }
 
   private boolean remembersDeletes() {

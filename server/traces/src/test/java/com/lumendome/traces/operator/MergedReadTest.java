@@ -3,18 +3,23 @@ package com.lumendome.traces.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class MergedReadTest {
@@ -22,6 +27,7 @@ class MergedReadTest {
 
   private final List<Entry.Chunk> chunks =
       IntStream.range(0, 12).mapToObj(number -> Chunks.of("ann", number)).toList();
+  private final byte[] prefix = Layout.chunksOf(chunks.getFirst().show());
   private final Map<String, Integer> requests = new ConcurrentHashMap<>();
 
   @Test
@@ -39,11 +45,60 @@ class MergedReadTest {
     assertThat(read.gaps()).singleElement().asString().contains("b is down", "c is down");
   }
 
+  @Test
+  void aGroupThatIsRebuiltDuringAReadLeavesAGap() {
+    AtomicBoolean rebuilt = new AtomicBoolean();
+    StorePages pages =
+        new UnbrokenPages(
+            List.of(STORES),
+            (store, after) -> rebuilt.get() ? List.of() : page(store, after),
+            _ -> OptionalLong.of(rebuilt.get() ? 8 : 7));
+    MergedRead read = new MergedRead(List.of(STORES), pages);
+    assertThat(read.next()).isNotNull();
+    rebuilt.set(true);
+    all(read);
+    assertThat(read.gaps()).singleElement().asString().contains("lost their disks");
+  }
+
+  @Test
+  void storesThatAreOldOrHaveNoOriginYetAreReadWhole() {
+    StorePages pages =
+        new UnbrokenPages(
+            List.of(STORES),
+            this::page,
+            store -> store.equals("a") ? OptionalLong.empty() : OptionalLong.of(0));
+    MergedRead read = new MergedRead(List.of(STORES), pages);
+    assertThat(Chunks.ids(all(read))).isEqualTo(Chunks.ids(chunks));
+    assertThat(read.gaps()).isEmpty();
+  }
+
+  @Test
+  void aCountOverManyShowsWaitsForAHungStoreOnce() {
+    KeyReads reads =
+        new KeyReads(
+            List.of(STORES),
+            (store, after) -> {
+              requests.merge(store, 1, Integer::sum);
+              if (store.equals("a")) {
+                throw new IOException("a has timed out");
+              }
+              return page(store, after);
+            });
+    assertThat(reads.count(Collections.nCopies(5, prefix), Long.MAX_VALUE)).hasValue(5 * 12);
+    assertThat(requests).containsEntry("a", 1);
+  }
+
+  @Test
+  void chunksInTwoGroupsAreCountedOnceUpToTheLimit() {
+    KeyReads reads = new KeyReads(List.of(STORES, STORES), this::page);
+    assertThat(reads.count(List.of(prefix), 13)).hasValue(12);
+    assertThat(reads.count(List.of(prefix), 10)).hasValue(10);
+  }
+
   private static List<Entry.Chunk> all(MergedRead read) {
     return Stream.generate(read::next).takeWhile(Objects::nonNull).toList();
   }
 
-  /** Each page has one chunk, and each chunk is on two stores. */
   private MergedRead read(Duration patience, BiPredicate<String, Integer> fails) {
     return new MergedRead(
         List.of(STORES),
@@ -51,12 +106,17 @@ class MergedReadTest {
           if (fails.test(store, requests.merge(store, 1, Integer::sum))) {
             throw new IOException(store + " is down");
           }
-          Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
-          IntStream.range(0, chunks.size())
-              .filter(number -> number % 3 != STORES.indexOf(store))
-              .forEach(number -> ledger.add(chunks.get(number)));
-          return ledger.page(after, 1, true);
+          return page(store, after);
         },
         patience);
+  }
+
+  /** Each page has one chunk, and each chunk is on two stores. */
+  private List<Entry> page(String store, byte @Nullable [] after) {
+    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+    IntStream.range(0, chunks.size())
+        .filter(number -> number % 3 != STORES.indexOf(store))
+        .forEach(number -> ledger.add(chunks.get(number)));
+    return ledger.page(after, 1, true);
   }
 }

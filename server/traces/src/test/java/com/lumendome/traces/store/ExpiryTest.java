@@ -163,6 +163,19 @@ class ExpiryTest {
   }
 
   @Test
+  void theTimeForWhichTheDisksWereFullOutlastsARebootOfAll() {
+    ALL.forEach(store -> group.disks.get(store).setNearlyFull(true));
+    group.run(1);
+    day(25, KEEP, ALL, 5);
+    ALL.forEach(group::crash);
+    ALL.forEach(store -> group.disks.get(store).setNearlyFull(false));
+    ALL.forEach(group::reboot);
+    day(25, KEEP, ALL, 5);
+    day(30.01, KEEP, ALL, 140);
+    assertAllHold(young);
+  }
+
+  @Test
   void anEmptyDiskLearnsAgesFromPeersWhoseClocksAreBehind() {
     slip(-1_000, List.of("a", "b"));
     restart("c", new MemoryStorage());

@@ -1,7 +1,11 @@
-package com.lumendome.traces.disk;
+package com.lumendome.traces;
 
 import com.lumendome.traces.wire.ClockReading;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,13 +13,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time by which one disk's chunks age. It begins at the wall clock, and from then on passes
- * only as a monotonic clock measures it, so no wall clock can make a chunk older than it is.
+ * The time by which one disk's chunks or viewing records age. It begins at the wall clock, and from
+ * then on passes only as a monotonic clock measures it, so no wall clock can make a chunk older
+ * than it is.
  *
- * <p>A stop is measured by any machine of the group that has not rebooted meanwhile. If all have,
- * its length cannot be known, and it does not count.
+ * <p>A stop is measured by its own machine, or by that of any store it hears, that has not rebooted
+ * meanwhile. If all have, its length cannot be known, and it does not count.
  */
-final class MeasuredTime {
+public final class MeasuredTime {
   /** The wall clock bounds each step too, in case a machine's snapshot is resumed elsewhere. */
   private static final long WALL_SLACK_MS = 1_000;
 
@@ -40,8 +45,8 @@ final class MeasuredTime {
 
   private long nowMs;
 
-  MeasuredTime(Storage storage) {
-    byte[] saved = storage.get(Layout.TIME_KEY);
+  /** Goes on from what {@link #save} returned, if anything. */
+  public MeasuredTime(byte @Nullable [] saved) {
     if (saved != null) {
       ByteBuffer in = ByteBuffer.wrap(saved);
       beforeStop = new Moment(in.getLong(), in.getLong(), new HashMap<>());
@@ -51,7 +56,16 @@ final class MeasuredTime {
     }
   }
 
-  void advance(ClockReading reading) {
+  /** Stands for this boot of this machine. */
+  public static long thisBoot() {
+    try {
+      return StoreGroups.hash(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void advance(ClockReading reading) {
     if (isKnown()) {
       nowMs =
           new Moment(nowMs, own.wallMs(), Map.of(own.boot(), own.uptimeMs()))
@@ -64,7 +78,7 @@ final class MeasuredTime {
   }
 
   /** Takes the readings of the peers that answer now. */
-  void compare(List<ClockReading> readings) {
+  public void compare(List<ClockReading> readings) {
     if (beforeStop != null) {
       for (ClockReading peer : readings) {
         nowMs = Math.max(nowMs, beforeStop.carriedTo(own.wallMs(), peer));
@@ -76,25 +90,24 @@ final class MeasuredTime {
     }
   }
 
-  boolean isKnown() {
+  public boolean isKnown() {
     return !own.equals(ClockReading.NONE);
   }
 
-  ClockReading reading() {
+  public ClockReading reading() {
     return own;
   }
 
-  long nowMs() {
+  public long nowMs() {
     return nowMs;
   }
 
   /** To be written together with whatever is dated by this time. */
-  Storage.Change save() {
+  public byte[] save() {
     beforeStop = null;
     ByteBuffer out = ByteBuffer.allocate(16 * (2 + leadsMs.size()));
     out.putLong(nowMs).putLong(own.wallMs());
     leadsMs.forEach((boot, leadMs) -> out.putLong(boot).putLong(nowMs + leadMs));
-    return new Storage.Change(
-        Layout.TIME_KEY, out.putLong(own.boot()).putLong(own.uptimeMs()).array());
+    return out.putLong(own.boot()).putLong(own.uptimeMs()).array();
   }
 }
