@@ -58,3 +58,5 @@ From the same arrival times, 7 would also have frozen before their second segmen
 Tame schedules again draw early dropouts of any length, and cores of any slowness. Seeds from 500,000 to 9,999,999 keep the [former limits](../late-starts.md#the-storms-limits), so that those named here stay what they were.
 
 **Tests.** `FirstSecondsTest`, and `LateStartsTest`, whose `theViewerShouldStartInTime` is expected to fail for each of its seeds.
+
+**Fresh seeds.** With the storms whole again, 12 of the 3,100 schedules from seed 71,000,000 miss a deadline: 71000182, 71000990, 71001036, 71001324, 71001814, 71002012, 71002132, 71002266, 71002402, 71002496, 71002672 and 71002856. They have not been traced. In the last, the checker says that the base layer was there. The earlier, milder storms had [2 to 6 in 10,000](../late-starts.md#twenty-thousand-more).

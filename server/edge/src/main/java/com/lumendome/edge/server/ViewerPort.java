@@ -131,7 +131,15 @@ final class ViewerPort implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
-    handshaking.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    serving.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    stop(handshaking);
+    stop(serving);
+  }
+
+  /** A thread that is stopping refuses, loudly, the connections that are still in its queue. */
+  private static void stop(EventLoopGroup threads) {
+    if (!threads.isShuttingDown()) {
+      threads.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    }
+    threads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 }

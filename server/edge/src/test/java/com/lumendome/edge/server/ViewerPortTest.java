@@ -29,6 +29,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,7 +46,11 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -354,6 +359,39 @@ class ViewerPortTest {
 
     assertThat(guest.left).succeedsWithin(LONG);
     assertThat(guest.received).as("uploads after the ticket's end").isEmpty();
+  }
+
+  /** Netty logs a stack trace for each connection that a stopping thread has yet to take up. */
+  @Test
+  void callersThatWaitForABusyThreadAreTakenUpBeforeItStops() throws Exception {
+    Semaphore greeted = new Semaphore(0);
+    AtomicBoolean first = new AtomicBoolean(true);
+    CompletableFuture<Void> free = new CompletableFuture<>();
+    Supplier<Optional<SslContext>> tls =
+        () -> {
+          greeted.release();
+          if (first.getAndSet(false)) {
+            free.join();
+          }
+          return Optional.empty();
+        };
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    ViewerLimits limits = new ViewerLimits(8, LONG, 3, 2, 2_000_000, 16_384);
+    ViewerPort busy = new ViewerPort(anyPort, tls, 2, new Desk(), new Office(), limits, meters);
+
+    // The two threads take turns, so the third caller waits behind the first.
+    for (int caller = 1; caller <= 4; caller++) {
+      new Socket(anyPort.getAddress(), busy.address().getPort()).close();
+      if (caller != 3) {
+        assertThat(greeted.tryAcquire(LONG.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      }
+    }
+    Thread closing = Thread.ofPlatform().start(busy::close);
+    assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+    free.complete(null);
+    closing.join();
+
+    assertThat(greeted.availablePermits()).isEqualTo(1);
   }
 
   private void open(Duration handshakeTime) throws IOException {
