@@ -555,8 +555,21 @@ class TraceStoresIT {
     said("traces", "backup", cluster, "--out", folder + "/backup");
     said("traces", "delete", cluster, "--viewer", "ann");
     Folders.delete(folder.resolve("keys/operator/deletes"));
+    assertNothingReturnsUnnoticed();
+  }
+
+  @Test
+  @KnownBug(journal = "restore-without-sites-succeeds", failsWith = "no site has answered")
+  void aRestoreThatBringsBackADeletedShowDoesNotSucceed() throws Exception {
+    save(chunk("ann", 0)).join();
+    said("traces", "backup", rig.clusterFile().toString(), "--out", folder + "/backup");
+    deleteOverHttp(SHOW);
+    assertNothingReturnsUnnoticed();
+  }
+
+  private void assertNothingReturnsUnnoticed() throws Exception {
     loseEveryDisk();
-    int status = lumen("traces", "restore", cluster, folder + "/backup");
+    int status = lumen("traces", "restore", rig.clusterFile().toString(), folder + "/backup");
     assertThat(status == Lumen.OK ? viewers() : List.<String>of())
         .as("restored with success, though no site has answered")
         .isEmpty();
