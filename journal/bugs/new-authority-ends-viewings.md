@@ -8,4 +8,4 @@
 
 **Fix.** The steps now build the folder elsewhere, and swap it in when it is whole.
 
-**Test.** None in the project, since only the manual changed. The tester's script plays on with these steps.
+**Test.** `NewAuthorityIT` follows the steps while a viewer plays, and takes the list of files to copy from the manual.

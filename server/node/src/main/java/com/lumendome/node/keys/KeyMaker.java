@@ -148,7 +148,7 @@ public final class KeyMaker {
       if (Files.notExists(signing)) {
         new TicketKeys(keys, clock).create();
       } else if (Files.notExists(published)) {
-        writePublic(Keys.TICKET_KEYS, keys.ticketSigningKeys().toString(true));
+        new TicketKeys(keys, clock).restorePublic();
       }
       if (Files.notExists(keys.digestsFile(Privilege.OPERATOR))) {
         completeToken(Privilege.OPERATOR);

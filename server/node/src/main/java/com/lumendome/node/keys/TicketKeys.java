@@ -10,6 +10,8 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +51,17 @@ public record TicketKeys(Keys keys, InstantSource clock) {
 
   void create() throws IOException {
     write(List.of(), List.of(newKey(1, Duration.ZERO)));
+  }
+
+  /** Makes the public file again from the origins' folder. */
+  void restorePublic() throws IOException {
+    Path file = keys.folder().resolve(Keys.RETIRED_TICKET_KEYS);
+    JWKSet signing = keys.ticketSigningKeys();
+    List<JWK> retired = Files.exists(file) ? Keys.read(file, JWKSet::parse).getKeys() : List.of();
+    // A retirement that was cut short leaves its keys in both files.
+    writePublic(
+        retired.stream().filter(key -> signing.getKeyByKeyId(key.getKeyID()) == null).toList(),
+        signing.getKeys());
   }
 
   /**
@@ -130,9 +143,17 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     }
   }
 
-  private void write(List<JWK> passesOnly, List<JWK> signing) throws IOException {
+  private void writePublic(List<JWK> passesOnly, List<JWK> signing) throws IOException {
     JWKSet all = new JWKSet(Stream.concat(passesOnly.stream(), signing.stream()).toList());
     AtomicFiles.write(keys.folder().resolve(Keys.TICKET_KEYS), all.toString(true).getBytes(UTF_8));
+  }
+
+  private void write(List<JWK> passesOnly, List<JWK> signing) throws IOException {
+    Path retired = keys.folder().resolve(Keys.RETIRED_TICKET_KEYS);
+    if (!passesOnly.isEmpty() || Files.exists(retired)) {
+      AtomicFiles.writePrivate(retired, new JWKSet(passesOnly).toString(true).getBytes(UTF_8));
+    }
+    writePublic(passesOnly, signing);
     AtomicFiles.writePrivate(
         keys.folder().resolve(Keys.TICKET_SIGNING_KEYS),
         new JWKSet(signing).toString(false).getBytes(UTF_8));

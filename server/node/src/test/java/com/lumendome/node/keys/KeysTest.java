@@ -13,6 +13,7 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
+import com.nimbusds.jose.jwk.JWK;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -277,6 +278,27 @@ class KeysTest {
     assertThat(ticketKeys.retire(HOUR, _ -> false).keptForTickets()).hasSize(1);
     now = now.plusSeconds(1);
     assertThat(ticketKeys.retire(HOUR, _ -> false).retired()).hasSize(1);
+  }
+
+  @Test
+  void keysThatAreMadeAgainFromTheSecretsKeepRetiredKeysButNoLeakedOne() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> now);
+    ticketKeys.add(Duration.ZERO);
+    now = now.plus(HOUR);
+    assertThat(ticketKeys.retire(HOUR, _ -> false).retired()).hasSize(1);
+    assertThat(keysMadeAgain()).hasSize(2);
+
+    ticketKeys.dropIdle();
+    assertThat(keysMadeAgain()).hasSize(1);
+  }
+
+  private List<JWK> keysMadeAgain() throws IOException {
+    List<JWK> before = keys.ticketKeys().getKeys();
+    Folders.delete(keys.folder().resolve("public"));
+    Folders.delete(keys.folder().resolve("nodes"));
+    KeyMaker.issueMissing(cluster);
+    assertThat(keys.ticketKeys().getKeys()).isEqualTo(before);
+    return before;
   }
 
   @Test
