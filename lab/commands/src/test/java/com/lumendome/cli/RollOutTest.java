@@ -11,6 +11,7 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +58,30 @@ class RollOutTest {
       assertThat(InProcess.lumen(file, 2, "validate")).contains("at least 0.16");
       assertThatThrownBy(() -> client.call("s1", "POST", "/v1/restart", new byte[0]))
           .hasMessageContaining("at least 0.16");
+    }
+  }
+
+  @Test
+  void aFolderOfAnotherNodeStopsTheRollOutAndTheRestart() throws IOException {
+    DataFolder.claim(cluster, "traces2").close();
+    assertRestartIsRefused("id: traces1", "$0, data: data/traces2", "is the folder of traces2");
+    assertThat(InProcess.lumen(file, 2, "validate")).contains("is the folder of traces2");
+  }
+
+  @Test
+  void aGroupWithTwoNewStoresStopsTheRestart() throws IOException {
+    assertRestartIsRefused("id: traces([23])", "id: new$1", "one store of a group at a time");
+  }
+
+  /** Asks the route's own check, since a restart that is granted would end this process. */
+  private void assertRestartIsRefused(String pattern, String edited, String cause)
+      throws IOException {
+    try (Node store = new Node(file, "traces1", Role.TRACES)) {
+      assertThat(store.dataFolder()).exists();
+      StartChecks.checkRestart(store, cluster);
+      AtomicFiles.write(file, Files.readString(file).replaceAll(pattern, edited).getBytes(UTF_8));
+      assertThatThrownBy(() -> StartChecks.checkRestart(store, ClusterFile.read(file)))
+          .hasMessageContaining(cause);
     }
   }
 

@@ -81,8 +81,7 @@ final class RestartCommand implements Callable<Integer> {
             Access.OPERATOR,
             _ -> {
               // With a bad file or key it would not come back.
-              ClusterFile next = ClusterFile.read(file);
-              StartChecks.check(next, next.member(node.id(), node.membership().self().role()));
+              StartChecks.checkRestart(node, ClusterFile.read(file));
               LOG.info("the operator has asked for a restart");
               CompletableFuture.delayedExecutor(
                       PARTING.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)

@@ -45,7 +45,7 @@ final class ValidateCommand implements Callable<Integer> {
     ClusterFile cluster = ClusterFile.read(clusterFile.path());
     check(() -> FirstRegistrars.check(cluster));
     for (Member member : cluster.members()) {
-      check(() -> StartChecks.check(cluster, member));
+      check(() -> StartChecks.checkFromAfar(cluster, member));
     }
     if (cluster.settings().tls()) {
       KeyMaker keys = new KeyMaker(cluster, InstantSource.system());

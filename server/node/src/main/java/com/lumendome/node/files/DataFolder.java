@@ -63,6 +63,23 @@ public final class DataFolder implements AutoCloseable {
     return claimed;
   }
 
+  /**
+   * Throws {@link BadInputException} if the node would be refused its folder on this machine as
+   * another's. A process that holds that folder must not call this, since closing the file would
+   * give up its lock.
+   */
+  public static void checkOwner(ClusterFile cluster, String id) {
+    Path folder = cluster.dataFolder(id);
+    try (FileChannel file = FileChannel.open(folder.resolve(OWNER_FILE), READ)) {
+      String owner = owner(file);
+      if (isAnother(cluster, owner, id)) {
+        throw taken(folder, owner, id);
+      }
+    } catch (IOException unclaimed) {
+      LOG.debug("{} names no owner", folder, unclaimed);
+    }
+  }
+
   /** Has no links in it, so a link that is swapped later cannot split the node's files in two. */
   public Path path() {
     return path;
@@ -94,21 +111,33 @@ public final class DataFolder implements AutoCloseable {
 
   private void take(FileChannel file, ClusterFile cluster, String id) throws IOException {
     boolean free = tryLock(file);
-    ByteBuffer text = ByteBuffer.allocate(MAX_ID_BYTES);
-    file.read(text, 0);
-    String owner = US_ASCII.decode(text.flip()).toString().strip();
+    String owner = owner(file);
     if (!free && owner.equals(id)) {
       throw new IllegalStateException(id + " is already running, and holds " + path);
     }
-    // A node that was given a new id keeps its folder.
-    if (!free || (!owner.equals(id) && cluster.find(owner).isPresent())) {
-      throw new BadInputException(
-          "%s is the folder of %s; give %s its own 'data', or delete %s if the folder was handed over"
-              .formatted(path, owner.isEmpty() ? "another node" : owner, id, OWNER_FILE));
+    if (!free || isAnother(cluster, owner, id)) {
+      throw taken(path, owner, id);
     }
     if (!owner.equals(id)) {
       file.truncate(0).write(US_ASCII.encode(id + "\n"), 0);
     }
+  }
+
+  private static String owner(FileChannel file) throws IOException {
+    ByteBuffer text = ByteBuffer.allocate(MAX_ID_BYTES);
+    file.read(text, 0);
+    return US_ASCII.decode(text.flip()).toString().strip();
+  }
+
+  /** A node that was given a new id keeps its folder. */
+  private static boolean isAnother(ClusterFile cluster, String owner, String id) {
+    return !owner.equals(id) && cluster.find(owner).isPresent();
+  }
+
+  private static BadInputException taken(Path folder, String owner, String id) {
+    return new BadInputException(
+        "%s is the folder of %s; give %s its own 'data', or delete %s if the folder was handed over"
+            .formatted(folder, owner.isEmpty() ? "another node" : owner, id, OWNER_FILE));
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {
