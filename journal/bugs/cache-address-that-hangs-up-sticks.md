@@ -6,6 +6,6 @@
 
 **Cause.** Only a refused connection or a timeout moved a name on.
 
-**Fix.** Any failed request does, and so does a status of 500 or more for a file.
+**Fix.** Any failed request does, and so does a status of 500 or more for a file. An address that has served well [gets more tries](one-503-sends-site-to-silent-address.md).
 
 **Test.** `StoreSourceTest.anAddressWhoseBackendIsDeadGivesWayToTheNext`.

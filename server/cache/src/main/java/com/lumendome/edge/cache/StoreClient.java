@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -119,14 +120,21 @@ final class StoreClient implements AutoCloseable {
     try {
       HttpClientContext context = HttpClientContext.create();
       // A ping asks only whether this very server answers.
-      context.setRequestConfig(request.getMethod().equals("HEAD") ? PING : FETCH);
+      boolean isPing = request.getMethod().equals("HEAD");
+      context.setRequestConfig(isPing ? PING : FETCH);
       Reply reply = http.execute(host, request, context, answer -> read(answer, deadlineNs));
-      if (reply.status() >= HttpStatus.SC_SERVER_ERROR && !request.getMethod().equals("HEAD")) {
-        names.unreachable(address, at);
+      if (!isPing && reply.status() >= HttpStatus.SC_SERVER_ERROR) {
+        names.failed(address, at);
+      } else if (!isPing) {
+        names.served(address, at);
       }
       return reply;
     } catch (IOException e) {
-      names.unreachable(address, at);
+      if (e instanceof SocketException || e instanceof SocketTimeoutException) {
+        names.unreachable(address, at);
+      } else {
+        names.failed(address, at);
+      }
       throw failed(
           e instanceof SocketTimeoutException && !(e instanceof ConnectTimeoutException)
               ? "it sent nothing for " + stall.toMillis() + " ms"

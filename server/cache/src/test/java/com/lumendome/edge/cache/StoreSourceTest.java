@@ -9,6 +9,7 @@ import com.lumendome.edge.site.TileSource;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.config.Address;
 import com.lumendome.node.net.Names;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -238,6 +240,29 @@ class StoreSourceTest {
     } finally {
       broken.stop(0);
     }
+  }
+
+  @Test
+  void anAddressThatServesIsLeftOnlyAfterEightErrorsInARow() throws Exception {
+    InetAddress[] both = {InetAddress.getLoopbackAddress(), InetAddress.ofLiteral("127.0.0.2")};
+    Names names = new Names(_ -> both);
+    Address cache = new Address("cache.invalid", server.getAddress().getPort());
+    server.createContext(
+        "/status/",
+        exchange -> {
+          try (exchange) {
+            String status = exchange.getRequestURI().getPath().substring("/status/".length());
+            exchange.sendResponseHeaders(Integer.parseInt(status), -1);
+          }
+        });
+    try (StoreClient client = new StoreClient(names, WAIT)) {
+      for (int status : List.of(200, 503, 200, 503, 503, 503, 503, 503, 503, 503, 503)) {
+        assertThat(names.resolve(cache).get().getAddress()).isEqualTo(both[0]);
+        URI url = URI.create("http://" + cache + "/status/" + status);
+        client.send(url, ClassicRequestBuilder.get(url).build()).get();
+      }
+    }
+    assertThat(names.resolve(cache).get().getAddress()).isEqualTo(both[1]);
   }
 
   @Test

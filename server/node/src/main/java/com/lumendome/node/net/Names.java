@@ -19,6 +19,9 @@ public final class Names {
   /** Dials come several times a second, and must not pile up behind a look-up that hangs. */
   private static final int PATIENCE_S = 2;
 
+  /** A server that fails one request in ten fails so many in a row once in a hundred million. */
+  private static final int FAILURES_IN_A_ROW = 8;
+
   public interface LookUp {
     InetAddress[] addressesOf(String host) throws UnknownHostException;
   }
@@ -49,12 +52,32 @@ public final class Names {
     }
   }
 
+  /** The address has served a request well. */
+  public void served(Address address, InetSocketAddress tried) {
+    Name name = names.get(address);
+    if (name != null) {
+      name.served(tried.getAddress());
+    }
+  }
+
+  /**
+   * The address took a request and failed it. If it has served well, it is left only after several
+   * such failures in a row, since the next address may be worse.
+   */
+  public void failed(Address address, InetSocketAddress tried) {
+    Name name = names.get(address);
+    if (name != null) {
+      name.failed(tried.getAddress());
+    }
+  }
+
   private final class Name {
     private final String host;
 
     // Guarded by this.
     private List<InetAddress> known = List.of();
     private int chosen;
+    private int failuresLeft;
     private @Nullable CompletableFuture<InetAddress> underWay;
 
     Name(String host) {
@@ -73,6 +96,19 @@ public final class Names {
     synchronized void passOver(InetAddress tried) {
       if (known.indexOf(tried) == chosen) {
         chosen = (chosen + 1) % known.size();
+        failuresLeft = 0;
+      }
+    }
+
+    synchronized void served(InetAddress tried) {
+      if (known.indexOf(tried) == chosen) {
+        failuresLeft = FAILURES_IN_A_ROW;
+      }
+    }
+
+    synchronized void failed(InetAddress tried) {
+      if (known.indexOf(tried) == chosen && --failuresLeft <= 0) {
+        passOver(tried);
       }
     }
 
