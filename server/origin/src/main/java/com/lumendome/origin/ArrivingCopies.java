@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -25,6 +26,9 @@ final class ArrivingCopies {
 
   private final ShowStorage storage;
   private final Map<Digest, Long> wholeSinceUs = new ConcurrentHashMap<>();
+
+  /** The last file that each lacked. To look for it is far quicker than to list them all. */
+  private final Map<Digest, String> lacking = new ConcurrentHashMap<>();
 
   ArrivingCopies(ShowStorage storage) {
     this.storage = storage;
@@ -48,7 +52,20 @@ final class ArrivingCopies {
 
   /** Whether every file is there. Sites check what is in them. */
   boolean isWhole(Digest show) throws IOException {
-    return isWhole(show, storage.filesOf(show));
+    return !stillLacksAFile(show) && isWhole(show, storage.filesOf(show));
+  }
+
+  private boolean stillLacksAFile(Digest show) throws IOException {
+    String file = lacking.get(show);
+    if (file != null) {
+      try {
+        storage.read(file);
+        lacking.remove(show, file);
+      } catch (NoSuchFileException missing) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isWhole(Digest show, Set<String> files) throws IOException {
@@ -56,15 +73,20 @@ final class ArrivingCopies {
       return false;
     }
     try {
-      return IntStream.range(
-              0, Manifest.decode(ByteBuffer.wrap(storage.read(show + "/manifest"))).segments())
-          .mapToObj(segment -> show + "/" + segment + "/")
-          .flatMap(
-              folder ->
-                  Stream.concat(
-                      Stream.of(folder + "index"),
-                      IntStream.range(0, Grid.LEVELS).mapToObj(level -> folder + level + ".pack")))
-          .allMatch(files::contains);
+      Optional<String> missing =
+          IntStream.range(
+                  0, Manifest.decode(ByteBuffer.wrap(storage.read(show + "/manifest"))).segments())
+              .mapToObj(segment -> show + "/" + segment + "/")
+              .flatMap(
+                  folder ->
+                      Stream.concat(
+                          Stream.of(folder + "index"),
+                          IntStream.range(0, Grid.LEVELS)
+                              .mapToObj(level -> folder + level + ".pack")))
+              .filter(file -> !files.contains(file))
+              .reduce((_, later) -> later);
+      missing.ifPresent(file -> lacking.put(show, file));
+      return missing.isEmpty();
     } catch (NoSuchFileException | BadInputException halfWritten) {
       return false;
     }

@@ -40,6 +40,7 @@ final class ShowList {
   private final StorageThreads threads;
   private final SharedAccess access;
   private final Unpublisher unpublisher;
+  private final ArrivingCopies arriving;
   private final FailingParts parts;
   private final Map<Digest, Show> known = new ConcurrentHashMap<>();
 
@@ -66,6 +67,7 @@ final class ShowList {
     this.threads = threads;
     this.access = access;
     this.unpublisher = unpublisher;
+    arriving = new ArrivingCopies(storage);
   }
 
   /** The newest first. */
@@ -283,7 +285,7 @@ final class ShowList {
   private boolean isArriving(Digest id) throws IOException {
     return storage.listingPeriod().isZero()
         && access.rules().listing(id.toString()).title().isEmpty()
-        && !new ArrivingCopies(storage).isWhole(id);
+        && !arriving.isWhole(id);
   }
 
   private static String part(Digest show) {
