@@ -2,12 +2,12 @@ package com.lumendome.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.store.OddGateway.S3Refusal;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -23,12 +23,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An origin deletes a show from a bucket that keeps no versions, while a publisher wants it back.
  */
 class BucketRemovalIT {
   private static final long SERIAL = 7;
+  private static final S3Refusal FULL = new S3Refusal(507, "StorageFull", Map.of());
 
   @TempDir static Path folder;
   private static Minio minio;
@@ -51,6 +54,7 @@ class BucketRemovalIT {
 
   @BeforeEach
   void store(TestInfo test) throws IOException {
+    gateway.manner = _ -> null;
     show = Digest.of(test.getDisplayName().getBytes(StandardCharsets.UTF_8));
     minio.storage.write(show + "/0/0.pack", new byte[1]);
   }
@@ -111,33 +115,103 @@ class BucketRemovalIT {
     claim();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatAGatewayFailed(boolean hangsUp) throws IOException {
+    gateway.manner =
+        request -> {
+          boolean fails = request.startsWith("DELETE") && request.contains(".pack");
+          if (fails && hangsUp) {
+            throw new InterruptedException();
+          }
+          return fails ? new S3Refusal(502, "BadGateway", Map.of()) : null;
+        };
+    try (S3Storage origin = origin()) {
+      assertThatThrownBy(() -> origin.remove(show, SERIAL, "origin4"))
+          .isInstanceOf(IOException.class);
+    }
+    assertThatThrownBy(this::claim).hasMessageContaining("origin4 may still be deleting");
+  }
+
   @Test
-  @KnownBug(journal = "full-bucket-takes-no-flag", failsWith = "the new copy's file")
+  void anOriginThatHasNothingToDeleteRaisesNoFlag() throws IOException {
+    try (S3Storage origin = origin()) {
+      origin.remove(show, SERIAL, "origin1");
+      gateway.requests.clear();
+      origin.remove(show, SERIAL, "origin1");
+    }
+    assertThat(gateway.requests).isNotEmpty().noneMatch(request -> request.startsWith("PUT"));
+  }
+
+  @Test
   void anOriginThatIsHeldUpInAFullBucketSparesANewCopy() throws Exception {
     CountDownLatch deleting = new CountDownLatch(1);
     CountDownLatch goOn = new CountDownLatch(1);
-    gateway.manner =
-        request -> {
-          if (request.startsWith("DELETE") && request.contains(".pack")) {
-            deleting.countDown();
-            goOn.await();
-          }
-          return request.startsWith("PUT") ? new S3Refusal(507, "StorageFull", Map.of()) : null;
-        };
     try (S3Storage origin = origin()) {
+      origin.tidy("origin1");
+      gateway.manner =
+          request -> {
+            if (request.startsWith("DELETE") && request.contains(".pack")) {
+              deleting.countDown();
+              goOn.await();
+            }
+            return request.startsWith("PUT") ? FULL : null;
+          };
       FutureTask<?> removal = new FutureTask<>(() -> origin.remove(show, SERIAL, "origin1"));
       Thread.startVirtualThread(removal);
       deleting.await();
       try {
         // The publisher finds room, which somebody has made meanwhile.
-        claim();
-        minio.storage.write(show + "/0/0.pack", new byte[1]);
+        assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
       } finally {
         goOn.countDown();
       }
       removal.get();
+      assertThat(minio.storage.filesOf(show)).doesNotContain(show + "/0/0.pack");
+
+      gateway.manner = _ -> null;
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                origin.tidy("origin1");
+                claim();
+              });
     }
-    assertThat(minio.storage.filesOf(show)).as("the new copy's file").contains(show + "/0/0.pack");
+  }
+
+  @Test
+  void aSpareFlagOutlastsItsOriginsRestartAsLongAsADeleteCan() throws IOException {
+    try (S3Storage origin = origin()) {
+      origin.tidy("origin1");
+      gateway.manner = request -> request.startsWith("PUT") ? FULL : null;
+      origin.remove(show, SERIAL, "origin1");
+      assertThat(minio.count(show.toString())).isZero();
+
+      gateway.manner = _ -> null;
+      AtomicLong nowNs = new AtomicLong();
+      RemovalFlags restarted = new RemovalFlags(origin, nowNs::get);
+      restarted.tidy("origin1");
+      assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
+      nowNs.set(RemovalFlags.REQUEST_LIFE.toNanos());
+      restarted.tidy("origin1");
+    }
+    claim();
+  }
+
+  @Test
+  void anOriginThatHasNeverFoundRoomDeletesNothingUntilItDoes() throws IOException {
+    gateway.manner = request -> request.startsWith("PUT") ? FULL : null;
+    try (S3Storage origin = origin()) {
+      origin.tidy("origin3");
+      assertThatThrownBy(() -> origin.remove(show, SERIAL, "origin3"))
+          .hasMessageContaining("Make room");
+      assertThat(minio.count(show.toString())).isOne();
+      gateway.manner = _ -> null;
+      origin.remove(show, SERIAL, "origin3");
+    }
+    assertThat(minio.count(show.toString())).isZero();
   }
 
   @Test

@@ -11,6 +11,9 @@ final class AccessReport {
   /** A node takes up to 3 s for its disk. */
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  static final String MAY_NOT_LAST =
+      "a site that is stopped, or loses its disk, could start without learning of this; repeat it while an origin and most registrars of the first group run";
+
   private AccessReport() {}
 
   /** Returns the exit status: success only if no running origin or site may have missed it. */

@@ -1,7 +1,6 @@
 package com.lumendome.cli;
 
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessClient;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,12 +45,16 @@ final class RevokeCommand implements Callable<Integer> {
     ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
     try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
       LongFunction<AccessRules> change = serial -> AccessRules.ofViewer(viewer, serial);
+      Function<List<String>, List<String>> doubts = _ -> List.of();
       if (show != null) {
-        Set<String> ids = ShowVersions.ask(cluster, client).named(show).keySet();
+        String idOrTitle = show;
+        ShowVersions versions = ShowVersions.ask(cluster, client);
+        Set<String> ids = versions.named(idOrTitle).keySet();
         if (ids.isEmpty()) {
-          throw ShowVersions.unknown(show);
+          throw versions.notFound(idOrTitle);
         }
         change = serial -> AccessRules.ofViewerInShows(viewer, ids, serial);
+        doubts = down -> versions.doubts(idOrTitle, down);
       }
       AccessClient.Delivery delivery =
           new AccessClient(cluster, client).send(change, System.currentTimeMillis());
@@ -64,14 +68,16 @@ final class RevokeCommand implements Callable<Integer> {
                       AccessRules.describe(AccessRules.revocationKey(viewer)),
                       delivery.connectionsEnded()),
               spec.commandLine());
-      List<String> stoppedSites =
-          delivery.down().stream().filter(id -> cluster.member(id).role() == Role.EDGE).toList();
-      if (status == Lumen.OK && !stoppedSites.isEmpty() && !delivery.lasting()) {
-        throw new IOException(
-            String.join(", ", stoppedSites)
-                + " could start without learning of this; repeat it while an origin and most registrars of the first group run");
+      List<String> missed = doubts.apply(delivery.down());
+      for (String why : missed) {
+        spec.commandLine()
+            .getErr()
+            .println("lumen: a version of the title may have been missed, so repeat this: " + why);
       }
-      return status;
+      if (status == Lumen.OK && !delivery.lasting()) {
+        throw new IOException(AccessReport.MAY_NOT_LAST);
+      }
+      return missed.isEmpty() ? status : Lumen.FAILED;
     }
   }
 }

@@ -114,7 +114,12 @@ record ShowVersions(
     return versions;
   }
 
-  static BadInputException unknown(String idOrTitle) {
-    return OriginClient.unknown(idOrTitle);
+  /** For a title of which no version was found. Throws if one may exist all the same. */
+  BadInputException notFound(String title) throws IOException {
+    List<String> doubts = doubts(title, List.of());
+    if (!doubts.isEmpty()) {
+      throw new IOException("no version of this title was found, but " + doubts.getFirst());
+    }
+    return OriginClient.unknown(title);
   }
 }

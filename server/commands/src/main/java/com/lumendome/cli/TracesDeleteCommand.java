@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,6 +66,10 @@ final class TracesDeleteCommand implements Callable<Integer> {
       throw new BadInputException("the viewer's name did not arrive as UTF-8; set LC_ALL=C.UTF-8");
     }
     ClusterFile cluster = clusterFile.read();
+    CompletableFuture<List<String>> removedSites =
+        viewer == null
+            ? CompletableFuture.completedFuture(List.of())
+            : new RemovedSites(cluster).describe();
     try (TraceClient client = new TraceClient(cluster)) {
       if (show != null) {
         for (String id : ids(cluster, client, show)) {
@@ -78,6 +83,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
         delete(client, new DeleteRequest(viewer, null), "all shows");
       }
     }
+    doubts.addAll(removedSites.join());
     doubts.forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
     return doubts.isEmpty() ? Lumen.OK : Lumen.FAILED;
   }

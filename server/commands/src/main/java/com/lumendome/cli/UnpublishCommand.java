@@ -5,6 +5,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.Listing;
+import com.lumendome.node.tickets.SiteDisks;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.SeenStamps;
 import java.io.IOException;
@@ -63,11 +64,7 @@ final class UnpublishCommand implements Callable<Integer> {
         if (!titles.isEmpty()) {
           status = takeDown(new AccessClient(cluster, patient), versions, titles);
         } else if (drafts.join().isEmpty()) {
-          List<String> doubts = versions.doubts(show, List.of());
-          if (doubts.isEmpty()) {
-            throw ShowVersions.unknown(show);
-          }
-          throw new IOException("no version of this title was found, but " + doubts.getFirst());
+          throw versions.notFound(show);
         }
       } finally {
         drafts.join().print(spec.commandLine());
@@ -127,7 +124,16 @@ final class UnpublishCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
+    if (status == Lumen.OK && mayNotLast(versions.rules(), delivery)) {
+      throw new IOException(AccessReport.MAY_NOT_LAST);
+    }
     return doubts.isEmpty() ? status : Lumen.FAILED;
+  }
+
+  /** A show may be taken down before any site has run, and while other nodes are down. */
+  private static boolean mayNotLast(AccessRules rules, AccessClient.Delivery delivery) {
+    return !delivery.lasting()
+        && delivery.down().stream().anyMatch(node -> SiteDisks.hasRun(rules, node));
   }
 
   private static AccessClient.Delivery send(

@@ -7,6 +7,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.OffsetDateTime;
@@ -14,8 +15,10 @@ import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,8 +63,20 @@ final class ViewingsCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints one line of JSON for each viewing.")
   private boolean json;
 
+  @Option(
+      names = "--forget-site",
+      paramLabel = "ID",
+      description =
+          "Lists nothing, but says that you have erased the records of a site that you removed.")
+  private @Nullable String forgotten;
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    if (forgotten != null) {
+      new RemovedSites(clusterFile.read()).forget(forgotten);
+      spec.commandLine().getOut().println("Commands no longer miss " + forgotten + ".");
+      return Lumen.OK;
+    }
     if ("".equals(viewer)) {
       throw new BadInputException("--viewer needs a name");
     }
@@ -75,16 +90,19 @@ final class ViewingsCommand implements Callable<Integer> {
       throw new BadInputException("--since, which is 24h by default, must come before --until");
     }
     ClusterFile cluster = clusterFile.read();
+    CompletableFuture<List<String>> removed = new RemovedSites(cluster).describe();
     FoundViewings found;
     try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
       found =
           FoundViewings.ask(client, cluster.sites().stream().map(SiteSpec::member).toList(), query);
     }
     print(found);
-    for (String why : found.failures()) {
+    List<String> missing =
+        Stream.concat(found.failures().stream(), removed.join().stream()).toList();
+    for (String why : missing) {
       spec.commandLine().getErr().println("lumen: records are missing: " + why);
     }
-    return found.failures().isEmpty() ? Lumen.OK : Lumen.FAILED;
+    return missing.isEmpty() ? Lumen.OK : Lumen.FAILED;
   }
 
   private void print(FoundViewings found) {

@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
@@ -15,6 +16,7 @@ import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +53,17 @@ class OriginRestartTest {
         .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(503));
     assertThatThrownBy(() -> startAndSell("other"))
         .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(404));
+  }
+
+  @Test
+  @KnownBug(journal = "new-origin-says-404-while-alone", failsWith = "the status of the sale")
+  void norIsItByAnOriginThatHasLostItsRulesToo() throws IOException {
+    startAndSell("encore");
+    Folders.delete(cluster.settings().shows().resolve(id));
+    Folders.delete(cluster.settings().data().resolve("origin1"));
+
+    HttpError refusal = catchThrowableOfType(HttpError.class, () -> startAndSell("encore"));
+    assertThat(refusal.status()).as("the status of the sale").isEqualTo(503);
   }
 
   @Test

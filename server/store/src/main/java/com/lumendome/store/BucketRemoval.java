@@ -31,6 +31,7 @@ final class BucketRemoval {
   private final String origin;
 
   private Optional<Stored> flag = Optional.empty();
+  private boolean holdsSpare;
 
   /** Whether a delete got no answer, so that the store may yet carry it out. */
   private boolean inDoubt;
@@ -46,6 +47,11 @@ final class BucketRemoval {
   void run() throws IOException {
     // So a key that may write and not delete leaves one flag, and not one for each attempt.
     flags.lowerDue(show);
+    // An origin comes here for every unpublished show as it starts, and a stop would leave the
+    // flag.
+    if (store.names(show.toString()).isEmpty() && versions(false).isEmpty()) {
+      return;
+    }
     flag = flags.raise(show, origin);
     try (Closeable _ = this::lowerFlag) {
       boolean keepsVersions = flag.filter(Stored::isVersion).isPresent();
@@ -61,7 +67,12 @@ final class BucketRemoval {
   }
 
   private void lowerFlag() throws IOException {
-    flag.ifPresent(up -> flags.release(up, inDoubt ? RemovalFlags.REQUEST_LIFE : Duration.ZERO));
+    Duration wait = inDoubt ? RemovalFlags.REQUEST_LIFE : Duration.ZERO;
+    flag.ifPresent(up -> flags.release(up, wait));
+    if (holdsSpare) {
+      flags.spare().release(wait);
+      flags.spare().tidy(origin);
+    }
     flags.lowerDue(show);
   }
 
@@ -99,9 +110,8 @@ final class BucketRemoval {
 
   private boolean deleteInBatches(List<Stored> files) throws IOException {
     for (List<Stored> batch : files.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-      if (flag.isEmpty()) {
-        // A bucket that was full may have room by now.
-        flag = flags.raise(show, origin);
+      if (flag.isEmpty() && !holdsSpare) {
+        raiseSpare();
       }
       if (new UnpublishMarks(store).stampOf(show.toString()) >= serial) {
         return false;
@@ -118,6 +128,16 @@ final class BucketRemoval {
       }
     }
     return true;
+  }
+
+  private void raiseSpare() throws IOException {
+    holdsSpare = flags.spare().raise(origin);
+    if (!holdsSpare) {
+      throw new IOException(
+          ("%s takes no file, and %s has no spare flag in it to hold publishers off while it"
+                  + " deletes. Make room for an empty file, or let the key write")
+              .formatted(store.name(), origin));
+    }
   }
 
   private Optional<IOException> tryToDelete(Stored file) {

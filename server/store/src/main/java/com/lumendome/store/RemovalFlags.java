@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -21,7 +22,7 @@ final class RemovalFlags {
   static final Duration REQUEST_LIFE = Duration.ofMinutes(15);
 
   private static final String REMOVING = ".removing-";
-  private static final String BY = "-by-";
+  static final String BY = "-by-";
 
   private final S3Storage store;
   private final LongSupplier clockNs;
@@ -32,16 +33,24 @@ final class RemovalFlags {
   /** Flags that no removal holds any more, and when each may go. */
   private final Map<Stored, Long> dueNs = new ConcurrentHashMap<>();
 
+  private final SpareFlag spare;
   private volatile boolean sweptEarlierRuns;
 
   RemovalFlags(S3Storage store, LongSupplier clockNs) {
     this.clockNs = clockNs;
     this.store = store;
+    spare = new SpareFlag(store, clockNs);
+  }
+
+  SpareFlag spare() {
+    return spare;
   }
 
   /** The paths of the show's flags, whoever raised them. */
   Set<String> of(Digest show) throws IOException {
-    return store.files(start(show));
+    Set<String> flags = new TreeSet<>(store.files(start(show)));
+    flags.addAll(SpareFlag.raised(store));
+    return flags;
   }
 
   /** Those of version 0.4.0 name nobody. */
@@ -49,7 +58,7 @@ final class RemovalFlags {
     return flag.contains(BY) ? flag.substring(flag.indexOf(BY) + BY.length()) : "an origin";
   }
 
-  /** A bucket that is full takes no flag, and no publish either. It must still be emptied. */
+  /** Empty if the bucket is full. It must still be emptied, under the {@link #spare}. */
   Optional<Stored> raise(Digest show, String origin) throws IOException {
     String path = start(show) + run + "." + UUID.randomUUID() + BY + origin;
     try {
@@ -80,11 +89,13 @@ final class RemovalFlags {
   void tidy(String origin) throws IOException {
     if (!sweptEarlierRuns) {
       store.files(UnpublishMarks.FOLDER + "/").stream()
-          .filter(path -> path.contains(BY) && owner(path).equals(origin) && !path.contains(run))
+          .filter(path -> path.contains(REMOVING) && path.contains(BY))
+          .filter(path -> owner(path).equals(origin) && !path.contains(run))
           .forEach(path -> release(new Stored(path, null), REQUEST_LIFE));
       sweptEarlierRuns = true;
     }
     lowerDue("");
+    spare.tidy(origin);
   }
 
   private void lowerDue(String pathStart) throws IOException {

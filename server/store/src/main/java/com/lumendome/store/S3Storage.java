@@ -10,7 +10,10 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
@@ -30,6 +33,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -251,10 +255,24 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   /** Whether the request was sent, and may still be on its way to the store. */
   static boolean wentUnanswered(IOException failure) {
-    return status(failure) == 504
-        || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-            // A connect that times out throws a subclass.
-            .anyMatch(cause -> cause.getClass() == SocketTimeoutException.class);
+    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .noneMatch(cause -> isStoresAnswer(cause) || isFailureToConnect(cause));
+  }
+
+  /** The statuses 502 and 504 are a gateway's word. */
+  private static boolean isStoresAnswer(Throwable cause) {
+    return cause instanceof S3Exception refusal
+        && !List.of(502, 504).contains(refusal.statusCode());
+  }
+
+  private static boolean isFailureToConnect(Throwable cause) {
+    return cause instanceof ConnectException
+        || cause instanceof NoRouteToHostException
+        || cause instanceof UnknownHostException
+        || cause instanceof SSLHandshakeException
+        // A connect that times out throws a subclass.
+        || (cause instanceof SocketTimeoutException
+            && cause.getClass() != SocketTimeoutException.class);
   }
 
   static boolean isRefusal(IOException failure) {

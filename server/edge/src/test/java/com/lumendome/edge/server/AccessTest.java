@@ -164,7 +164,7 @@ class AccessTest {
     next(Welcome.class, watching);
 
     assertThat(revoke("ann", 1_000))
-        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of(), false));
+        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of(), true, false));
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
     String between = ticket("ann", 600);
     assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
@@ -288,6 +288,18 @@ class AccessTest {
   @ParameterizedTest
   @ValueSource(strings = {"s1", "registrar1", "s1 registrar1"})
   void aTicketThatHasExpiredDoesNotThoughSomeClocksLostAnHour(String behind) throws Exception {
+    assertSentOn("s1", expiredTicketAfterClocksLostAnHour(behind), "expired");
+  }
+
+  @Test
+  @KnownBug(journal = "all-clocks-behind-admit-expired-ticket", failsWith = "the expired ticket")
+  void norThoughAllClocksDid() throws Exception {
+    String ticket = expiredTicketAfterClocksLostAnHour("s1 registrar1 registrar2");
+    SiteMessage answer = answer("s1", ticket);
+    assertThat(answer).as("the answer to the expired ticket").isNotInstanceOf(Welcome.class);
+  }
+
+  private String expiredTicketAfterClocksLostAnHour(String behind) throws IOException {
     startAllAndStop();
     String ticket = ticket("ann", 2);
     await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Goodbye);
@@ -300,8 +312,7 @@ class AccessTest {
     }
 
     start("registrar1", "registrar2", "s1");
-
-    assertSentOn("s1", ticket, "expired");
+    return ticket;
   }
 
   @Test
@@ -332,6 +343,40 @@ class AccessTest {
         "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
 
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  @KnownBug(
+      journal = "majority-side-origin-sells-dead-ticket",
+      failsWith = "the ticket has been revoked")
+  void aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation() throws Exception {
+    startAllAndStop();
+    long revokedAtMs = System.currentTimeMillis();
+    Tickets reader = new Tickets(keys, InstantSource.system());
+    String ticket =
+        await()
+            .atMost(WAIT)
+            .until(() -> ticket("ann", 600), sold -> reader.verify(sold).viewerSerial() == 0);
+
+    operator.post(
+        "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  void emptiedNodesAndARegistrarThatHasRunAllAlongAreNoNewCluster() throws Exception {
+    startAllAndStop();
+    String ticket = ticket("ann", 600);
+    // For all that registrar3 knows, these have saved a revocation while it was cut off.
+    stop("origin1", "registrar1", "registrar2", "s1");
+    for (String node : List.of("origin1", "registrar2", "s1")) {
+      Folders.delete(folder.resolve("data/" + node));
+    }
+
+    start("origin1", "registrar2", "s1");
+
+    assertSentOn("s1", ticket, "up to date");
   }
 
   @Test

@@ -3,7 +3,9 @@ package com.lumendome.node.tickets;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.Ticket;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -25,6 +27,10 @@ final class AccessCatchUp {
    */
   private final Set<String> runs = ConcurrentHashMap.newKeySet();
 
+  /** By registrar that has caught up, its {@link #firstRuns}. */
+  private final Map<String, Set<String>> firstRunsOf = new ConcurrentHashMap<>();
+
+  private volatile Set<String> firstRuns = Set.of();
   private volatile boolean done;
   private volatile boolean clusterIsOld;
 
@@ -34,7 +40,7 @@ final class AccessCatchUp {
    * with an empty disk counts only once the whole group has answered, or an origin and most of the
    * group have and none shows that the cluster is old.
    */
-  void heard(
+  synchronized void heard(
       String partner, boolean informed, boolean intact, Set<String> itsRuns, ClusterFile cluster) {
     runs.addAll(itsRuns);
     heard.add(partner);
@@ -44,6 +50,7 @@ final class AccessCatchUp {
     List<Member> spares = AccessPartners.spares(cluster);
     boolean founded =
         !clusterIsOld
+            && firstRunsOf.values().stream().noneMatch(first -> Collections.disjoint(first, runs))
             && count(cluster.origins(), heard) > 0
             && 2 * count(spares, heard) > spares.size();
     if (informed
@@ -51,6 +58,9 @@ final class AccessCatchUp {
         || 2 * count(spares, heardIntact) > spares.size()
         || hasAll(cluster.origins(), heardIntact)
         || (hasAll(spares, heard) && (spares.size() > 1 || hasAll(cluster.origins(), heard)))) {
+      if (!done && !clusterIsOld) {
+        firstRuns = runs();
+      }
       done = true;
     }
   }
@@ -63,6 +73,19 @@ final class AccessCatchUp {
   /** Some node has come back with its disk, and has yet to catch up. Call before {@link #heard}. */
   void sawOldDisk() {
     clusterIsOld = true;
+  }
+
+  /**
+   * A registrar has caught up, perhaps long ago. The cluster is old unless one of the runs that it
+   * knew then is known here too. Call before {@link #heard}.
+   */
+  void sawCaughtUp(String registrar, Set<String> itsFirstRuns) {
+    firstRunsOf.put(registrar, itsFirstRuns);
+  }
+
+  /** The runs that it knew as it caught up, if the cluster seemed new then. */
+  Set<String> firstRuns() {
+    return firstRuns;
   }
 
   boolean isDone() {

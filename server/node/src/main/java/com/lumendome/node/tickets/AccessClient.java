@@ -40,8 +40,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    * @param down nodes that are not running. They catch up before they answer anybody
    * @param inDoubt why each of the others did not confirm it
    * @param left what is left to do, by a node or by the operator
-   * @param lasting an origin and most registrars of the first group have it, so whatever nodes a
-   *     starting site catches up from, one of them does
+   * @param atMostRegistrars of the first group
    */
   public record Delivery(
       int saved,
@@ -49,7 +48,13 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
       List<String> down,
       List<String> inDoubt,
       List<String> left,
-      boolean lasting) {}
+      boolean atAnOrigin,
+      boolean atMostRegistrars) {
+    /** Whatever nodes a starting site catches up from, one of them has it. */
+    public boolean lasting() {
+      return atAnOrigin && atMostRegistrars;
+    }
+  }
 
   /**
    * What the nodes know between them.
@@ -115,9 +120,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     AccessRules rules = AccessRules.NONE;
     List<Instant> times = new ArrayList<>();
     Map<String, String> signing = new TreeMap<>();
-    for (NodePoll.Answer<AccessState> answer :
-        NodePoll.ask(
-            asked, node -> client.get(node, SharedAccess.OPERATOR_PATH, AccessState.class))) {
+    for (NodePoll.Answer<AccessState> answer : states(asked)) {
       AccessState state = answer.value();
       if (state != null) {
         rules = rules.merge(Objects.requireNonNullElse(state.rules(), AccessRules.NONE));
@@ -131,6 +134,19 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     boolean all = times.size() == cluster.origins().size();
     return new Survey(
         rules, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing);
+  }
+
+  /** As {@link Survey#rules}, and what the sites know too. */
+  public AccessRules rulesOfAll() {
+    return states(holders()).stream()
+        .flatMap(answer -> Stream.ofNullable(answer.value()))
+        .flatMap(state -> Stream.ofNullable(state.rules()))
+        .reduce(AccessRules.NONE, AccessRules::merge);
+  }
+
+  private List<NodePoll.Answer<AccessState>> states(List<Member> nodes) {
+    return NodePoll.ask(
+        nodes, node -> client.get(node, SharedAccess.OPERATOR_PATH, AccessState.class));
   }
 
   private List<Member> holders() {
@@ -229,10 +245,8 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
             .filter(answer -> answer.value() != null && answer.value().isPresent())
             .map(answer -> answer.node().role())
             .toList();
-    boolean lasting =
-        savers.contains(Role.ORIGIN)
-            && 2 * Collections.frequency(savers, Role.REGISTRAR)
-                > AccessPartners.spares(cluster).size();
-    return new Delivery(saved, ended, down, inDoubt, left, lasting);
+    boolean most =
+        2 * Collections.frequency(savers, Role.REGISTRAR) > AccessPartners.spares(cluster).size();
+    return new Delivery(saved, ended, down, inDoubt, left, savers.contains(Role.ORIGIN), most);
   }
 }

@@ -195,7 +195,7 @@ final class AccessGossip {
     request.query(NEW_RUN).ifPresent(catchUp::sawBegin);
     // Before the rules, which are then at least as new as this says.
     boolean informed = isInformed();
-    Set<String> runs = informed ? Set.of() : catchUp.runs();
+    Set<String> runs = informed ? catchUp.firstRuns() : catchUp.runs();
     SharedAccess.Tagged now = access.tagged();
     List<String> have = request.query().getOrDefault("have", List.of());
     if (have.contains(now.tag())) {
@@ -259,6 +259,9 @@ final class AccessGossip {
     try {
       for (long round = 0; ; round++) {
         long startMs = nowMs();
+        if (node.membership().self().role() == Role.EDGE) {
+          access.adopt(SiteDisks.used(access.rules(), node.id()));
+        }
         List<Thread> asks =
             AccessPartners.of(node.cluster(), node.membership().self(), isInformed() ? round : 0)
                 .stream()
@@ -367,13 +370,16 @@ final class AccessGossip {
     if (intact && !state.informed()) {
       catchUp.sawOldDisk();
     }
+    Set<String> runs = Objects.requireNonNullElse(state.runs(), Set.of());
     if (hasRole(partner, Role.REGISTRAR)) {
+      if (state.informed()) {
+        catchUp.sawCaughtUp(partner, runs);
+      }
       recalled.hear(partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), nowMs());
       registrarAskedAtMs.put(partner, askedMs);
       // A revocation can succeed without it, so it is only one voice of a majority.
       catchUp.heard(partner, false, intact, Set.of(), node.cluster());
     } else {
-      Set<String> runs = Objects.requireNonNullElse(state.runs(), Set.of());
       catchUp.heard(partner, state.informed(), intact, runs, node.cluster());
     }
     return true;

@@ -39,7 +39,7 @@ public record AccessRules(
    */
   public static final String DATED_SALES = "dated-sales";
 
-  /** Begins the only entries of {@link #keys} that the operator may send. */
+  /** Begins entries of {@link #keys} that the operator may send; see also {@link SiteDisks}. */
   public static final String UNPUBLISHED_COPY = "unpublished/";
 
   private static final String EXACT = "=";

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldSiteAgeMs how long ago anybody met a site that takes no passes, if anybody has
  * @param informed false for a node that may have missed changes while it was down
  * @param intact true if it has been informed since its disk was last empty
- * @param runs of a node that is not informed; see {@link AccessCatchUp}
+ * @param runs those that it knows, or once informed, those that it knew then; see {@link
+ *     AccessCatchUp}
  * @param recalledMs each origin's time by its own wall clock; see {@link RecalledClocks}
  * @param signsWith the id of the ticket key that an origin signs with
  */

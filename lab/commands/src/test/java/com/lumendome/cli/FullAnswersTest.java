@@ -1,0 +1,142 @@
+package com.lumendome.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.Publisher;
+import com.lumendome.traces.server.TraceServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that have done only a part of their work say so. */
+class FullAnswersTest {
+  private static final Duration WAIT = Duration.ofSeconds(60);
+
+  @TempDir Path folder;
+
+  private final Map<String, Node> nodes = new HashMap<>();
+  private Path file;
+  private ClusterFile cluster;
+
+  @BeforeEach
+  void create() throws IOException {
+    file = folder.resolve("cluster.yaml");
+    int port = LocalCluster.freePorts(LocalCluster.ports(2));
+    InProcess.lumen(folder, 0, "init", "--port=" + port, "--sites=2", "--byte-scale=0.01");
+    cluster = ClusterFile.read(file);
+  }
+
+  @AfterEach
+  void stopAll() {
+    nodes.values().forEach(Node::close);
+  }
+
+  @Test
+  void aRevocationTakesMostRegistrarsThoughEverySiteHasIt() throws IOException {
+    start("origin1", "registrar1", "s1", "s2");
+    assertThat(lumen(3, "revoke", "--viewer", "ann")).contains("most registrars");
+    start("registrar2");
+    lumen(0, "revoke", "--viewer", "ann");
+  }
+
+  @Test
+  void soDoesAnUnpublishingOnceASiteHasRun() throws IOException {
+    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
+    start("origin1", "registrar1", "s2");
+    stopSite(1);
+    assertThat(lumen(3, "unpublish", "encore")).contains("most registrars");
+    start("registrar2");
+    lumen(0, "unpublish", "encore");
+  }
+
+  @Test
+  void aRevocationByTitleFailsIfAShowsTitleCannotBeRead() throws IOException {
+    Publisher publisher = new Publisher(cluster.settings().shows());
+    String whole = publisher.publish("encore", 1, 2, 0.01, _ -> {}).id().toString();
+    String damaged = publisher.publish("encore", 2, 2, 0.01, _ -> {}).id().toString();
+    Files.writeString(cluster.settings().shows().resolve(damaged + "/manifest"), "damaged");
+    start("origin1", "origin2", "registrar1", "registrar2");
+
+    for (String title : new String[] {"encore", "opener"}) {
+      assertThat(lumen(3, "revoke", "--viewer", "ann", "--show", title))
+          .contains("the title of show " + damaged + " cannot be read");
+    }
+    lumen(0, "revoke", "--viewer", "ann", "--show", whole);
+  }
+
+  @Test
+  void aRemovedSitesRecordsAreMissedUntilTheOperatorHasErasedThem() throws IOException {
+    start("origin1", "registrar1", "registrar2", "traces1", "traces2", "traces3", "s1", "s2");
+    String withSite = Files.readString(file);
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
+    lumen(2, "viewings", "--forget-site", "s2");
+    removeSite(1);
+
+    assertThat(lumen(3, "viewings")).contains("the site s2 has left");
+    assertThat(lumen(3, "traces delete", "--viewer", "ann")).contains("the site s2 has left");
+    lumen(0, "viewings", "--forget-site", "s2");
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
+    lumen(0, "traces delete", "--viewer", "ann");
+
+    AtomicFiles.write(file, withSite.getBytes(UTF_8));
+    start("s2");
+    removeSite(2);
+    assertThat(lumen(3, "viewings")).contains("the site s2 has left");
+  }
+
+  /** Waits until the origin knows how often the site has been put to use. */
+  private void stopSite(int times) {
+    Path saved = folder.resolve("data/origin1/access.json");
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () -> assertThat(saved).content().containsPattern("site-used/s2\":[^}]*:" + times));
+    nodes.remove("s2").close();
+  }
+
+  private void removeSite(int times) throws IOException {
+    stopSite(times);
+    String without =
+        Files.readString(file).replaceFirst("  - id: s2\n(    .*\n?)+", "").replace("[s2]", "[]");
+    AtomicFiles.write(file, without.getBytes(UTF_8));
+  }
+
+  private void start(String... ids) throws IOException {
+    for (String id : ids) {
+      Role role = cluster.member(id).role();
+      Node node = new Node(file, id, role);
+      nodes.put(id, node);
+      switch (role) {
+        case EDGE -> new EdgeServer(node, new Auction(), null);
+        case TRACES -> TraceServer.start(node);
+        case ORIGIN -> OriginServer.install(node);
+        case REGISTRAR -> SharedAccess.installIfSpare(node);
+      }
+      if (role == Role.ORIGIN || role == Role.REGISTRAR) {
+        node.start();
+      }
+    }
+  }
+
+  private String lumen(int status, String command, String... arguments) {
+    return InProcess.lumen(file, status, command, arguments);
+  }
+}
