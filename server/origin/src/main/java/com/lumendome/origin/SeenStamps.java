@@ -1,45 +1,44 @@
 package com.lumendome.origin;
 
 import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.AccessRules.KeyUse;
+import com.lumendome.node.tickets.SharedNumber;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Names copies of shows in the {@link AccessRules}, by their {@link UnpublishMarks stamps}. They
- * can be had there while the origins are down. Nodes of every version pass them on, as entries of
- * {@link AccessRules#keys}.
+ * can be had there while the origins are down.
  */
 public enum SeenStamps {
   /** The copies that an origin has sold. */
-  ON_SALE("stamp/"),
+  ON_SALE(SharedNumber.COPY_ON_SALE),
 
   /** The copies that were known to be there when their show was unpublished. */
-  UNPUBLISHED(AccessRules.UNPUBLISHED_COPY);
+  UNPUBLISHED(SharedNumber.COPY_UNPUBLISHED);
 
-  private final String prefix;
+  private final SharedNumber stamps;
 
-  SeenStamps(String prefix) {
-    this.prefix = prefix;
+  SeenStamps(SharedNumber stamps) {
+    this.stamps = stamps;
   }
 
   public Set<Long> of(AccessRules rules, String show) {
-    return rules.keys().entrySet().stream()
-        .filter(entry -> entry.getKey().startsWith(prefix + show + "/"))
-        .map(entry -> entry.getValue().lastExpiryS())
+    return stamps.all(rules).entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(show + "/"))
+        .map(Map.Entry::getValue)
         .collect(Collectors.toSet());
   }
 
   public AccessRules note(String show, long stamp) {
-    return AccessRules.ofKeys(Map.of(key(show, stamp), new KeyUse("", stamp)));
+    return stamps.raise(name(show, stamp), stamp);
   }
 
   boolean has(AccessRules rules, String show, long stamp) {
-    return rules.keys().containsKey(key(show, stamp));
+    return stamps.isIn(rules, name(show, stamp));
   }
 
-  private String key(String show, long stamp) {
-    return prefix + show + "/" + stamp;
+  private static String name(String show, long stamp) {
+    return show + "/" + stamp;
   }
 }

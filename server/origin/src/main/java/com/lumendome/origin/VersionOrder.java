@@ -7,8 +7,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.AccessRules.KeyUse;
 import com.lumendome.node.tickets.AccessRules.Listing;
+import com.lumendome.node.tickets.SharedNumber;
 import com.lumendome.origin.FolderStorage.Show;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,12 +28,6 @@ import java.util.stream.Stream;
  * through the {@link AccessRules}, so one that lacks the newest version knows that it does.
  */
 public final class VersionOrder {
-  /**
-   * Before a show's id, names the entry of {@link AccessRules#keys} whose number is the date, in
-   * milliseconds since 1970. Nodes of every version keep the highest, and pass it on.
-   */
-  private static final String KEY = "published/";
-
   /** The publish fails after it, so it is long enough for a bucket that throttles. */
   private static final Duration DATE_WAIT = Duration.ofSeconds(60);
 
@@ -101,8 +95,7 @@ public final class VersionOrder {
     }
     return Optional.of(
         AccessRules.ofShows(Map.of(show.id(), new Listing(0, false, show.title())))
-            .merge(
-                AccessRules.ofKeys(Map.of(KEY + show.id(), new KeyUse("", date.toEpochMilli())))));
+            .merge(SharedNumber.SHOW_DATE_MS.raise(show.id(), date.toEpochMilli())));
   }
 
   /** {@code known} is empty for a show whose title nobody has read. */
@@ -115,7 +108,7 @@ public final class VersionOrder {
   }
 
   private static Instant dateOf(AccessRules rules, String id) {
-    return Instant.ofEpochMilli(rules.keyUse(KEY + id).lastExpiryS());
+    return Instant.ofEpochMilli(SharedNumber.SHOW_DATE_MS.of(rules, id));
   }
 
   private static Instant later(Instant one, Instant other) {

@@ -42,10 +42,7 @@ final class AccessChanges {
   }
 
   Response take(AccessRules change) {
-    if (!change.keys().keySet().stream()
-        .allMatch(
-            key ->
-                key.startsWith(AccessRules.UNPUBLISHED_COPY) || key.startsWith(SiteDisks.ERASED))) {
+    if (!change.keys().keySet().stream().allMatch(SharedNumber::isFromOperator)) {
       throw new BadInputException("only origins record the use of keys");
     }
     Map<String, Long> revoked = access.rules().viewers();

@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
  *     and for one show by that key, a slash and the show's id. A ticket that carries a lower one
  *     was issued before it
  * @param shows each show that an origin has listed, or that has been unpublished, by id
- * @param keys by the id of a ticket key; and by a show's id, for when the last of its tickets
- *     expires
+ * @param keys by the id of a ticket key; by a show's id, for when the last of its tickets expires;
+ *     and each {@link SharedNumber}
  */
 public record AccessRules(
     Map<String, Long> viewers, Map<String, Listing> shows, Map<String, KeyUse> keys) {
@@ -38,9 +38,6 @@ public record AccessRules(
    * milliseconds.
    */
   public static final String DATED_SALES = "dated-sales";
-
-  /** Begins entries of {@link #keys} that the operator may send; see also {@link SiteDisks}. */
-  public static final String UNPUBLISHED_COPY = "unpublished/";
 
   private static final String EXACT = "=";
 
