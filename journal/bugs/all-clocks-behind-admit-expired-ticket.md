@@ -1,11 +1,23 @@
-# A site admits an expired ticket if it and the registrars all lose the same time
+# A site admits an expired ticket if it and the registrars all lose time
 
-This is open. It was found by the model that fixed the bugs of tickets and keys, by reading.
+This is open for clocks that lose no more time than the stop lasted, and no fix exists for those. It was found by the model that fixed the bugs of tickets and keys, by reading.
 
-**How it shows.** The whole cluster stops. The clocks of a site and of every registrar that it hears lose an hour, and they start with the origins still down. The site admits a ticket that expired in that hour, until it hears an origin.
+**How it showed.** The whole cluster stopped for a few seconds. The clocks of a site and of every registrar that it heard lost an hour, and they started with the origins still down. The site admitted a ticket that had expired before the stop.
 
-**Cause.** The site goes by [what those nodes recall](restart-without-origins-refuses-tickets.md) of the origin's clock. They see exactly what they would after a stop that was an hour shorter, when the ticket must play.
+**Cause.** The site goes by [what those nodes recall](restart-without-origins-refuses-tickets.md) of the origin's clock. They kept only its distance from their own, so they could not see that it now lay before the stop.
 
-**Ways that we considered, and did not build.** To refuse every ticket until an origin has run was the earlier behavior, and kept everybody out after a power cut. To save the last known time would catch only clocks that lose more than the stop lasted.
+**Fix.** Each node also saves a time that the origin's clock has passed, once a minute, and carries it forward on its monotonic clock. While its wall clock puts the origin more than 2 s before that time, it recalls nothing. Without enough nodes that do, the site answers full.
 
-**Test.** `AccessTest.norThoughAllClocksDid` is marked as a known bug.
+**Not chosen.** To forget the distance for good once the clock has shown itself wrong. A machine often starts with a wrong clock and is set right a moment later, and should then count again.
+
+**Cost.** `access.json` gains a field, and is rewritten once a minute. A failure of that write alone is ignored.
+
+**What is left, and why no fix exists.** Take a ticket that expires half an hour after the cluster stops, and two histories.
+
+1. The site and the registrars start a minute later, with right clocks.
+2. They start an hour and a minute later, with clocks that have lost an hour, as those of machines with no battery do when they go on from their last saved time.
+
+The disks are the same, since they were written before the stop. Every wall clock reads the same, monotonic clocks begin anew, and no origin answers. So the site gives one answer in both. The ticket must play in the first, since sites check tickets with every origin down, and must not in the second.
+To refuse it in both was the earlier behavior, which kept everybody out after every power cut. Saving once a minute adds up to a minute to the loss that goes unseen.
+
+**Tests.** `AccessTest.norThoughAllClocksDid` and `RecalledClocksTest`. `AccessTest.norThoughAllClocksStoodStillThroughAStopOfAnHour` is marked as a known bug.

@@ -10,7 +10,7 @@
 
 **Not chosen.** The registrars' plain clocks. An origin whose own clock is an hour ahead would then have its tickets admitted for an hour after their expiry.
 
-**Limit.** If the site and every registrar that it hears lose the same time during the stop, they see exactly what they would after a shorter stop, and [admit a ticket that expired](all-clocks-behind-admit-expired-ticket.md) in the lost time. The only alternative is to refuse every ticket after every such stop.
+**Limit.** If the site and every registrar that it hears lose time during the stop, but no more than it lasted, they see exactly what they would after a shorter stop, and [admit a ticket that expired](all-clocks-behind-admit-expired-ticket.md) in the lost time. The only alternative is to refuse every ticket after every such stop.
 
 **Cost.** `access.json` gains a field, and is rewritten when an offset changes by a second. A ticket is refused within a second of either end of its life.
 

@@ -60,6 +60,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -292,14 +293,30 @@ class AccessTest {
   }
 
   @Test
-  @KnownBug(journal = "all-clocks-behind-admit-expired-ticket", failsWith = "the expired ticket")
   void norThoughAllClocksDid() throws Exception {
     String ticket = expiredTicketAfterClocksLostAnHour("s1 registrar1 registrar2");
     SiteMessage answer = answer("s1", ticket);
     assertThat(answer).as("the answer to the expired ticket").isNotInstanceOf(Welcome.class);
   }
 
+  @Test
+  @KnownBug(journal = "all-clocks-behind-admit-expired-ticket", failsWith = "the expired ticket")
+  void norThoughAllClocksStoodStillThroughAStopOfAnHour() throws Exception {
+    long stoppedMs = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    String ticket =
+        expiredTicketAfterClocksLostAnHour(
+            "s1 registrar1 registrar2",
+            saved -> saved.replaceFirst("(passed_ms\":\\{\"origin1\":)[0-9]+", "$1" + stoppedMs));
+    SiteMessage answer = answer("s1", ticket);
+    assertThat(answer).as("the answer to the expired ticket").isNotInstanceOf(Welcome.class);
+  }
+
   private String expiredTicketAfterClocksLostAnHour(String behind) throws IOException {
+    return expiredTicketAfterClocksLostAnHour(behind, UnaryOperator.identity());
+  }
+
+  private String expiredTicketAfterClocksLostAnHour(String behind, UnaryOperator<String> edit)
+      throws IOException {
     startAllAndStop();
     String ticket = ticket("ann", 2);
     await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Goodbye);
@@ -308,7 +325,7 @@ class AccessTest {
     for (String node : behind.split(" ", -1)) {
       Files.writeString(
           savedFile(node),
-          saved(node).replaceFirst("\"origin1\":-?[0-9]+", "\"origin1\":-3600000"));
+          edit.apply(saved(node)).replaceFirst("\"origin1\":-?[0-9]+", "\"origin1\":-3600000"));
     }
 
     start("registrar1", "registrar2", "s1");

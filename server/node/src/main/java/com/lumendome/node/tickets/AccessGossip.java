@@ -97,13 +97,17 @@ final class AccessGossip {
 
   void restore(SavedAccess saved) {
     startedIntact = saved.isIntact();
-    recalled.restore(Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()));
+    recalled.restore(
+        Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
+        Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()),
+        nowMs());
   }
 
   SavedAccess toSave() {
     // Before the rules, which are then at least as new as this says.
     boolean partial = !isIntact();
-    return SavedAccess.of(access.rules(), partial, recalled.offsetsMs());
+    return SavedAccess.of(
+        access.rules(), partial, recalled.offsetsMs(), recalled.passedMs(nowMs()));
   }
 
   void start() {
@@ -244,7 +248,7 @@ final class AccessGossip {
         informed,
         informed || startedIntact,
         runs,
-        recalled.timesMs(node.tickets().now()),
+        recalled.timesMs(node.tickets().now(), nowMs()),
         signsWith.get());
   }
 
@@ -272,10 +276,7 @@ final class AccessGossip {
         }
         caughtUp.complete(null);
         hearOwnClock();
-        long wallMs = node.tickets().now().toEpochMilli();
-        clocks
-            .readings(nowMs())
-            .forEach((origin, at) -> recalled.note(origin, at.nowMs() - wallMs));
+        noteClocks();
         // Puts the file back if its folder has been emptied, or could not be written before.
         access.save();
         tellOperator();
@@ -286,6 +287,14 @@ final class AccessGossip {
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void noteClocks() {
+    Instant wallClock = node.tickets().now();
+    long nowMs = nowMs();
+    clocks
+        .readings(nowMs)
+        .forEach((origin, at) -> recalled.note(origin, at.nowMs(), wallClock, nowMs));
   }
 
   private void tellOperator() {

@@ -50,7 +50,8 @@ final class AccessRulesFile implements AutoCloseable {
       return SavedAccess.of(
           saved.rules(),
           !saved.isIntact(),
-          Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()));
+          Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
+          Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()));
     } catch (NoSuchFileException e) {
       return SavedAccess.NONE;
     } catch (IOException | BadInputException e) {
@@ -84,6 +85,11 @@ final class AccessRulesFile implements AutoCloseable {
       written = rules;
       parts.works(part);
     } catch (IOException e) {
+      if (written.isAsGoodAs(rules) && Files.exists(path)) {
+        // The rules are on the disk, so nobody who waits for them may be told otherwise.
+        LOG.debug("{} keeps an older time", path, e);
+        return;
+      }
       parts.fails(part, Causes.describe(e));
       throw new UncheckedIOException(e);
     }

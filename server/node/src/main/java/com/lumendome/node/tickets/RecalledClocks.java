@@ -13,18 +13,31 @@ import java.util.stream.Stream;
 /**
  * Stands in for the clock of an origin that nobody has heard since the whole cluster stopped. Each
  * node keeps on disk how far that clock was from its own. Its own may have jumped meanwhile, so a
- * site goes only by what it and most registrars of the first group all say. Any thread may use it.
+ * site goes only by what it and most registrars of the first group all say. Each also keeps a time
+ * that the origin's clock has passed, and says nothing while its own puts that clock earlier. Any
+ * thread may use it.
  */
 final class RecalledClocks {
   /** An offset is saved anew only once it is this far off, so that the file is seldom written. */
   private static final Duration ERROR = Duration.ofSeconds(1);
 
+  /** A passed time is saved in whole steps, since each rewrites the file. */
+  private static final long PASSED_STEP_MS = 60_000;
+
   private final Map<String, Long> offsetsMs = new ConcurrentHashMap<>();
+
+  /**
+   * By origin, what to add to this node's monotonic clock for the earliest that its time may be.
+   */
+  private final Map<String, Long> floorOffsetsMs = new ConcurrentHashMap<>();
 
   /** By registrar and origin, what to add to this node's monotonic clock. */
   private final Map<String, Map<String, Long>> witnesses = new ConcurrentHashMap<>();
 
-  void restore(Map<String, Long> savedOffsetsMs) {
+  void restore(Map<String, Long> savedOffsetsMs, Map<String, Long> passedMs, long nowMs) {
+    passedMs.forEach(
+        (origin, timeMs) ->
+            floorOffsetsMs.put(origin, Objects.requireNonNullElse(timeMs, 0L) - nowMs));
     savedOffsetsMs.forEach(
         (origin, offsetMs) -> offsetsMs.put(origin, Objects.requireNonNullElse(offsetMs, 0L)));
   }
@@ -33,15 +46,32 @@ final class RecalledClocks {
     return Map.copyOf(offsetsMs);
   }
 
-  void note(String origin, long offsetMs) {
-    offsetsMs.merge(
-        origin, offsetMs, (old, now) -> Math.abs(now - old) < ERROR.toMillis() ? old : now);
+  /** A time that each origin's clock has passed. */
+  Map<String, Long> passedMs(long nowMs) {
+    Map<String, Long> times = new HashMap<>(floorOffsetsMs);
+    times.replaceAll(
+        (_, offsetMs) -> Math.floorDiv(nowMs + offsetMs, PASSED_STEP_MS) * PASSED_STEP_MS);
+    return times;
   }
 
-  /** Each origin's time by this machine's wall clock. */
-  Map<String, Long> timesMs(Instant wallClock) {
+  void note(String origin, long timeMs, Instant wallClock, long nowMs) {
+    floorOffsetsMs.put(origin, timeMs - nowMs);
+    offsetsMs.merge(
+        origin,
+        timeMs - wallClock.toEpochMilli(),
+        (old, now) -> Math.abs(now - old) < ERROR.toMillis() ? old : now);
+  }
+
+  /** Each origin's time by this machine's wall clock, unless that has plainly lost time. */
+  Map<String, Long> timesMs(Instant wallClock, long nowMs) {
     Map<String, Long> times = new HashMap<>(offsetsMs);
     times.replaceAll((_, offsetMs) -> wallClock.toEpochMilli() + offsetMs);
+    floorOffsetsMs.forEach(
+        (origin, floorOffsetMs) -> {
+          // The offset and the floor may each be off.
+          long earliestMs = nowMs + floorOffsetMs - 2 * ERROR.toMillis();
+          times.computeIfPresent(origin, (_, timeMs) -> timeMs < earliestMs ? null : timeMs);
+        });
     return times;
   }
 
@@ -61,7 +91,7 @@ final class RecalledClocks {
         .flatMap(offsets -> Stream.ofNullable(offsets.get(origin)))
         .forEach(offsetMs -> timesMs.add(nowMs + offsetMs));
     boolean most = 2 * timesMs.size() > registrars;
-    Stream.ofNullable(timesMs(wallClock).get(origin)).forEach(timesMs::add);
+    Stream.ofNullable(timesMs(wallClock, nowMs).get(origin)).forEach(timesMs::add);
     if (!most || timesMs.size() < 2) {
       return List.of();
     }
