@@ -1,11 +1,15 @@
-# After a rebuild, a deleted viewer with no chunk in the backup can upload again (open)
+# After a rebuild, a deleted viewer with no chunk in the backup can upload again
 
 **Found by** a model, by reading.
 
-**How it shows.** A viewer is deleted after the backup, over HTTP or from another machine. The stores lose all their disks, and the backup is restored. If it has no chunk of that viewer, the viewer's new chunks are saved. Deleting the viewer again mends it.
+**How it showed.** A viewer was deleted after the backup, over HTTP or from another machine. The stores lost all their disks, and the backup was restored. If it had no chunk of that viewer, the viewer's new chunks were saved.
 
-**Cause.** Only the sites still know the delete, and they keep digests. A store's ban needs the name, which a restore can find only in the backup's chunks.
+**Cause.** Only the sites still knew the delete, and they keep digests. A store's ban needed the name, which a restore could find only in the backup's chunks.
 
-**Not tried yet.** Stores could take bans by digest, or sites could refuse such uploads themselves.
+**Fix.** A restore hands the digests to the stores as notes (`NamelessBan`), and a store refuses the chunks under one. If a peer that lacks the note forwards such a chunk, that gives the name, and the store writes the tombstone. The restore then reads the stores, and deletes by name whoever has uploaded since the rebuild.
 
-**Test.** `TraceStoresIT.aViewerWithNoChunkInTheBackupIsRefusedAgainAfterARebuild`, which is expected to fail.
+**Rejected.** Sites could refuse such uploads themselves, but a site with a new disk would not know of them.
+
+**Cost.** While a delete is known only by its digest, each restore reads all chunks of the stores once (not timed), and a store hashes each chunk's viewer. Stores of earlier versions keep the note and ignore it.
+
+**Test.** `TraceStoresIT.aViewerWithNoChunkInTheBackupIsRefusedAgainAfterARebuild` and `aRestoreErasesWhatADeletedViewerHasUploadedSinceARebuild`, and `FinalDeleteTest.aBanWithoutANameHoldsAtAStoreThatHasMissedIt`.

@@ -22,7 +22,6 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -66,6 +65,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class TraceStoresIT {
   private static final Digest SHOW = Digest.of(new byte[] {1});
+
+  /** The cluster file lists a site, which most of these tests do not start. */
+  private static final String NO_SITES = "--despite-silent-sites";
 
   @TempDir Path folder;
   private final StringWriter output = new StringWriter();
@@ -308,18 +310,18 @@ class TraceStoresIT {
     assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
     rig.start(rig.stores());
     List.of(in(deletedBefore, "new1"), in(deletedAfter, "new2")).forEach(c -> save(c).join());
-    assertThat(said("traces", "restore", cluster, backup))
+    assertThat(said("traces", "restore", cluster, backup, NO_SITES))
         .contains("Restored 2 chunks", "did not answer");
     assertThat(viewers()).containsExactlyInAnyOrder("ann", "later", "new1", "new2");
     assertThat(save(chunk("before", 1)).join()).isEqualTo(UploadResult.REFUSED);
     assertThat(save(chunk("after", 1)).join()).isEqualTo(UploadResult.REFUSED);
     // The stores now know all that the first machine's log did.
-    assertThat(said("traces", "restore", other, backup)).contains("Restored 2 chunks");
+    assertThat(said("traces", "restore", other, backup, NO_SITES)).contains("Restored 2 chunks");
 
     Files.writeString(
         rig.clusterFile(), "keep_traces_days: 0.0001\n" + Files.readString(rig.clusterFile()));
     await().atMost(Duration.ofSeconds(60)).until(() -> viewers().isEmpty());
-    assertThat(said("traces", "restore", cluster, backup))
+    assertThat(said("traces", "restore", cluster, backup, NO_SITES))
         .contains("Restored 0", "4 that are older");
   }
 
@@ -346,13 +348,13 @@ class TraceStoresIT {
     said("traces", "delete", cluster, "--show", SHOW.toString());
     deleteOverHttp(deletedTwice);
     List.of(chunk("ann", 0), in(deletedThere, "dan")).forEach(c -> save(c).join());
-    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(Lumen.FAILED);
     assertThat(errors.toString()).contains("2 of its deletes of viewers were not repeated");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThat(client.readAll().deletes().bans(SHOW, "eve")).isFalse();
     }
     errors.getBuffer().setLength(0);
-    assertThat(lumen("traces", "restore", cluster, backup, "--viewers", "same"))
+    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES, "--viewers", "same"))
         .isEqualTo(Lumen.FAILED);
     assertThat(errors.toString())
         .contains(
@@ -366,18 +368,25 @@ class TraceStoresIT {
     assertThat(save(chunk("eve", 0)).join()).isEqualTo(UploadResult.REFUSED);
 
     errors.getBuffer().setLength(0);
-    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(Lumen.FAILED);
     assertThat(errors.toString()).as("a repeat").contains("knows a delete of show " + deletedThere);
-    lumen("traces", "restore", cluster, backup, "--despite-delete", deletedThere.toString());
+    lumen(
+        "traces",
+        "restore",
+        cluster,
+        backup,
+        NO_SITES,
+        "--despite-delete",
+        deletedThere.toString());
     errors.getBuffer().setLength(0);
-    lumen("traces", "restore", cluster, backup, "--viewers", "other");
+    lumen("traces", "restore", cluster, backup, NO_SITES, "--viewers", "other");
     assertThat(errors.toString())
         .as("once answered")
         .doesNotContain(deletedThere.toString(), "'ann'");
 
     said("traces", "delete", cluster, "--viewer", "ann");
     deleteOverHttp(deletedThere);
-    lumen("traces", "restore", cluster, backup, "--despite-delete", SHOW.toString());
+    lumen("traces", "restore", cluster, backup, NO_SITES, "--despite-delete", SHOW.toString());
     assertThat(viewers()).containsExactly("bob");
 
     Path log = folder.resolve("other/keys/operator/deletes");
@@ -394,10 +403,11 @@ class TraceStoresIT {
     said("traces", "delete", cluster, "--show", SHOW.toString());
     Path ours = backupOf("ours", Set.of(), chunk("ann", 0), in(foreign, "bob"));
     Path theirs = backupOf("theirs", Set.of(new ShowDelete(foreign, 7).record()));
-    said("traces", "restore", cluster, theirs.toString());
+    said("traces", "restore", cluster, theirs.toString(), NO_SITES);
     loseEveryDisk();
 
-    assertThat(lumen("traces", "restore", cluster, ours.toString())).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, ours.toString(), NO_SITES))
+        .isEqualTo(Lumen.FAILED);
     assertThat(errors.toString())
         .contains("--despite-delete " + SHOW, "--despite-delete " + foreign);
   }
@@ -409,7 +419,7 @@ class TraceStoresIT {
     MergedRead read =
         new MergedRead(List.of(List.of("x", "y")), (_, after) -> ledger.page(after, 1 << 20, true));
     Path backup = Files.createDirectory(folder.resolve(name));
-    Backup.write(read, deletes, null, Instant.now(), backup, _ -> {});
+    Backup.write(read, deletes, null, Set.of(), Instant.now(), backup, _ -> {});
     return backup;
   }
 
@@ -426,7 +436,7 @@ class TraceStoresIT {
     // The rebuilt stores give this delete the generation that the backup knows.
     loseEveryDisk();
     deleteOverHttp(SHOW);
-    said("traces", "restore", cluster, backup.toString());
+    said("traces", "restore", cluster, backup.toString(), NO_SITES);
     assertThat(viewers()).isEmpty();
   }
 
@@ -450,7 +460,7 @@ class TraceStoresIT {
 
     loseEveryDisk();
     PathUtils.copyDirectory(released.resolve("deletes"), folder.resolve("keys/operator/deletes"));
-    assertThat(said("traces", "restore", cluster, released + "/backup"))
+    assertThat(said("traces", "restore", cluster, released + "/backup", NO_SITES))
         .contains("Restored 4 chunks. Left out 4");
     said("traces", "export", cluster, "--out", folder + "/restored");
     assertThat(folder.resolve("restored/chunks.csv"))
@@ -516,7 +526,8 @@ class TraceStoresIT {
       await().atMost(Duration.ofSeconds(60)).until(() -> Files.exists(erased));
       site.destroyForcibly().onExit().join();
       loseEveryDisk();
-      assertThat(said("traces", "restore", cluster, folder + "/backup")).contains("did not answer");
+      assertThat(said("traces", "restore", cluster, folder + "/backup", NO_SITES))
+          .contains("did not answer");
 
       site = startSite();
       assertThat(lumen("traces", "restore", cluster, folder + "/later")).isEqualTo(Lumen.FAILED);
@@ -529,7 +540,6 @@ class TraceStoresIT {
   }
 
   @Test
-  @KnownBug(journal = "rebuild-lifts-ban", failsWith = "a deleted viewer's upload")
   void aViewerWithNoChunkInTheBackupIsRefusedAgainAfterARebuild() throws Exception {
     String cluster = rig.clusterFile().toString();
     said("traces", "backup", cluster, "--out", folder + "/backup");
@@ -548,7 +558,26 @@ class TraceStoresIT {
   }
 
   @Test
-  @KnownBug(journal = "restore-without-sites-succeeds", failsWith = "no site has answered")
+  void aRestoreErasesWhatADeletedViewerHasUploadedSinceARebuild() throws Exception {
+    String cluster = rig.clusterFile().toString();
+    Digest other = Digest.of(new byte[] {2});
+    said("traces", "backup", cluster, "--out", folder + "/backup");
+    said("traces", "delete", cluster, "--viewer", "ann", "--show", SHOW.toString());
+    Folders.delete(folder.resolve("keys/operator/deletes"));
+    Process site = startSite();
+    try {
+      loseEveryDisk();
+      List.of(chunk("ann", 0), in(other, "ann"), chunk("bob", 0)).forEach(c -> save(c).join());
+      assertThat(said("traces", "restore", cluster, folder + "/backup"))
+          .contains("Erased 1 chunks");
+      assertThat(viewers()).containsExactlyInAnyOrder("ann", "bob");
+      assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
+    } finally {
+      site.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
   void aRestoreThatBringsBackADeletedViewerDoesNotSucceed() throws Exception {
     String cluster = rig.clusterFile().toString();
     save(chunk("ann", 0)).join();
@@ -559,7 +588,6 @@ class TraceStoresIT {
   }
 
   @Test
-  @KnownBug(journal = "restore-without-sites-succeeds", failsWith = "no site has answered")
   void aRestoreThatBringsBackADeletedShowDoesNotSucceed() throws Exception {
     save(chunk("ann", 0)).join();
     said("traces", "backup", rig.clusterFile().toString(), "--out", folder + "/backup");
@@ -573,6 +601,8 @@ class TraceStoresIT {
     assertThat(status == Lumen.OK ? viewers() : List.<String>of())
         .as("restored with success, though no site has answered")
         .isEmpty();
+    assertThat(viewers()).isEmpty();
+    assertThat(errors.toString()).contains("did not answer: s1", NO_SITES);
   }
 
   @Test

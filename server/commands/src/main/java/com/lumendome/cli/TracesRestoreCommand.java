@@ -47,6 +47,12 @@ final class TracesRestoreCommand implements Callable<Integer> {
           "Whether the names that another cluster's backup knows as deleted are the same people's here.")
   Optional<Restore.Viewers> viewers = Optional.empty();
 
+  @Option(
+      names = "--despite-silent-sites",
+      description =
+          "Restores into rebuilt stores although a site does not answer. That undoes any delete which only such a site knows.")
+  boolean despiteSilentSites;
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
@@ -58,7 +64,9 @@ final class TracesRestoreCommand implements Callable<Integer> {
               cluster,
               backup,
               new Restore.Choices(
-                  despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()), viewers),
+                  despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()),
+                  viewers,
+                  despiteSilentSites),
               Instant.now(),
               done -> progress.show(done, backup.summary().chunks()));
     }

@@ -6,6 +6,7 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ExpiryVote;
+import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class Deletes {
   private final Map<Digest, Integer> takenGenerations = new HashMap<>();
   private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
+  private final Set<String> namelessBans = new HashSet<>();
   private final KnownGroups knownGroups = new KnownGroups();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
@@ -54,6 +57,7 @@ public final class Deletes {
             .ifPresent(delete -> generations.merge(delete.show(), delete.generation(), Math::max));
         ShowDelete.recordedIn(tombstone).ifPresent(this::take);
         DeleteIntent.in(tombstone).ifPresent(this::announce);
+        NamelessBan.in(tombstone).ifPresent(ban -> namelessBans.add(ban.key()));
       }
     }
   }
@@ -109,6 +113,17 @@ public final class Deletes {
   /** Whether the viewer's chunks of the show are deleted, past and future. */
   public boolean bans(Digest show, String viewer) {
     return eraserOf(show, viewer, generation(show)) != null;
+  }
+
+  /** The tombstone that the entry deserves, if it is a chunk under a {@link NamelessBan}. */
+  public Optional<Tombstone> namelessBanOf(Entry entry) {
+    return entry instanceof Chunk ? NamelessBan.named(entry, namelessBans) : Optional.empty();
+  }
+
+  /** Whether the entry is a chunk of a banned viewer, known by name or not. */
+  public boolean refuses(Entry entry) {
+    return entry instanceof Chunk
+        && (bans(entry.show(), entry.viewer()) || namelessBanOf(entry).isPresent());
   }
 
   /** The tombstone that deletes the entry, if it is a chunk and one does. */

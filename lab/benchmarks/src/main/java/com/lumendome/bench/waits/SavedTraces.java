@@ -104,7 +104,8 @@ record SavedTraces(Stopwatch watch, StoreRig rig, TraceLoad load, int viewers) {
       Folders.delete(rig.cluster().dataFolder(store));
     }
     rig.start(rig.stores());
-    Lap lap = watch.lumen("traces", "restore", rig.clusterFile(), backup).lap();
+    Lap lap =
+        watch.lumen("traces", "restore", rig.clusterFile(), backup, "--despite-silent-sites").lap();
     require(heldByAny() == chunks(), "the restore lacks chunks");
     return lap;
   }

@@ -121,6 +121,7 @@ public final class Ledger {
    * instead.
    */
   public void copy(Position position, Entry entry) {
+    deletes.namelessBanOf(entry).ifPresent(this::add);
     if (position.number() != head(position.stream()) + 1 || deletes.eraserOf(entry) != null) {
       return;
     }

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Ticket;
-import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.operator.DeletedShows.Verdict;
 import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.RestoreNote;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
@@ -18,10 +18,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -85,8 +87,11 @@ public final class Restore {
    *
    * @param despiteDelete shows to restore although the backup does not know all their deletes
    * @param viewers if not given, they are the same in a backup that was made with these keys
+   * @param despiteSilentSites whether to go on although such a site may be alone in knowing a
+   *     delete
    */
-  public record Choices(Set<Digest> despiteDelete, Optional<Viewers> viewers) {}
+  public record Choices(
+      Set<Digest> despiteDelete, Optional<Viewers> viewers, boolean despiteSilentSites) {}
 
   /** What the stores said at one moment, and what follows for the backup's shows. */
   private record Known(Deletes stores, Map<Digest, Verdict> deletedShows) {}
@@ -118,6 +123,19 @@ public final class Restore {
             backedUp,
             Stream.concat(sites.viewers().ofShows().stream(), client.log().showHistory().stream()));
     known = learn();
+    if (!choices.despiteSilentSites()) {
+      checkNoDeleteIsMissed(backup.summary());
+    }
+  }
+
+  /** Every group has every delete, so one that has lasted since the backup needs no site. */
+  private void checkNoDeleteIsMissed(Backup.Summary backup) throws IOException {
+    Set<Long> then = Objects.requireNonNullElse(backup.origins(), Set.of());
+    if (!sites.silent().isEmpty() && Collections.disjoint(then, client.origins())) {
+      throw new IOException(
+          "nothing was restored. The stores may have lost deletes since the backup, and these sites, which would know them, did not answer: %s. Start them, or add --despite-silent-sites"
+              .formatted(String.join(", ", sites.silent())));
+    }
   }
 
   /**
@@ -136,7 +154,7 @@ public final class Restore {
             .isPresent();
     try (TraceClient client = new TraceClient(cluster)) {
       Restore restore = new Restore(cluster, client, backup, choices);
-      long erased = restore.sendDeletes();
+      long erased = restore.sendDeletes() + restore.sendNamelessBans();
       SiteDeletes sites = restore.sites;
       if (tooOld) {
         return new Outcome(
@@ -159,7 +177,7 @@ public final class Restore {
             restore.checkNotBack(chunk);
           }
         }
-        erased += restore.repeatDeletes(sites.viewers(), chunks);
+        erased += restore.repeatDeletes(chunks.stream());
         saved += restore.sendChunks(chunks);
         done += chunks.size();
         if (done > 0) {
@@ -302,18 +320,36 @@ public final class Restore {
     }
   }
 
-  /** Sites keep no names, so a delete can be repeated only for a viewer in the backup. */
-  private long repeatDeletes(DeletedViewers deleted, List<Entry.Chunk> chunks) throws IOException {
-    Set<Entry> lost = new HashSet<>();
-    for (Entry.Chunk chunk : chunks) {
-      if (deleted.covers(chunk.viewer(), chunk.show().toString())
-          && !known.stores.bans(chunk.show(), chunk.viewer())) {
-        boolean everywhere = deleted.covers(chunk.viewer(), Entry.Tombstone.EVERY_SHOW.toString());
-        lost.add(
-            new Entry.Tombstone(
-                everywhere ? Entry.Tombstone.EVERY_SHOW : chunk.show(), chunk.viewer()));
-      }
+  /**
+   * Bans the viewers whom only the sites know as deleted, and erases what they have uploaded since
+   * the stores forgot them. Returns how many chunks went.
+   */
+  private long sendNamelessBans() throws IOException {
+    known = learn();
+    Set<String> named =
+        known.stores.all().stream().map(it -> NamelessBan.of(it).key()).collect(Collectors.toSet());
+    Set<Entry> bans = new HashSet<>();
+    sites.viewers().keys().stream()
+        .filter(key -> !named.contains(key))
+        .flatMap(key -> NamelessBan.parse(key).stream())
+        .forEach(ban -> bans.add(ban.note()));
+    if (bans.isEmpty()) {
+      return 0;
     }
+    sendToEveryGroup(bans);
+    MergedRead read = client.readAll();
+    long erased = repeatDeletes(Stream.generate(read::next).takeWhile(Objects::nonNull));
+    TraceClient.checkAnswered(read.gaps());
+    return erased;
+  }
+
+  /** Sites keep no names, so a delete can be repeated in full only for a viewer with a chunk. */
+  private long repeatDeletes(Stream<Entry.Chunk> chunks) throws IOException {
+    Set<Entry> lost =
+        chunks
+            .filter(chunk -> !known.stores.bans(chunk.show(), chunk.viewer()))
+            .flatMap(chunk -> NamelessBan.named(chunk, sites.viewers().keys()).stream())
+            .collect(Collectors.toSet());
     long erased = 0;
     for (Entry delete : lost) {
       erased += chunksUnder(delete);

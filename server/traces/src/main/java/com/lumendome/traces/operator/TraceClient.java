@@ -29,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class TraceClient implements StorePages, AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** Time for a third store to say that it is too old, once the other two have answered. */
+  /** Time for a third store to have its say, once the other two have answered. */
   private static final Duration THIRD_STORE_WAIT = Duration.ofSeconds(1);
 
   /** Time for a store to restart and catch up. */
@@ -94,6 +95,26 @@ public final class TraceClient implements StorePages, AutoCloseable {
       }
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  /** The origin of each group in which two stores name the same. One may have an older disk. */
+  Set<Long> origins() throws IOException {
+    Set<Long> origins = new TreeSet<>();
+    for (List<String> group : groups) {
+      List<Long> named =
+          GroupAnswers.ask(
+                  group,
+                  store -> client.call(store, "GET", TraceServer.ORIGIN_PATH, new byte[0]),
+                  THIRD_STORE_WAIT)
+              .bodies()
+              .stream()
+              .map(body -> Json.read(body, Long.class))
+              .toList();
+      named.stream()
+          .filter(it -> it != 0 && Collections.frequency(named, it) >= GroupAnswers.ENOUGH)
+          .forEach(origins::add);
+    }
+    return origins;
   }
 
   /** Whether the stores hold this chunk, in any generation. */
@@ -243,7 +264,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
     return shows;
   }
 
-  private static void checkAnswered(List<String> gaps) throws IOException {
+  static void checkAnswered(List<String> gaps) throws IOException {
     if (!gaps.isEmpty()) {
       throw new IOException(
           "two stores of each group must answer (" + String.join("; ", gaps) + ")");

@@ -95,12 +95,12 @@ final class PendingWrites {
    */
   private UploadResult resultOfConfirmed(Waiter waiter) {
     Entry entry = waiter.entry();
-    if (ledger.deletes().eraserOf(entry) == null) {
-      return ledger.isDoomed(entry, waiter.position()) ? UploadResult.RETRY : UploadResult.SAVED;
+    if (ledger.deletes().refuses(entry)) {
+      return UploadResult.REFUSED;
     }
-    return ledger.deletes().bans(entry.show(), entry.viewer())
-        ? UploadResult.REFUSED
-        : UploadResult.RETRY;
+    return ledger.deletes().eraserOf(entry) != null || ledger.isDoomed(entry, waiter.position())
+        ? UploadResult.RETRY
+        : UploadResult.SAVED;
   }
 
   private List<Waiter> takeAll() {

@@ -325,7 +325,7 @@ public final class TraceStore implements PeerMachine {
   /** Saves a chunk or a tombstone on two stores, and calls {@code done} exactly once. */
   public void save(Entry entry, Consumer<UploadResult> done, long nowUs) {
     try {
-      if (entry instanceof Entry.Chunk && ledger.deletes().bans(entry.show(), entry.viewer())) {
+      if (ledger.deletes().refuses(entry)) {
         pending.finish(done, UploadResult.REFUSED);
       } else if (pending.size() >= PendingWrites.MAX_WAITING || !mayTake(entry)) {
         pending.finish(done, UploadResult.RETRY);

@@ -102,7 +102,8 @@ class BackupTest {
   }
 
   private void write(StorePages pages) throws IOException {
-    Backup.write(new MergedRead(GROUPS, pages), Set.of(), null, Instant.EPOCH, folder, _ -> {});
+    Backup.write(
+        new MergedRead(GROUPS, pages), Set.of(), null, Set.of(), Instant.EPOCH, folder, _ -> {});
   }
 
   private void assertRefused() {

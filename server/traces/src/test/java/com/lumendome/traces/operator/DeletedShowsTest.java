@@ -41,7 +41,7 @@ class DeletedShowsTest {
   void anIntentThatARestoreBroughtBackDoesNotHideTheStoresOwn() {
     Deletes stores = new Deletes();
     List.of(DELETE.tombstone(), LATER, EARLIER).forEach(stores::learn);
-    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(EARLIER.viewer()), null);
+    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(EARLIER.viewer()), null, null);
     assertThat(new DeletedShows(backup, Set.of(DELETE.record()), Stream.of()).judge(stores))
         .containsEntry(SHOW, AFTER_THE_BACKUP);
   }
@@ -65,7 +65,8 @@ class DeletedShowsTest {
   }
 
   private static DeletedShows.Verdict verdict(Set<Entry> backedUp, Tombstone... held) {
-    Backup.Summary backup = new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of(), null);
+    Backup.Summary backup =
+        new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of(), null, null);
     return new DeletedShows(backup, backedUp, DeletedViewers.of(List.of(held)).ofShows().stream())
         .judge(new Deletes())
         .get(SHOW);

@@ -10,6 +10,7 @@ import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import java.util.List;
@@ -44,6 +45,20 @@ class FinalDeleteTest {
     group.restart("b");
     group.run(1);
     assertThat(group.result(CHUNK)).isEqualTo(REFUSED);
+    assertThat(group.result(Chunks.of("bob", 0))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aBanWithoutANameHoldsAtAStoreThatHasMissedIt() {
+    group.cut.addAll(List.of("a>c", "b>c"));
+    assertThat(group.await(group.saveAt("a", NamelessBan.of(DELETE_ANN).note()))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("b", CHUNK))).isEqualTo(REFUSED);
+
+    var upload = group.saveAt("c", CHUNK);
+    group.cut.clear();
+    assertThat(group.await(upload)).isEqualTo(REFUSED);
+    group.run(1);
+    assertThat(Group.ONE.getFirst()).allMatch(store -> group.held(store).isEmpty());
     assertThat(group.result(Chunks.of("bob", 0))).isEqualTo(SAVED);
   }
 
