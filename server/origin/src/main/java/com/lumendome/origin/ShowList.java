@@ -82,11 +82,24 @@ final class ShowList {
    * told. It reads only the shows that could be meant, since a sale should not cost a read of each.
    */
   Optional<Show> find(String idOrTitle) {
-    Optional<Show> byId =
-        idOrTitle.matches("[0-9a-fA-F]{64}")
-            ? withId(Digest.parse(idOrTitle.toLowerCase(Locale.ROOT)))
-            : Optional.empty();
-    return byId.or(() -> newest(idOrTitle));
+    // Before the rules are read, which are then at least as new as this says.
+    boolean outOfTouch = access.isOutOfTouch();
+    String id = idOrTitle.toLowerCase(Locale.ROOT);
+    Optional<Show> byId = id.matches("[0-9a-f]{64}") ? withId(Digest.parse(id)) : Optional.empty();
+    Optional<Show> found = byId.or(() -> newest(idOrTitle));
+    Listing listing = access.rules().listing(id);
+    if (found.isPresent() || listing.unpublished()) {
+      return found;
+    }
+    if (!listing.title().isEmpty()) {
+      throw new HttpError(503, "this origin lacks the show; publish it here, or unpublish it");
+    }
+    if (outOfTouch) {
+      throw new HttpError(
+          503,
+          "no show has this id or title here, and until it hears most registrars this origin cannot tell whether another sells it");
+    }
+    return found;
   }
 
   /** Sites may hold a show while the storage is down, so one that was seen stays on sale. */

@@ -133,10 +133,18 @@ final class AccessGossip {
 
   /** Whether most registrars of the first group have answered in the last round. */
   boolean hearsMostRegistrars() {
+    return heardMostRegistrarsWithin(FRESH_MS);
+  }
+
+  boolean isOutOfTouch() {
+    return !isInformed() || !heardMostRegistrarsWithin(CUT_OFF_MS);
+  }
+
+  private boolean heardMostRegistrarsWithin(long ms) {
     List<Member> spares = AccessPartners.spares(node.cluster());
     long fresh =
         spares.stream()
-            .filter(each -> registrarAskedAtMs.getOrDefault(each.id(), NEVER) > nowMs() - FRESH_MS)
+            .filter(each -> registrarAskedAtMs.getOrDefault(each.id(), NEVER) > nowMs() - ms)
             .count();
     return 2 * fresh > spares.size();
   }

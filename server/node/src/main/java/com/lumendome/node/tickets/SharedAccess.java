@@ -165,6 +165,11 @@ public final class SharedAccess implements AutoCloseable {
     return !gossip.isInformed() || !gossip.hearsMostRegistrars();
   }
 
+  /** As {@link #mayBeBehind}, but a few slow answers do not make it so. */
+  public boolean isOutOfTouch() {
+    return gossip.isOutOfTouch();
+  }
+
   /** Tells the operator which ticket key an origin signs with, so that it is not retired. */
   public void reportSigningKeyWith(Supplier<@Nullable String> keyId) {
     gossip.reportSigningKeyWith(keyId);
