@@ -8,6 +8,6 @@
 
 **Fix.** `unpublish` does too, while a site that has run is stopped. The first attempt asked for them beside running sites too, which failed `WarmIT`: it takes a show down in a cluster whose registrars do not run.
 
-**Cost and limit.** It exits with 3 more often. It still succeeds without them while every site is up, so a site that then loses its disk, and hears only nodes that missed it, can play the show until it hears another node.
+**Cost.** It exits with 3 more often. It still succeeded without them while every site was up, which was [a further bug](unpublish-lost-with-site-disk.md).
 
 **Test.** `FullAnswersTest.soDoesAnUnpublishingOnceASiteHasRun`.

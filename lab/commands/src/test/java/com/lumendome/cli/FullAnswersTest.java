@@ -68,6 +68,15 @@ class FullAnswersTest {
   }
 
   @Test
+  void soDoesOneThatEverySiteHasSavedSinceADiskMayBeLost() throws IOException {
+    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
+    start("origin1", "registrar1", "s1", "s2");
+    assertThat(lumen(3, "unpublish", "encore")).contains("most registrars");
+    start("registrar2");
+    lumen(0, "unpublish", "encore");
+  }
+
+  @Test
   void aRevocationByTitleFailsIfAShowsTitleCannotBeRead() throws IOException {
     Publisher publisher = new Publisher(cluster.settings().shows());
     String whole = publisher.publish("encore", 1, 2, 0.01, _ -> {}).id().toString();

@@ -1,6 +1,7 @@
 package com.lumendome.cli;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
@@ -124,16 +125,19 @@ final class UnpublishCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
-    if (status == Lumen.OK && mayNotLast(versions.rules(), delivery)) {
+    if (status == Lumen.OK && mayNotLast(cluster, versions.rules(), delivery)) {
       throw new IOException(AccessReport.MAY_NOT_LAST);
     }
     return doubts.isEmpty() ? status : Lumen.FAILED;
   }
 
-  /** A show may be taken down before any site has run, and while other nodes are down. */
-  private static boolean mayNotLast(AccessRules rules, AccessClient.Delivery delivery) {
+  /** Before any site has run, a show may be taken down while other nodes are down. */
+  private static boolean mayNotLast(
+      ClusterFile cluster, AccessRules rules, AccessClient.Delivery delivery) {
     return !delivery.lasting()
-        && delivery.down().stream().anyMatch(node -> SiteDisks.hasRun(rules, node));
+        && cluster.sites().stream()
+            .map(SiteSpec::id)
+            .anyMatch(site -> !delivery.down().contains(site) || SiteDisks.hasRun(rules, site));
   }
 
   private static AccessClient.Delivery send(
