@@ -12,6 +12,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,24 @@ class UnseenCopyTest {
     startOrigin();
 
     assertItIsHeldBack();
+  }
+
+  /** Version 0.4.0 noted a show's title, and neither its stamp nor those that it unpublished. */
+  @Test
+  @KnownBug(journal = "upgrade-keeps-unpublished-copy", failsWith = "the copy that was unpublished")
+  void oneThatAnEarlierVersionListedAndThenUnpublishedIsDeleted() throws IOException {
+    try (Node origin = new Node(folder.resolve("cluster.yaml"), "origin1", Role.ORIGIN)) {
+      SharedAccess.install(origin)
+          .merge(AccessRules.ofShows(Map.of(id, new AccessRules.Listing(0, false, "encore"))))
+          .join();
+    }
+    startRegistrarThatKnows(unpublishing(PUBLISHER_CLOCK_MS + 600_000));
+    startOrigin();
+
+    // An origin leaves the mark when it has done all that it will.
+    UnpublishMarks marks = new UnpublishMarks(new FolderStorage(cluster.settings().shows()));
+    await().atMost(WAIT).until(() -> marks.latest(Digest.parse(id)) > 0);
+    assertThat(stored()).as("the copy that was unpublished").doesNotExist();
   }
 
   @Test
