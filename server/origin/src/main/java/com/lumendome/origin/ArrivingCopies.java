@@ -59,7 +59,7 @@ final class ArrivingCopies {
     String file = lacking.get(show);
     if (file != null) {
       try {
-        storage.read(file);
+        storage.open(file, "").bytes().close();
         lacking.remove(show, file);
       } catch (NoSuchFileException missing) {
         return true;
