@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each site's link gives 200 viewers 5 Mbps, and 20 viewers an ample 50. */
 class SteeringTest {
@@ -46,6 +49,37 @@ class SteeringTest {
     b.join(100);
     region.run(5);
     assertThat(region.moves()).isZero();
+  }
+
+  /** The demo's crowd. A move gains 18% from 17 and 13, and 3% from 16 and 14: too little. */
+  @ParameterizedTest(name = "{0} and {1} viewers rest at {2} after {3} moves")
+  @CsvSource({"25, 5, 16, 9", "17, 13, 16, 1", "16, 14, 16, 0", "14, 16, 14, 0", "13, 17, 14, 1"})
+  void smallSitesMakeEachMoveThatIsWorthItsMarginAndNotOneMore(
+      int atA, int atB, int leftAtA, int moves) {
+    a.join(atA);
+    b.join(atB);
+    region.everybody.forEach(viewer -> viewer.baseRate = 8 * Region.BASE_RATE);
+    region.run(60);
+
+    assertThat(a.viewers).hasSize(leftAtA);
+    assertThat(region.moves()).isEqualTo(moves);
+  }
+
+  /** Moves that are under way count, so the pace of the joins changes nothing. */
+  @ParameterizedTest(name = "a join every {0} s")
+  @ValueSource(doubles = {0.01, 0.12, 0.5, 3})
+  void viewersThatJoinOneByOneAreNotSentPastTheMargin(double everyS) {
+    a.join(5);
+    b.join(5);
+    region.everybody.forEach(viewer -> viewer.baseRate = 8 * Region.BASE_RATE);
+    for (int joined = 5; joined < 25; joined++) {
+      a.join(1).getFirst().baseRate = 8 * Region.BASE_RATE;
+      region.run(everyS);
+    }
+    region.run(60);
+
+    assertThat(b.viewers).hasSize(14);
+    assertThat(region.moves()).isEqualTo(9);
   }
 
   @Test
