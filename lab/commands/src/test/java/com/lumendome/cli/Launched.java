@@ -34,6 +34,15 @@ record Launched(Process process, Path log) implements AutoCloseable {
     return start(new ProcessBuilder(command).directory(folder.toFile()), folder);
   }
 
+  /** The command that runs a class of this process's class path. The caller may add to it. */
+  static List<String> java(Class<?> main, Object... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(JAVA, "-cp", System.getProperty("java.class.path"), main.getName()));
+    Stream.of(arguments).map(String::valueOf).forEach(command::add);
+    return command;
+  }
+
   /** Copies the packaged jar under a name, and the server's jar, which it needs beside it. */
   static Path copyJars(Path folder, String name) throws IOException {
     Path jar = Path.of(System.getProperty("lumen.jar"));

@@ -18,14 +18,7 @@ class NodeProcessTest {
       throws Exception {
     Path file = folder.resolve("cluster.yaml");
     LocalCluster.create(file, 1);
-    Process process =
-        new ProcessBuilder(
-                Launched.JAVA,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Noisy.class.getName(),
-                file.toString())
-            .start();
+    Process process = new ProcessBuilder(Launched.java(Noisy.class, file)).start();
     try {
       assertThat(process.waitFor(Duration.ofSeconds(60))).as("the process ends").isTrue();
       assertThat(process.exitValue()).isEqualTo(Lumen.FAILED);

@@ -346,16 +346,8 @@ class OddBucketIT {
             .replace("prefix: shows", "prefix: shows, addressing: host"));
     gateway.manner = request -> request.contains("lumen.store.test") ? null : DENIED;
     ProcessBuilder publish =
-        new ProcessBuilder(
-            Launched.JAVA,
-            "-Djdk.net.hosts.file=" + hosts,
-            "-cp",
-            System.getProperty("java.class.path"),
-            Lumen.class.getName(),
-            "publish",
-            other.toString(),
-            "hosted",
-            "--seconds=1");
+        new ProcessBuilder(Launched.java(Lumen.class, "publish", other, "hosted", "--seconds=1"));
+    publish.command().add(1, "-Djdk.net.hosts.file=" + hosts);
     assertThat(Launched.start(publish, folder).exitsWith(0)).contains("Uploaded 9 files");
   }
 

@@ -60,13 +60,8 @@ class UpgradeIT {
       assertThat(lumen(folder, "warm", "cluster.yaml", "encore").exitsWith(0)).contains("1 of 1");
       ProcessBuilder sample =
           new ProcessBuilder(
-              Launched.JAVA,
-              "-cp",
-              System.getProperty("java.class.path"),
-              Watch.class.getName(),
-              cluster.ticket("cat"),
-              cluster.address("s1"),
-              cluster.authority().toString());
+              Launched.java(
+                  Watch.class, cluster.ticket("cat"), cluster.address("s1"), cluster.authority()));
       assertThat(Launched.start(sample, folder).exitsWith(0))
           .contains("segment 0:", "segment 1:", "rejected=0");
     }
