@@ -20,6 +20,8 @@ import com.lumendome.protocol.ViewerMessage.Start;
 import com.lumendome.protocol.ViewerMessage.Want;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A player among sites that can all hedge. Its start is due at 2 s. */
 class HedgingTest {
@@ -196,6 +198,24 @@ class HedgingTest {
     assertThat(noSeats).isNotSameAs(home);
 
     assertThat(noSeats.sent(Start.class)).as("1 s after home's last word").hasSize(1);
+    assertThat(noSeats.asked().need()).isEqualTo(Need.LAST_RESORT);
+  }
+
+  /** The last chance is 1.6 s after home's last word, and a late player allows three delays. */
+  @ParameterizedTest(name = "a thread that runs every {0} ms asks at {1} ms")
+  @CsvSource({"10, 2600", "130, 2300", "200, 2000"})
+  void aSiteWithNoRoomIsAskedNoSoonerThanThePlayersDelaysRequire(int gapMs, int askedAtMs) {
+    home.base(0, 10);
+    rig.runTo(1_000);
+    home.beating = false;
+    rig.runTo(1_750, gapMs);
+    Socket noSeats = rig.last().hedging().say(new Ready(0, List.of(rig.last().address)));
+    assertThat(noSeats).isNotSameAs(home);
+    rig.runTo(askedAtMs - gapMs, gapMs);
+    assertThat(noSeats.sent(Start.class)).isEmpty();
+    rig.runTo(askedAtMs, gapMs);
+
+    assertThat(noSeats.sent(Start.class)).hasSize(1);
     assertThat(noSeats.asked().need()).isEqualTo(Need.LAST_RESORT);
   }
 

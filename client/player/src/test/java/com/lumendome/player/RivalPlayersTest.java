@@ -62,6 +62,26 @@ class RivalPlayersTest {
         .containsExactly(PlayerException.Kind.SUPERSEDED);
   }
 
+  /** Passing a rival must not make it new again, or two players would take turns for ever. */
+  @Test
+  void oneThatPassedItsRivalAtThreeSecondsGivesWayAtFive() {
+    PlayerRig unseated = new PlayerRig(1, "home");
+    Socket first = unseated.last().welcome().base(0, 10);
+    first.standing = Standing.CUT_OFF;
+    unseated.runTo(3_000);
+    first.say(RIVAL);
+    unseated.runTo(3_010);
+    Socket second = unseated.last().welcome();
+    assertThat(second.hello.counter()).isGreaterThan(RIVAL.counter());
+    second.standing = Standing.CUT_OFF;
+    unseated.runTo(5_010);
+    second.say(new Goodbye(Reason.SUPERSEDED, 2 * RIVAL.counter(), "newer"));
+
+    assertThat(unseated.failures)
+        .extracting(PlayerException::kind)
+        .containsExactly(PlayerException.Kind.SUPERSEDED);
+  }
+
   @Test
   void oneThatHasJustBegunWithoutRegistrarsPassesItsPredecessor() {
     PlayerRig unseated = new PlayerRig(1, "home");

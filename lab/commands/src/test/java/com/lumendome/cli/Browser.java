@@ -40,8 +40,7 @@ import org.openqa.selenium.logging.LogType;
 final class Browser implements AutoCloseable {
   /** What the console says of a site that the viewer cannot reach, or asks whether it answers. */
   static final String FAILED_DIAL =
-      "(?s).*WebSocket connection to.*|https?://[^/]+/v1/play - Failed to load.*"
-          + "|.*Access to fetch at '[^']+/v1/play' .*";
+      "(?s).*WebSocket connection to.*|https?://[^/]+/v1/play - Failed to load.*";
 
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 

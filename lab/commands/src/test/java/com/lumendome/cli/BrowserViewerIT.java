@@ -347,8 +347,12 @@ class BrowserViewerIT {
     proxy.start();
     try {
       // One more is the try that a site of an earlier release would need.
-      assertThat(socketsUntilOneOpens("ws://127.0.0.1:" + proxy.getAddress().getPort()))
-          .isEqualTo(List.of(9L, true));
+      String address = "127.0.0.1:" + proxy.getAddress().getPort();
+      assertThat(socketsUntilOneOpens("ws://" + address)).isEqualTo(List.of(9L, true));
+      // Only the proxy's answer is unreadable. A site's must never be.
+      String unreadable = "Access to fetch at 'http://" + address + "/v1/play'";
+      assertThat(browser.errors())
+          .allMatch(error -> error.contains(unreadable) || error.matches(Browser.FAILED_DIAL));
     } finally {
       proxy.stop(0);
     }

@@ -35,9 +35,15 @@ class RivalSessionsTest {
     ann.paused = true;
     rig.run(500);
 
-    assertThat(rig.new Viewer("ann", 1, Need.DISPLACED).closed).isFalse();
+    Viewer player = rig.new Viewer("ann", 1, Need.DISPLACED);
+    assertThat(ann.session.open()).as("it loses its place at the hello").isFalse();
+    ann.received.clear();
+    player.bid(false);
     rig.run(25);
-    assertThat(goodbyes(ann)).containsExactly(Reason.SUPERSEDED);
+
+    assertThat(ann.received).containsExactly(Roster.displaced(1, true));
+    assertThat(ann.closed).isTrue();
+    assertThat(player.closed).isFalse();
   }
 
   @Test

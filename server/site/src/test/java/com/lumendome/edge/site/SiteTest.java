@@ -143,13 +143,19 @@ class SiteTest {
   @Test
   void aViewersNewestConnectionWins() {
     Viewer first = rig.new Viewer("ann", 5, Need.NEWCOMER);
+    Viewer early = rig.new Viewer("ann", 3, Need.NEWCOMER);
+    assertThat(early.got(Goodbye.class)).containsExactly(Roster.displaced(5, false));
     rig.run(250);
     Viewer stale = rig.new Viewer("ann", 4, Need.NEWCOMER);
     assertThat(stale.got(Goodbye.class)).containsExactly(Roster.displaced(5, true));
     assertThat(first.closed).isFalse();
     Viewer newest = rig.new Viewer("ann", 6, Need.NEWCOMER);
+    assertThat(first.session.open()).as("it loses its place at the hello").isFalse();
+    assertThat(rig.site.status().viewers()).isOne();
+    first.received.clear();
+    newest.bid(false);
     rig.run(25);
-    assertThat(first.got(Goodbye.class)).containsExactly(Roster.displaced(6, true));
+    assertThat(first.received).containsExactly(Roster.displaced(6, true));
     assertThat(first.closed).isTrue();
     assertThat(newest.closed).isFalse();
     assertThat(rig.site.status().viewers()).isOne();

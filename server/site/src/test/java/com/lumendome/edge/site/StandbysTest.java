@@ -145,11 +145,15 @@ class StandbysTest {
     standby.say(new Start(PLAY));
     Hello lower = new Hello(2, 1, Need.DISPLACED, 10, PLAYING, LINK);
 
+    assertThat(playing.session.open()).as("it loses its place at the start").isFalse();
     assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.IDLE);
     rig.run(100);
     assertThat(playing.got(Goodbye.class)).isEmpty();
     standby.say(new Bid(1, false, PLAYING, LINK, 5, Pose.FRONT, List.of()));
     assertThat(new Client("ann", lower).goodbye()).isEqualTo(Reason.SUPERSEDED);
+    rig.run(25);
+    assertThat(playing.got(Goodbye.class)).containsExactly(Roster.displaced(9, true));
+    assertThat(playing.closed).isTrue();
   }
 
   @Test
@@ -158,9 +162,12 @@ class StandbysTest {
     Client standby = new Client("ann", STAND_BY);
     rig.run(3_000);
     standby.say(new Start(PLAY));
-    rig.run(1_000);
+    rig.run(975);
+    assertThat(playing.got(Goodbye.class)).isEmpty();
+    rig.run(25);
 
-    assertThat(playing.got(Goodbye.class)).extracting(Goodbye::reason).containsExactly(Reason.IDLE);
+    assertThat(playing.got(Goodbye.class)).containsExactly(Roster.displaced(9, false));
+    assertThat(playing.closed).isTrue();
   }
 
   @Test
