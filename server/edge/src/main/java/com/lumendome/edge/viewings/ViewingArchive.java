@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -79,15 +80,15 @@ final class ViewingArchive {
       files.trim(aged.and(firstDay::isAfter));
       erase(deletes.get());
     } finally {
-      save(now);
+      save();
     }
   }
 
-  synchronized void finish(Instant now) throws IOException {
+  synchronized void finish() throws IOException {
     hold(viewings::takeAll);
     recover();
     roundsToSave = 0;
-    save(now);
+    save();
   }
 
   /** Whether a delete has yet to be carried out on the disk. */
@@ -138,18 +139,26 @@ final class ViewingArchive {
   }
 
   /** A record leaves the file of open viewings only after it has reached another. */
-  private synchronized void save(Instant now) throws IOException {
-    while (!unwritten.isEmpty()) {
-      List<ViewingRecord> batch = unwritten.subList(0, Math.min(BATCH, unwritten.size()));
-      List<ViewingRecord> records = kept(batch);
-      if (!records.isEmpty()) {
-        files.append(records, dayOf(now));
-      }
-      batch.clear();
-    }
+  private synchronized void save() throws IOException {
+    appendUnwritten();
     if (--roundsToSave <= 0) {
       files.replaceOpen(kept(viewings.records()));
       roundsToSave = ROUNDS_A_SAVE;
+    }
+  }
+
+  /** Each goes under its own date, since the clock may have been set since it was dated. */
+  private void appendUnwritten() throws IOException {
+    unwritten.sort(Comparator.comparing((ViewingRecord it) -> dayOf(it)));
+    while (!unwritten.isEmpty()) {
+      LocalDate day = dayOf(unwritten.getFirst());
+      List<ViewingRecord> batch =
+          unwritten.stream().limit(BATCH).takeWhile(it -> dayOf(it).equals(day)).toList();
+      List<ViewingRecord> records = kept(batch);
+      if (!records.isEmpty()) {
+        files.append(records, day);
+      }
+      unwritten.subList(0, batch.size()).clear();
     }
   }
 
@@ -172,6 +181,10 @@ final class ViewingArchive {
         .filter(
             it -> !latest.covers(it.viewer(), it.cid()) && !erased.covers(it.viewer(), it.cid()))
         .toList();
+  }
+
+  private static LocalDate dayOf(ViewingRecord record) {
+    return dayOf(Instant.ofEpochMilli(record.ts()));
   }
 
   private static LocalDate dayOf(Instant time) {

@@ -97,7 +97,7 @@ public final class ViewingDesk implements AutoCloseable {
   @Override
   public void close() {
     asking.shutdownNow();
-    thread.execute(() -> attempt(() -> archive.finish(wall.instant())));
+    thread.execute(() -> attempt(archive::finish));
     thread.shutdown();
     try {
       thread.awaitTermination(CLOSING_S, TimeUnit.SECONDS);

@@ -80,15 +80,15 @@ final class ViewingFiles {
   }
 
   /** Syncs them. If it fails, it takes back what it has written, so that it can be tried again. */
-  void append(List<ViewingRecord> records, LocalDate today) throws IOException {
+  void append(List<ViewingRecord> records, LocalDate day) throws IOException {
     Path file = current;
     current = null;
     if (file == null
-        || !dayOf(file).equals(today.toString())
+        || !dayOf(file).equals(day.toString())
         || !Files.exists(file)
         || Files.size(file) >= Math.min(FILE_BYTES, maxBytes / 4)) {
       Folders.makePrivate(Files.createDirectories(folder));
-      file = Files.createFile(next(today));
+      file = Files.createFile(next(day));
       AtomicFiles.sync(folder);
     }
     try (FileChannel channel = FileChannel.open(file, APPEND)) {
@@ -176,7 +176,7 @@ final class ViewingFiles {
   /** The records in a file that are of interest, unless its day is well before {@code since}. */
   static List<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
     try {
-      // A file may take a record in the first moment of the next day.
+      // In earlier versions a file could take a record in the first moment of the next day.
       LocalDate dayBefore = LocalDate.EPOCH.plusDays(query.sinceMs() / DAY_MS - 1);
       if (dayOf(file).compareTo(dayBefore.toString()) < 0) {
         return List.of();
@@ -191,14 +191,14 @@ final class ViewingFiles {
     }
   }
 
-  private Path next(LocalDate today) throws IOException {
+  private Path next(LocalDate day) throws IOException {
     int number =
         list().stream()
-            .filter(file -> dayOf(file).equals(today.toString()))
+            .filter(file -> dayOf(file).equals(day.toString()))
             .mapToInt(file -> Integer.parseInt(name(file), DAY_LENGTH + 1, DAY_LENGTH + 7, 10))
             .max()
             .orElse(0);
-    return folder.resolve(String.format(Locale.ROOT, "%s-%06d.jsonl", today, number + 1));
+    return folder.resolve(String.format(Locale.ROOT, "%s-%06d.jsonl", day, number + 1));
   }
 
   private List<Path> entries(String pattern) throws IOException {

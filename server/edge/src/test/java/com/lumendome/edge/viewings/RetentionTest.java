@@ -29,9 +29,7 @@ class RetentionTest {
   private Duration bootedAt = Duration.ZERO;
   private long boot = 1;
   private long storesBoot = -1;
-  private final AgreedClock clock =
-      new AgreedClock(
-          () -> START.plus(passed).plus(error), () -> passed.minus(bootedAt).toMillis() * 1_000);
+  private AgreedClock clock;
   private Retention retention;
 
   @BeforeEach
@@ -103,6 +101,51 @@ class RetentionTest {
     assertExpiresAfter(MONTH.minusDays(10));
   }
 
+  @Test
+  void aFlippedBitInTheSavedAgesMakesNoRecordOlder() throws IOException {
+    byte[] whole = Files.readAllBytes(folder.resolve("ages"));
+    for (int bit = 0; bit < 8 * whole.length; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(folder.resolve("ages"), damaged);
+      restart();
+      clock.agreeWith(List.of());
+      for (int look = 0; look < 62; look++) {
+        assertThat(retention.due(MONTH).test(FIRST_DAY)).as("bit %d", bit).isFalse();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatASlowSiteDatedBeforeItHeardTheStoresGetTheirWholeTime(boolean restarts)
+      throws IOException {
+    LocalDate wrongDay = FIRST_DAY.minusDays(40);
+    error = Duration.ofDays(-40);
+    restart();
+    assertThat(retention.due(MONTH)).rejects(wrongDay);
+    retention.save();
+
+    error = Duration.ZERO;
+    if (restarts) {
+      restart();
+    }
+    isDueWithin(120, MONTH);
+    assertThat(retention.due(MONTH)).rejects(wrongDay);
+    passed = passed.plus(MONTH);
+    assertThat(retention.due(MONTH)).accepts(wrongDay);
+  }
+
+  @Test
+  void agesThatWereSavedWithoutAChecksumCount() throws IOException {
+    Path file = folder.resolve("ages");
+    Files.writeString(file, Files.readString(file).replaceAll(",\"sum\":\"\\w+\"", ""));
+    assertThat(file).content().doesNotContain("sum");
+    error = Duration.ofDays(100);
+    restart();
+    assertExpiresAfter(MONTH);
+  }
+
   private void assertExpiresAfter(Duration rest) throws IOException {
     assertThat(isDueWithin(120, MONTH)).as("at once").isFalse();
     passed = passed.plus(rest).minusMinutes(10);
@@ -117,6 +160,9 @@ class RetentionTest {
   }
 
   private void restart() {
+    clock =
+        new AgreedClock(
+            () -> START.plus(passed).plus(error), () -> passed.minus(bootedAt).toMillis() * 1_000);
     retention = new Retention(clock, boot, folder.resolve("ages"));
   }
 

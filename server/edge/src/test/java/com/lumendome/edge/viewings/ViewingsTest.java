@@ -377,10 +377,25 @@ class ViewingsTest {
   }
 
   @Test
+  void aSiteThatStartsWithItsClockBehindFilesTheLastViewingsUnderTheirOwnDate() throws IOException {
+    reporter("ann").received(report(1, false, experience(1_000, 0, 0), Experience.NONE));
+    archive(1 << 20).keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
+
+    ViewingArchive next = restarted();
+    var slow = new AgreedClock(InstantSource.fixed(now().minus(Duration.ofDays(40))), () -> 0);
+    next.keepUp(slow, ViewingArchive.MAX_AGE, _ -> false);
+    next.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
+
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    next.find(new ViewingQuery("ann", "", now().toEpochMilli() - 60_000, Long.MAX_VALUE), out);
+    assertThat(out.toString(StandardCharsets.UTF_8)).hasLineCount(1);
+  }
+
+  @Test
   void aShowsIdIsFoundInUpperCaseToo() throws IOException {
     ViewingArchive archive = archive(1 << 20);
     site.refused("zoë", new Digest(0xabc, 0, 0, 0), "no room");
-    archive.finish(now());
+    archive.finish();
     String id = new Digest(0xabc, 0, 0, 0).toString().toUpperCase(Locale.ROOT);
 
     ByteArrayOutputStream out = new ByteArrayOutputStream();
