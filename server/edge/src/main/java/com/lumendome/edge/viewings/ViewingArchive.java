@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -53,6 +54,12 @@ final class ViewingArchive {
   private boolean recovered;
   private int roundsToSave;
 
+  /** The file of open viewings is written whole, so goodbyes rewrite it at most once a round. */
+  private boolean savedForGoodbye;
+
+  private final AtomicBoolean savingSoon = new AtomicBoolean();
+  private final AtomicBoolean unsavedGoodbye = new AtomicBoolean();
+
   private volatile DeletedViewers erased = DeletedViewers.NONE;
   private boolean erasedIsSaved = true;
 
@@ -81,6 +88,31 @@ final class ViewingArchive {
       erase(deletes.get());
     } finally {
       save();
+    }
+  }
+
+  /**
+   * Notes an ending that a crash must not turn into a disconnection. Any thread may call it.
+   *
+   * @return whether the caller should now have {@link #saveEndings} called
+   */
+  boolean noteEnd(Ending ending) {
+    return switch (ending) {
+      case DISCONNECTED, MOVED -> false;
+      case FINISHED, LEFT -> !savingSoon.getAndSet(true);
+      default -> !unsavedGoodbye.getAndSet(true) && !savingSoon.getAndSet(true);
+    };
+  }
+
+  /** Between rounds, on their thread. */
+  synchronized void saveEndings() throws IOException {
+    savingSoon.set(false);
+    hold(viewings::takeEnded);
+    recover();
+    appendUnwritten();
+    if (unsavedGoodbye.get() && !savedForGoodbye) {
+      savedForGoodbye = true;
+      saveOpen();
     }
   }
 
@@ -141,10 +173,16 @@ final class ViewingArchive {
   /** A record leaves the file of open viewings only after it has reached another. */
   private synchronized void save() throws IOException {
     appendUnwritten();
-    if (--roundsToSave <= 0) {
-      files.replaceOpen(kept(viewings.records()));
-      roundsToSave = ROUNDS_A_SAVE;
+    savedForGoodbye = false;
+    if (--roundsToSave <= 0 || unsavedGoodbye.get()) {
+      saveOpen();
     }
+  }
+
+  private void saveOpen() throws IOException {
+    unsavedGoodbye.set(false);
+    files.replaceOpen(kept(viewings.records()));
+    roundsToSave = ROUNDS_A_SAVE;
   }
 
   /** Each goes under its own date, since the clock may have been set since it was dated. */

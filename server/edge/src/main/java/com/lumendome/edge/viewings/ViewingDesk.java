@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -86,6 +87,7 @@ public final class ViewingDesk implements AutoCloseable {
         .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
     Retention retention =
         new Retention(wall, MeasuredTime.thisBoot(), node.dataFolder().resolve("viewing-ages"));
+    viewings.onEnd(this::ended);
     thread.scheduleWithFixedDelay(() -> attempt(() -> keepUp(retention)), 0, 1, TimeUnit.SECONDS);
     asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
   }
@@ -110,6 +112,25 @@ public final class ViewingDesk implements AutoCloseable {
     Duration keep = keep();
     archive.keepUp(wall, keep, retention.due(keep));
     retention.save();
+  }
+
+  private void ended(Ending ending) {
+    if (archive.noteEnd(ending)) {
+      try {
+        thread.execute(this::saveEndings);
+      } catch (RejectedExecutionException closing) {
+        // The last save takes every record.
+      }
+    }
+  }
+
+  /** A success says nothing of the rounds' other work, so only they call the folder sound again. */
+  private void saveEndings() {
+    try {
+      archive.saveEndings();
+    } catch (IOException | UncheckedIOException e) {
+      node.parts().fails(PART, Causes.describe(e));
+    }
   }
 
   private Response answer(Request request) {

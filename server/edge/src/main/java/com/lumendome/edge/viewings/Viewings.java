@@ -35,6 +35,8 @@ public final class Viewings {
   private final Map<Key, OpenViewing> open = new ConcurrentHashMap<>();
   private final Map<String, ReportAllowance> allowances = new ConcurrentHashMap<>();
 
+  private volatile Consumer<Ending> endListener = _ -> {};
+
   /**
    * Starts with none.
    *
@@ -114,6 +116,12 @@ public final class Viewings {
           viewing.end(from, ending, cause, unreported, last);
           return viewing;
         });
+    endListener.accept(ending);
+  }
+
+  /** The listener runs on a network thread. */
+  void onEnd(Consumer<Ending> listener) {
+    endListener = listener;
   }
 
   /** Counts a record for which there was no room. */

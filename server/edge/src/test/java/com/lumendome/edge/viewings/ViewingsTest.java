@@ -39,6 +39,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewingsTest {
   private static final Digest SHOW = new Digest(1, 2, 3, 4);
@@ -389,6 +391,29 @@ class ViewingsTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     next.find(new ViewingQuery("ann", "", now().toEpochMilli() - 60_000, Long.MAX_VALUE), out);
     assertThat(out.toString(StandardCharsets.UTF_8)).hasLineCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"left", "superseded"})
+  void anEndingIsSavedBeforeTheNextRound(String end) throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    List<Boolean> wakes = new ArrayList<>();
+    site.onEnd(ending -> wakes.add(archive.noteEnd(ending)));
+    List<ViewingTap> taps = List.of(reporter("ann"), reporter("bob"));
+    taps.forEach(it -> it.received(report(1, false, experience(1_000, 0, 0), Experience.NONE)));
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
+
+    for (ViewingTap tap : taps) {
+      tap.received(report(2, end.equals("left"), experience(2_000, 0, 0), Experience.NONE));
+      tap.told(new Goodbye(Reason.SUPERSEDED, 0, "another player"));
+    }
+    assertThat(wakes).as("one save for both").containsExactly(true, false);
+    archive.saveEndings();
+
+    assertThat(recordsIn(restarted()))
+        .filteredOn(record -> record.sn() == 2)
+        .extracting("viewer", "end")
+        .containsExactlyInAnyOrder(tuple("ann", end), tuple("bob", end));
   }
 
   @Test
