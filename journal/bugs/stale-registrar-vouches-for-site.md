@@ -8,7 +8,7 @@
 
 **Fix.** `AccessCatchUp`: a node is up to date once it has heard an origin or site that is, most registrars of the first group, or all origins. While a site is stopped, `revoke` exits with 0 only if an origin and most of those registrars have saved it, so the site must hear one of them.
 
-A node that has lost its disk may have been that one. So it notes in `access.json` that it has not caught up, and counts only once every registrar of the group has answered. That holds unless most of them lose their disks together. An origin and most registrars are enough if none of them has come back with a disk, as in a new cluster.
+A node that has lost its disk may have been that one. So it notes in `access.json` that it has not caught up, and counts only once every registrar of the group has answered, and since [a later fix](new-registrars-vouch-without-revocations.md) every origin. An origin and most registrars are enough if none of them has come back with a disk, as in a new cluster.
 
 A new cluster must admit viewers before that. Each ticket names the process that sold it. Whoever has heard that process knows every revocation that followed the sale, and may admit the ticket.
 

@@ -89,6 +89,19 @@ class LiveConfigTest {
     assertThat(config.ignoredEdit()).get().asString().contains(name);
   }
 
+  @ParameterizedTest
+  @CsvSource({"origin1, ORIGIN", "traces1, TRACES"})
+  void aNodeThatHasNoPartInSeatsFollowsTheRegistrarsAtOnce(String id, Role role)
+      throws IOException {
+    config = new LiveConfig(cluster.path, id, role);
+    edit("lease_ms: 1200", "lease_ms: 600");
+    edit("registrar3", "registrar9");
+
+    assertThat(config.ignoredEdit()).isEmpty();
+    assertThat(config.membership().find("registrar9")).isPresent();
+    assertThat(config.membership().cluster()).isEqualTo(ClusterFile.read(cluster.path));
+  }
+
   @Test
   void aRemovedNodeIsAStrangerWhileOtherEditsWait() throws IOException {
     edit("link_mbps: 10000", "link_mbps: 400");

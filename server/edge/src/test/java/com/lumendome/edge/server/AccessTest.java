@@ -11,13 +11,18 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
+import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketIssuer;
@@ -45,6 +50,7 @@ import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -60,7 +66,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,7 +122,14 @@ class AccessTest {
     assertRefused("s2", ticket, Reason.BAD_TICKET, "expired");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
     stop("s1", "s2");
-    start("registrar1", "registrar2", "registrar3", "s2");
+    // These hold nothing, so the secret of the pass can come only from the site's own disk.
+    for (String registrar : List.of("registrar1", "registrar2")) {
+      AtomicFiles.write(savedFile(registrar), Json.write(AccessRules.NONE));
+    }
+    start("registrar1", "s2");
+    assertSentOn("s2", pass, "up to date");
+    stop("s2");
+    start("registrar2", "s2");
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
   }
 
@@ -272,6 +287,94 @@ class AccessTest {
     start("s1");
 
     assertSentOn("s1", ticket, "up to date");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"registrar2 registrar3", "registrar1 registrar2 registrar3"})
+  void norDoesAWholeGroupOfWhichMostAreNew(String fresh) throws Exception {
+    startAllAndStop();
+    String ticket = ticket("ann", 600);
+    String pass = next(Renewed.class, connect("s1", ticket)).ticket();
+    stop("registrar1", "s1");
+    assertThat(revoke("ann", System.currentTimeMillis()).lasting()).isTrue();
+    stop("origin1", "registrar2", "registrar3");
+    for (String registrar : fresh.split(" ", -1)) {
+      Folders.delete(folder.resolve("data/" + registrar));
+    }
+
+    start("registrar1", "registrar2", "registrar3", "s1");
+    assertSentOn("s1", pass, "up to date");
+
+    start("origin1", "origin2");
+    await()
+        .atMost(WAIT)
+        .untilAsserted(() -> assertRefused("s1", pass, Reason.BAD_TICKET, "revoked"));
+    await().atMost(WAIT).until(() -> saved("registrar2").contains("\"partial\":false"));
+  }
+
+  @Test
+  void aRegistrarThatWasOutOfTheFirstGroupForAWhileMakesNoMajority() throws Exception {
+    startAllAndStop();
+    await().atMost(WAIT).until(() -> isWarm("s1"));
+    String ticket = ticket("ann", 600);
+    stop("origin1", "registrar1", "registrar2", "registrar3", "s1");
+    List<Member> others =
+        IntStream.rangeClosed(4, 6)
+            .mapToObj(n -> new Member("registrar" + n, Role.REGISTRAR, Address.loopback(n)))
+            .toList();
+    // For all that the site knows, the other group has saved a revocation meanwhile.
+    new ClusterFile(
+            cluster.settings(),
+            cluster.origins(),
+            List.of(others, cluster.registrarGroups().getFirst()),
+            cluster.traceGroups(),
+            cluster.sites())
+        .write(folder.resolve("cluster.yaml"));
+    start("registrar1", "registrar2");
+    stop("registrar1", "registrar2");
+    cluster.write(folder.resolve("cluster.yaml"));
+
+    start("registrar1", "registrar2", "s1");
+
+    assertSentOn("s1", ticket, "up to date");
+  }
+
+  @Test
+  void anAnswerThatTookLongSetsNoOriginsClockBack() throws Exception {
+    start("origin1", "s1");
+    String ticket = ticket("ann", 2);
+    await().atMost(WAIT).until(() -> answer("s1", ticket) instanceof Goodbye);
+    stop("origin1");
+    // To be paused while an answer arrives is the same as to get it slowly.
+    AtomicInteger asked = new AtomicInteger();
+    Node slow = new Node(folder.resolve("cluster.yaml"), "origin1", Role.ORIGIN);
+    nodes.put("origin1", slow);
+    String hourAgo =
+        "{\"tag\":\"\",\"informed\":false,\"clocks\":{\"origin1\":{\"now_ms\":%d,\"age_ms\":0}}}"
+            .formatted(System.currentTimeMillis() - Duration.ofHours(1).toMillis());
+    slow.routes()
+        .get(
+            "/v1/access/state",
+            Access.NODE,
+            _ -> {
+              if (asked.incrementAndGet() > 1) {
+                throw new HttpError(503, "it has crashed");
+              }
+              return new Response(200, Map.of(), hourAgo.length(), out -> dribble(hourAgo, out));
+            });
+    slow.start();
+
+    await().atMost(WAIT).until(() -> asked.get() > 2);
+
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "expired");
+  }
+
+  /** Takes over 2 s, and is never silent for long. */
+  private static void dribble(String text, OutputStream out) throws IOException {
+    for (byte each : text.getBytes(UTF_8)) {
+      out.write(each);
+      await().pollDelay(Duration.ofMillis(30)).until(() -> true);
+    }
   }
 
   @Test

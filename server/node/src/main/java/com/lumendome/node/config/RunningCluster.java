@@ -52,7 +52,7 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           new ClusterFile(
               settings,
               edited.origins().stream().map(this::member).toList(),
-              groups("registrar_groups", ClusterFile::registrarGroups, ClusterFile::registrarIds),
+              registrarGroups(),
               traceGroups(),
               edited.sites().stream()
                   .map(site -> site.id().equals(id) ? own(site) : site)
@@ -68,7 +68,9 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           running.settings().shows(),
           keep("security", file -> file.settings().security()),
           keep("byte_scale", file -> file.settings().byteScale()),
-          keep("lease_ms", file -> file.settings().leaseMs()),
+          hasPartInSeats()
+              ? keep("lease_ms", file -> file.settings().leaseMs())
+              : edited.settings().leaseMs(),
           edited.settings().ticketLifeS(),
           keep("crowd_map_viewers", file -> file.settings().crowdMapViewers()),
           edited.settings().steering(),
@@ -78,6 +80,18 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
                   ? keep("s3", file -> file.settings().store().s3())
                   : edited.settings().store().s3()),
           edited.settings().keepTraces());
+    }
+
+    private boolean hasPartInSeats() {
+      Role role = running.member(id).role();
+      return role == Role.EDGE || role == Role.REGISTRAR;
+    }
+
+    /** An origin must speak to new registrars at once, since they learn of revocations from it. */
+    private List<List<Member>> registrarGroups() {
+      return hasPartInSeats()
+          ? groups("registrar_groups", ClusterFile::registrarGroups, ClusterFile::registrarIds)
+          : edited.registrarGroups();
     }
 
     /** Origins and registrars have nothing that rests on them. */

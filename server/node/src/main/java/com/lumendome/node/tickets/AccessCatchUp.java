@@ -37,8 +37,8 @@ final class AccessCatchUp {
   /**
    * Call once the partner's rules are merged. It is done on the word of an origin or site that has
    * itself caught up, of most registrars of the first group, or of all origins. A node that began
-   * with an empty disk counts only once the whole group has answered, or an origin and most of the
-   * group have and none shows that the cluster is old.
+   * with an empty disk counts only once the whole group and all origins have answered, or an origin
+   * and most of the group have and none shows that the cluster is old.
    */
   synchronized void heard(
       String partner, boolean informed, boolean intact, Set<String> itsRuns, ClusterFile cluster) {
@@ -57,7 +57,7 @@ final class AccessCatchUp {
         || founded
         || 2 * count(spares, heardIntact) > spares.size()
         || hasAll(cluster.origins(), heardIntact)
-        || (hasAll(spares, heard) && (spares.size() > 1 || hasAll(cluster.origins(), heard)))) {
+        || (hasAll(spares, heard) && hasAll(cluster.origins(), heard))) {
       if (!done && !clusterIsOld) {
         firstRuns = runs();
       }

@@ -60,7 +60,16 @@ final class AccessGossip {
   /** An origin names its run in its first round, before it sells anything. */
   private static final String NEW_RUN = "new_run";
 
+  private static final String BRIEF = "&brief=1";
+
   private static final long NEVER = Long.MIN_VALUE;
+
+  private record Answer(AccessState state, long askedMs, long arrivedMs) {
+    /** Otherwise its times may be as old as a pause of this node was long. */
+    boolean isPrompt() {
+      return arrivedMs - askedMs <= STALL_MS;
+    }
+  }
 
   private final Node node;
   private final SharedAccess access;
@@ -340,7 +349,7 @@ final class AccessGossip {
   private void hear(String partner) {
     try {
       String begun = isOrigin() && !caughtUp.isDone() ? "&" + NEW_RUN + "=" + run : "";
-      if (!take(partner, "&brief=1" + begun)) {
+      if (!take(partner, BRIEF + begun)) {
         wholeRules.acquireUninterruptibly();
         try {
           take(partner, "");
@@ -368,11 +377,16 @@ final class AccessGossip {
     }
     List<String> have = List.of(access.tagged().tag(), mergedTags.getOrDefault(partner, ""));
     String query = "?have=" + String.join("&have=", have) + options;
-    long askedMs = nowMs();
-    AccessState state =
-        Json.read(node.client().get(partner, PATH + query, STALL_MS).join(), AccessState.class);
-    state.clocks().forEach((origin, reading) -> clocks.hear(origin, reading, askedMs, nowMs()));
-    clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
+    Answer answer = fetch(partner, query);
+    if (!answer.isPrompt() && options.contains(BRIEF)) {
+      // A first answer is often slow, and a site that has just started needs the clocks.
+      answer = fetch(partner, query);
+    }
+    if (answer.isPrompt()) {
+      hearClocks(partner, answer);
+    }
+    AccessState state = answer.state();
+    long askedMs = answer.askedMs();
     if (state.oldSiteAgeMs() != null) {
       oldSiteAtMs.accumulateAndGet(askedMs - state.oldSiteAgeMs(), Math::max);
     }
@@ -392,7 +406,6 @@ final class AccessGossip {
       if (state.informed()) {
         catchUp.sawCaughtUp(partner, runs);
       }
-      recalled.hear(partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), nowMs());
       registrarAskedAtMs.put(partner, askedMs);
       // A revocation can succeed without it, so it is only one voice of a majority.
       catchUp.heard(partner, false, intact, Set.of(), node.cluster());
@@ -400,6 +413,25 @@ final class AccessGossip {
       catchUp.heard(partner, state.informed(), intact, runs, node.cluster());
     }
     return true;
+  }
+
+  private Answer fetch(String partner, String query) {
+    long askedMs = nowMs();
+    byte[] json = node.client().get(partner, PATH + query, STALL_MS).join();
+    long arrivedMs = nowMs();
+    return new Answer(Json.read(json, AccessState.class), askedMs, arrivedMs);
+  }
+
+  private void hearClocks(String partner, Answer answer) {
+    AccessState state = answer.state();
+    state
+        .clocks()
+        .forEach((origin, at) -> clocks.hear(origin, at, answer.askedMs(), answer.arrivedMs()));
+    clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
+    if (hasRole(partner, Role.REGISTRAR)) {
+      recalled.hear(
+          partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), answer.arrivedMs());
+    }
   }
 
   private boolean hasRole(String id, Role role) {

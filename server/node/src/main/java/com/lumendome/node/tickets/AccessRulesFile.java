@@ -43,8 +43,27 @@ final class AccessRulesFile implements AutoCloseable {
     this.current = current;
   }
 
+  /**
+   * Leaves the rules in the file, if there is one, but no longer as those of a node that has all.
+   */
+  static void markPartial(Path path, FailingParts parts) {
+    SavedAccess saved = read(path);
+    if (saved.isIntact()) {
+      SavedAccess partial = SavedAccess.of(saved.rules(), true, Map.of(), Map.of());
+      try {
+        AtomicFiles.writePrivate(path, Json.write(partial));
+      } catch (IOException e) {
+        parts.fails(partName(path), Causes.describe(e));
+      }
+    }
+  }
+
+  private static String partName(Path path) {
+    return "the writing of " + path;
+  }
+
   /** A file that is missing or damaged counts as empty: other nodes have the rules too. */
-  SavedAccess read() {
+  static SavedAccess read(Path path) {
     try {
       SavedAccess saved = Json.read(Files.readAllBytes(path), SavedAccess.class);
       return SavedAccess.of(
@@ -79,7 +98,7 @@ final class AccessRulesFile implements AutoCloseable {
     if (rules.equals(SavedAccess.NONE) || (rules.equals(written) && Files.exists(path))) {
       return;
     }
-    String part = "the writing of " + path;
+    String part = partName(path);
     try {
       AtomicFiles.writePrivate(path, Json.write(rules));
       written = rules;

@@ -94,14 +94,9 @@ public final class SharedAccess implements AutoCloseable {
   private volatile Tagged current = new Tagged(AccessRules.NONE);
 
   private SharedAccess(Node node) {
-    // An origin's own folder holds its shows, and may be shared, read-only or served to others.
-    Path folder =
-        node.membership().self().role() == Role.EDGE
-            ? node.dataFolder()
-            : node.cluster().settings().data().resolve(node.id());
     gossip = new AccessGossip(node, this);
-    file = new AccessRulesFile(folder.resolve("access.json"), gossip::toSave, node.parts());
-    SavedAccess saved = file.read();
+    file = new AccessRulesFile(fileOf(node), gossip::toSave, node.parts());
+    SavedAccess saved = AccessRulesFile.read(fileOf(node));
     current = new Tagged(saved.rules());
     gossip.restore(saved);
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
@@ -117,6 +112,15 @@ public final class SharedAccess implements AutoCloseable {
             Tags.of("of", "shows"),
             this,
             access -> access.rules().showSerials());
+  }
+
+  private static Path fileOf(Node node) {
+    // An origin's own folder holds its shows, and may be shared, read-only or served to others.
+    Path folder =
+        node.membership().self().role() == Role.EDGE
+            ? node.dataFolder()
+            : node.cluster().settings().data().resolve(node.id());
+    return folder.resolve("access.json");
   }
 
   /** For a node that has not started yet. */
@@ -137,6 +141,9 @@ public final class SharedAccess implements AutoCloseable {
   public static void installIfSpare(Node node) {
     if (AccessPartners.spares(node.cluster()).contains(node.membership().self())) {
       install(node);
+    } else {
+      // If its group is ever put first again, it will have missed what the others confirmed.
+      AccessRulesFile.markPartial(fileOf(node), node.parts());
     }
   }
 
