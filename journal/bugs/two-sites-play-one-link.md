@@ -10,6 +10,6 @@
 
 **Rejected.** The sites' reports already list their viewers, but by a 32-bit hash and with no counter, and a collision would stop a stranger. Asking every site needs connections that operators were never told to allow.
 
-**Cost.** A new message between sites, which earlier releases ignore: 96 bytes a second for each viewer and nearby site, only during such an outage. Sites that do not hear each other [still both serve](cut-off-sites-play-one-link.md).
+**Cost.** A new message between sites, which earlier releases ignore: 96 bytes a second for each viewer and nearby site, only during such an outage. [Far and cut-off sites](far-sites-play-one-link.md) came later.
 
 **Test.** `RivalSessionsTest.neighborsWithoutRegistrarsLetOnlyTheNewerPlayerPlay`, and the three after it.

@@ -159,11 +159,13 @@ export class Failover {
 
   /**
    * A player that has just started passes its predecessor. An established one gives way, unless it still bids at another site,
-   * which will say so if the other player lasts.
+   * which will say so if the other player lasts. A site without registrars may never learn of that, so the player then compares the counters itself.
    * @param {Connection} loser @param {number} winningCounter @param {number} nowMs
    */
   #meetRival(loser, winningCounter, nowMs) {
-    if (this.rivalry.established && (this.playing ?? loser) === loser) {
+    const playing = this.playing ?? loser;
+    const beaten = playing === loser || (playing.cutOffSinceMs < nowMs && winningCounter > playing.hello.counter);
+    if (this.rivalry.established && beaten) {
       this.verdict = new ViewerError('watching-elsewhere', "A newer player has this viewer's seat.");
       this.connections.close(loser);
     } else if (!this.rivalry.established && winningCounter >= loser.hello.counter) {

@@ -333,13 +333,18 @@ final class Failover {
 
   /**
    * A player that has just started passes its predecessor. An established one gives way, unless it
-   * still bids at another site, which will say so if the other player lasts.
+   * still bids at another site, which will say so if the other player lasts. A site without
+   * registrars may never learn of that, so the player then compares the counters itself.
    */
   private void superseded(SiteConnection connection, Goodbye goodbye, long nowUs) {
     boolean rival = isRival(connection, goodbye);
     boolean established = rivalry.isEstablished();
     SiteConnection playing = connections.playing();
-    if (rival && established && (playing == null || playing.equals(connection))) {
+    boolean beaten =
+        playing == null
+            || playing.equals(connection)
+            || (playing.cutOffForUs(nowUs) > 0 && goodbye.counter() > playing.hello.counter());
+    if (rival && established && beaten) {
       verdict = new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause());
       connections.close(connection);
     } else if (rival && !established && goodbye.counter() >= connection.hello.counter()) {

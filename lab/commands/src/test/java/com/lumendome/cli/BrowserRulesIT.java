@@ -265,6 +265,20 @@ class BrowserRulesIT {
     assertThat(run(PLAYING + script, cutOffMs)).isEqualTo(cutOffMs == 5_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void aPageWithoutRegistrarsGivesWayToAHigherRivalAtAnotherSite(int by) {
+    String script =
+        """
+        failover.rivalry.stands('seated', now);
+        home.cutOffSinceMs = now;
+        run(900, () => hear(home));
+        failover.goodbye(near, { reason: 'superseded', counter: home.hello.counter + arguments[0], cause: '' }, now);
+        return [near.isSpare, failover.verdict !== undefined];
+        """;
+    assertThat(run(PLAYING + script, by)).isEqualTo(List.of(false, by > 0));
+  }
+
   /** Chromium gives I444 for this stream, and the worker passes on 4:2:0. */
   @Test
   void aDecoderThatGivesNeitherI420NorNv12HasItsFramesShown() {

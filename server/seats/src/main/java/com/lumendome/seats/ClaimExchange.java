@@ -4,26 +4,43 @@ import com.lumendome.machine.Peers;
 import com.lumendome.seats.ClaimList.Claim;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
  * Finds a viewer's players at other sites while the registrars cannot. A site that is without them
- * tells nearby sites of its watched claims, and each answers with those of its own that beat them.
- * This only ever ends a session. It seats nobody, so the safety of seats does not rest on it.
+ * tells nearby sites of its watched claims, and the others one at a time. Each answers with its own
+ * claims for the same viewers. This only ever ends a session. It seats nobody, so the safety of
+ * seats does not rest on it.
  */
 public final class ClaimExchange {
   private static final long EVERY_US = 250_000;
 
+  /** A site that has answered is told every time, until it has let this pass without an answer. */
+  private static final long CONTESTED_US = 2_000_000;
+
   private final SeatKeeper keeper;
   private final Peers peers;
   private final Supplier<Collection<String>> nearbySites;
+  private final Supplier<List<String>> otherSites;
+  private final Map<String, Long> contestedUntilUs = new TreeMap<>();
   private long dueAtUs = Long.MIN_VALUE;
+  private long turn;
 
-  public ClaimExchange(SeatKeeper keeper, Peers peers, Supplier<Collection<String>> nearbySites) {
+  /** Takes all the cluster's other sites in the order of their turns. */
+  public ClaimExchange(
+      SeatKeeper keeper,
+      Peers peers,
+      Supplier<Collection<String>> nearbySites,
+      Supplier<List<String>> otherSites) {
     this.keeper = keeper;
     this.peers = peers;
     this.nearbySites = nearbySites;
+    this.otherSites = otherSites;
   }
 
   public void tick(long nowUs) {
@@ -37,10 +54,12 @@ public final class ClaimExchange {
             .map(seat -> Claim.of(seat, nowUs))
             .filter(claim -> claim.counter() > 0)
             .toList();
+    contestedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
+    Set<String> sites = watched.isEmpty() ? Set.of() : nextSites();
     for (int from = 0; from < watched.size(); from += SeatRequest.MAX_CLAIMS) {
       int to = Math.min(watched.size(), from + SeatRequest.MAX_CLAIMS);
       byte[] message = new ClaimList(false, watched.subList(from, to)).encode();
-      nearbySites.get().forEach(site -> peers.send(site, message));
+      sites.forEach(site -> peers.send(site, message));
     }
   }
 
@@ -50,20 +69,32 @@ public final class ClaimExchange {
     if (list == null) {
       return;
     }
-    List<Claim> better = new ArrayList<>();
+    List<Claim> shared = new ArrayList<>();
     for (Claim theirs : list.claims()) {
       Seat seat = keeper.seatOf(theirs.key());
       if (seat != null && seat.renewing()) {
         Claim own = Claim.of(seat, nowUs);
+        shared.add(own);
         if (theirs.beats(own)) {
           seat.outrankedAtSite(theirs.counter(), nowUs);
-        } else {
-          better.add(own);
         }
       }
     }
-    if (!list.isAnswer() && !better.isEmpty()) {
-      peers.send(from, new ClaimList(true, better).encode());
+    if (list.isAnswer()) {
+      contestedUntilUs.put(from, nowUs + CONTESTED_US);
+    } else if (!shared.isEmpty()) {
+      peers.send(from, new ClaimList(true, shared).encode());
     }
+  }
+
+  /** Far sites take turns, since to tell them all would cost a fleet a hundred times as much. */
+  private Set<String> nextSites() {
+    Set<String> sites = new LinkedHashSet<>(nearbySites.get());
+    List<String> far = otherSites.get().stream().filter(site -> !sites.contains(site)).toList();
+    if (!far.isEmpty()) {
+      sites.add(far.get(Math.floorMod(turn++, far.size())));
+    }
+    sites.addAll(contestedUntilUs.keySet());
+    return sites;
   }
 }

@@ -187,14 +187,16 @@ final class NeighborWatch {
   /**
    * The room at a neighbor. One that has yet to speak is worth a try.
    *
-   * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing
+   * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing,
+   *     and only a player can find out whether its viewer plays there too
    */
   int placesAt(String id, boolean cutOff) {
     Watched site = watched(id);
-    if (site.lost() && !cutOff) {
-      return 0;
+    int places = site.last == null ? 1 : Math.max(0, site.last.offer.places());
+    if (site.lost()) {
+      return cutOff ? Math.max(1, places) : 0;
     }
-    return site.last == null ? 1 : Math.max(0, site.last.offer.places());
+    return places;
   }
 
   /** The sites that have had this viewer lately. One that names none may have had anybody. */

@@ -114,7 +114,7 @@ public final class Site implements PeerMachine {
                     && !warming
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
-    claims = new ClaimExchange(seats, ports.peers(), this::nearbySites);
+    claims = new ClaimExchange(seats, ports.peers(), this::nearbySites, steering::otherSites);
     arrivals =
         new Arrivals(
             config, ports, roster, admission, baseRates, steering, standbys, neighborhood, paces);
@@ -329,7 +329,7 @@ public final class Site implements PeerMachine {
       watch.report(condition.report(admission.offer(), draining, cutOff, lateUs, nowUs), nowUs);
       neighborhood.update(cutOff);
     }
-    standbys.vouchFor(watch.vouchedFor());
+    standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / DRAIN_STEP, nowUs);
     network.tick(roster.sessions(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
@@ -378,8 +378,15 @@ public final class Site implements PeerMachine {
     return Stream.concat(watch.all().stream(), steering.reach().stream()).distinct().toList();
   }
 
-  /** How many more displaced viewers the site offers to take. */
-  private int room() {
-    return draining || cutOff ? 0 : admission.room();
+  /**
+   * How many more displaced viewers the site offers to take. Without registrars it has a place only
+   * for a viewer that plays here already. That viewer's other player then comes, and one gives way.
+   */
+  private int room(String viewer, long nowUs) {
+    if (cutOff) {
+      Session other = roster.of(viewer);
+      return other != null && other.isWatched(nowUs) ? 1 : 0;
+    }
+    return draining ? 0 : admission.room();
   }
 }

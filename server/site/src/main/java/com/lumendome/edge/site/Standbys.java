@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +33,7 @@ final class Standbys {
   private static final double STARTS_A_SECOND = 1e6 / MIN_GAP_US;
 
   private final String site;
-  private final IntSupplier room;
+  private final Vacancies room;
   private final Paces paces;
 
   /** By viewer, the longest silent first. */
@@ -45,8 +44,13 @@ final class Standbys {
 
   private record Standby(Session session, long askedAtUs) {}
 
-  /** Takes the site's own id, and how many more displaced viewers it admits. */
-  Standbys(String site, IntSupplier room, Paces paces) {
+  /** How many more displaced viewers the site admits, as it tells this one. */
+  interface Vacancies {
+    int offeredTo(String viewer, long nowUs);
+  }
+
+  /** Takes the site's own id. */
+  Standbys(String site, Vacancies room, Paces paces) {
     this.paces = paces;
     this.site = site;
     this.room = room;
@@ -109,12 +113,11 @@ final class Standbys {
   }
 
   /** Tells every standby at once if the sites that this one vouches for have changed. */
-  void vouchFor(List<String> others) {
+  void vouchFor(List<String> others, long nowUs) {
     List<String> latest = Stream.concat(Stream.of(site), others.stream()).limit(Ready.MAX).toList();
     if (!latest.equals(hears)) {
       hears = latest;
-      Ready news = ready();
-      held.values().forEach(standby -> standby.session.outbox.sendNow(news));
+      held.values().forEach(standby -> sendReady(standby.session, nowUs));
     }
   }
 
@@ -132,10 +135,10 @@ final class Standbys {
   private void answer(Session session, long nowUs) {
     held.putLast(session.viewer, new Standby(session, nowUs));
     paces.tellNow(session);
-    session.outbox.sendNow(ready());
+    sendReady(session, nowUs);
   }
 
-  private Ready ready() {
-    return new Ready(Math.max(0, room.getAsInt()), hears);
+  private void sendReady(Session session, long nowUs) {
+    session.outbox.sendNow(new Ready(Math.max(0, room.offeredTo(session.viewer, nowUs)), hears));
   }
 }

@@ -1,5 +1,7 @@
 package com.lumendome.edge.steering;
 
+import static java.util.Comparator.comparing;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +23,7 @@ public final class Reach {
   private final Map<String, Entry> sites;
   private final Map<String, Map<String, Integer>> hostsByHome = new HashMap<>();
 
-  /** Takes the entries by site id. Only those that are near a viewer's home are ever read. */
+  /** Takes the entries by site id. */
   public Reach(Map<String, Entry> sites) {
     this.sites = Map.copyOf(sites);
   }
@@ -29,6 +31,14 @@ public final class Reach {
   /** Each site that may host a home's viewers, with its distance in hops; the nearest first. */
   Map<String, Integer> hostsOf(String home) {
     return sites.containsKey(home) ? hostsByHome.computeIfAbsent(home, this::findHosts) : Map.of();
+  }
+
+  /** Every other site, by id from this one round, so that no two sites begin with the same. */
+  List<String> allBut(String site) {
+    return sites.keySet().stream()
+        .filter(other -> !other.equals(site))
+        .sorted(comparing((String other) -> other.compareTo(site) < 0).thenComparing(other -> other))
+        .toList();
   }
 
   /** Null for a site that has left the cluster. */

@@ -75,6 +75,11 @@ public final class Steering implements PeerMachine {
     return config.reach().hostsOf(site.id()).keySet();
   }
 
+  /** All the cluster's other sites. */
+  public List<String> otherSites() {
+    return config.reach().allBut(site.id());
+  }
+
   /** Takes in a viewer that says it was sent here. Returns null if no place was kept for it. */
   public @Nullable Residence arrive(String viewer, long nowUs) {
     Residence residence = inbound.arrive(viewer, nowUs);
