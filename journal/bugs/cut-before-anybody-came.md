@@ -6,10 +6,10 @@
 
 **Cause.** The first site seems well and has room, and has lost nobody. To the neighbor these viewers look exactly like ticket holders who claim a need falsely.
 
-**Fix.** Base layer for anybody comes before sharp tiles for anybody. A site takes on their word as many viewers as one neighbor has room for and does not hear.
+**Fix.** Base layer for anybody comes before sharp tiles for anybody. A site takes on their word as many viewers as its neighbors together have room for and do not hear. They never take the reserve, and give way to a failover.
 
-**Still open.** That covers one such site at a time, besides those that hear nobody. To add up the room of all neighbors would mend it, and let false claims fill the link at any site with a few quiet neighbors. That was not tried.
+**A first fix** counted only the neighbor with the most such room, to limit false claims. With two such neighbors it refused 19 of 38 honest viewers, who then had no picture.
 
-**Cost.** [False claims](false-claims-take-sharp-tiles.md) get as many base layers beside a neighbor that is nearly empty as beside an empty one. Two tests of their limit had such a neighbor, and are now expected to fail. Copies of them with a neighbor that is half full pass.
+**Cost.** [False claims](false-claims-take-sharp-tiles.md) get as many base layers. Beside a few quiet neighbors, ticket holders who number over twice a site's capacity can fill its link with base layer, and leave few sharp tiles. Two tests of their limit had such a neighbor, and are now expected to fail. Copies of them whose neighbors have room for half a site in all pass.
 
-**Test.** `ClaimsTest.theAudienceOfANeighborThatOnlyOneEverReachedIsServed`. `theAudiencesOfTwoSuchNeighborsAreServed` is expected to fail.
+**Tests.** `ClaimsTest.theAudienceOfANeighborThatOnlyOneEverReachedIsServed`, `theAudiencesOfTwoSuchNeighborsAreServed` and `claimsBesideManyQuietNeighborsLeaveTheReserveAndEveryBaseLayer`.

@@ -238,22 +238,16 @@ final class NeighborWatch {
 
   /**
    * How many viewers may be unable to reach a neighbor that seems well, and so have to come here:
-   * the whole audience of each that hears nobody, and all whom one other could have and does not
-   * hear. Adding up every neighbor's would bear out any claim.
+   * all whom the neighbors could have and do not hear. Nothing tells them from false claims.
    */
   long unprovenCapacity() {
-    long capacity = 0;
-    int unheard = 0;
+    long unheard = 0;
     for (String id : neighbors) {
       Watched site = watched(id);
       SiteReport report = site.latest();
-      if (report != null && report.heardViewers == 0) {
-        capacity += report.offer.capacity();
-      } else if (report != null) {
-        unheard = Math.max(unheard, site.unheard(report));
-      }
+      unheard += report == null ? 0 : site.unheard(report);
     }
-    return capacity + unheard;
+    return unheard;
   }
 
   boolean servedByDrainingSite(String viewer) {

@@ -84,8 +84,8 @@ class ClaimsTest {
   @Test
   void aNeighborThatLostItsViewersLongAgoBearsNoClaimOut() {
     admitted("v", 20, NEWCOMER);
-    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 10));
-    report("s3", Condition.WELL, Room.NEWCOMERS, names("near", 10));
+    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 15));
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("near", 15));
     run(601_000);
 
     assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(10);
@@ -114,7 +114,7 @@ class ClaimsTest {
   }
 
   @Test
-  @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "Expected size: 10 but was: 19")
+  @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "Expected size: 10 but was: 38")
   void aNeighborThatHasLongHadOneViewerBearsNoClaimOut() {
     admitted("v", 20, NEWCOMER);
     report("s2", Condition.WELL, Room.NEWCOMERS, List.of("eve"));
@@ -144,7 +144,6 @@ class ClaimsTest {
   }
 
   @Test
-  @KnownBug(journal = "cut-before-anybody-came", failsWith = "Expected size: 38 but was: 19")
   void theAudiencesOfTwoSuchNeighborsAreServed() {
     rig.site.neighbors(Map.of("s3", "ws://s3", "s4", "ws://s4"));
     reports.remove("s2");
@@ -153,6 +152,21 @@ class ClaimsTest {
     admitted("v", 20, NEWCOMER);
 
     assertThat(admitted("cut", 38, LAST_RESORT)).hasSize(38);
+  }
+
+  @Test
+  void claimsBesideManyQuietNeighborsLeaveTheReserveAndEveryBaseLayer() {
+    rig.site.neighbors(Map.of("s2", "ws://s2", "s3", "ws://s3", "s4", "ws://s4", "s5", "ws://s5"));
+    List.of("s4", "s5").forEach(id -> report(id, Condition.WELL, Room.NEWCOMERS, List.of(id)));
+    run(250);
+    admitted("v", 20, NEWCOMER);
+
+    assertThat(admitted("liar", 100, LAST_RESORT)).hasSize(45);
+    reports.remove("s2");
+    run(750);
+    assertThat(admitted("away", 45, LAST_RESORT)).hasSize(45);
+    run(10_000);
+    assertThat(rig.site.status().baseMisses()).isZero();
   }
 
   @Test
