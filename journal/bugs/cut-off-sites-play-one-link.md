@@ -2,7 +2,7 @@
 
 It is what is left of [one link at two sites](two-sites-play-one-link.md) and of [sites that exchange no claims](far-sites-play-one-link.md).
 
-**How it shows.** Two players of one viewer both get the base layer, while their sites share no registrar that answers and cannot reach each other, and neither player knows and reaches the other's site. Neither gets a grant without its seat.
+**How it shows.** Two players of one viewer both get the base layer, while their sites share no registrar that answers and cannot reach each other or one site that is near both, and neither player knows and reaches the other's site. Neither gets a grant without its seat.
 
 **Why no fix is possible.** Take three histories in which sites A and B hear nobody but their own viewers.
 
@@ -12,6 +12,6 @@ It is what is left of [one link at two sites](two-sites-play-one-link.md) and of
 
 One of the two promises has to give, and stopping every viewer whenever the registrars are down is the worse.
 
-The argument needs every path to be cut. Claims are not passed on by a third site that hears both, and a player is not told of sites beyond its sites' neighbors. Neither has been tried.
+The argument needs every path to be cut. A path through two or more other sites is not used, and a player is not told of sites beyond its sites' neighbors. Either would have every viewer's claim, or dials, go to the whole fleet throughout an outage.
 
 **Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther`.

@@ -9,6 +9,7 @@
 **Fix.**
 
 - With each list of claims, a site also tells one far site, in turn. A site now answers for every viewer that both have, and one that has answered is told each time.
+- A site that hears two others claim one viewer passes each claim on as it comes. It keeps none to answer with later, which would let a dead player's claim last longer.
 - A site without registrars lists a silent neighbor as worth a try, and offers a standby one place if its viewer is playing there. The player asks for that place, and the rule for two connections at one site decides.
 - A player whose own site has no registrars stops at another site's *superseded*, if the winner's counter is above that of the connection that plays. Without that comparison, two players that swapped sites would both stop.
 
@@ -16,4 +17,4 @@
 
 **Cost.** Only in such an outage: one more list in every 250 ms, connections to all sites, and dials of silent neighbors. Two players at far sites both play for up to a quarter of a second for each site in the cluster, and 2 s more. If both have been without a seat for 5 s, the older may be the one that goes on.
 
-**Tests.** `RivalStoriesTest`, `CutOffRivalsTest` and `BrowserRulesIT.aPageWithoutRegistrarsGivesWayToAHigherRivalAtAnotherSite`.
+**Tests.** `RivalStoriesTest`, `ClaimExchangeTest`, `CutOffRivalsTest` and `BrowserRulesIT.aPageWithoutRegistrarsGivesWayToAHigherRivalAtAnotherSite`.

@@ -4,9 +4,11 @@ import com.lumendome.machine.Peers;
 import com.lumendome.seats.ClaimList.Claim;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -14,8 +16,8 @@ import java.util.function.Supplier;
 /**
  * Finds a viewer's players at other sites while the registrars cannot. A site that is without them
  * tells nearby sites of its watched claims, and the others one at a time. Each answers with its own
- * claims for the same viewers. This only ever ends a session. It seats nobody, so the safety of
- * seats does not rest on it.
+ * claims for the same viewers, and passes on those that a third site has made too. This only ever
+ * ends a session. It seats nobody, so the safety of seats does not rest on it.
  */
 public final class ClaimExchange {
   private static final long EVERY_US = 250_000;
@@ -28,8 +30,14 @@ public final class ClaimExchange {
   private final Supplier<Collection<String>> nearbySites;
   private final Supplier<List<String>> otherSites;
   private final Map<String, Long> contestedUntilUs = new TreeMap<>();
+
+  /** Which site last told of each viewer, the oldest word first. */
+  private final SequencedMap<Long, Sighting> sightings = new LinkedHashMap<>();
+
   private long dueAtUs = Long.MIN_VALUE;
   private long turn;
+
+  private record Sighting(String site, long atUs) {}
 
   /** Takes all the cluster's other sites in the order of their turns. */
   public ClaimExchange(
@@ -55,6 +63,9 @@ public final class ClaimExchange {
             .filter(claim -> claim.counter() > 0)
             .toList();
     contestedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
+    while (!sightings.isEmpty() && nowUs - sightings.firstEntry().getValue().atUs > CONTESTED_US) {
+      sightings.pollFirstEntry();
+    }
     Set<String> sites = watched.isEmpty() ? Set.of() : nextSites();
     for (int from = 0; from < watched.size(); from += SeatRequest.MAX_CLAIMS) {
       int to = Math.min(watched.size(), from + SeatRequest.MAX_CLAIMS);
@@ -82,8 +93,28 @@ public final class ClaimExchange {
     }
     if (list.isAnswer()) {
       contestedUntilUs.put(from, nowUs + CONTESTED_US);
-    } else if (!shared.isEmpty()) {
-      peers.send(from, new ClaimList(true, shared).encode());
+      return;
+    }
+    answer(from, shared);
+    passOn(from, list.claims(), nowUs);
+  }
+
+  /** Two sites may hear this one and not each other. A claim is passed on only as it comes. */
+  private void passOn(String from, List<Claim> claims, long nowUs) {
+    Sighting latest = new Sighting(from, nowUs);
+    Map<String, List<Claim>> byRival = new TreeMap<>();
+    for (Claim claim : claims) {
+      Sighting earlier = sightings.putLast(claim.key(), latest);
+      if (earlier != null && !earlier.site.equals(from)) {
+        byRival.computeIfAbsent(earlier.site, _ -> new ArrayList<>()).add(claim);
+      }
+    }
+    byRival.forEach(this::answer);
+  }
+
+  private void answer(String site, List<Claim> claims) {
+    if (!claims.isEmpty()) {
+      peers.send(site, new ClaimList(true, claims).encode());
     }
   }
 

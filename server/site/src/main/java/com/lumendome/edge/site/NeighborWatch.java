@@ -187,8 +187,8 @@ final class NeighborWatch {
   /**
    * The room at a neighbor. One that has yet to speak is worth a try.
    *
-   * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing,
-   *     and only a player can find out whether its viewer plays there too
+   * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing, and
+   *     only a player can find out whether its viewer plays there too
    */
   int placesAt(String id, boolean cutOff) {
     Watched site = watched(id);

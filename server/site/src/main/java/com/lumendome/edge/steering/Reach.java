@@ -37,7 +37,8 @@ public final class Reach {
   List<String> allBut(String site) {
     return sites.keySet().stream()
         .filter(other -> !other.equals(site))
-        .sorted(comparing((String other) -> other.compareTo(site) < 0).thenComparing(other -> other))
+        .sorted(
+            comparing((String other) -> other.compareTo(site) < 0).thenComparing(other -> other))
         .toList();
   }
 
