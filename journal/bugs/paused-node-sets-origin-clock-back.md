@@ -1,6 +1,6 @@
 # A paused node set an origin's clock back for every site
 
-**Found by** an independent model tester of the core.
+**Found by** an independent model tester of the core. Its script showed the bug at the second of five attempts, since the answer races with its time-out as the node wakes.
 
 **How it showed.** A registrar was paused for 20 s while an origin's answer was on its way, and the origin crashed. A site that had no fault then admitted a ticket that had expired, and refused one that had opened.
 

@@ -156,15 +156,13 @@ public final class TicketOffice {
     }
     Signing signer = signing;
     String keyId = signer.keyId();
-    long leastSerial = leastSerial();
+    Ticket.SaleDate sold = saleDate();
     AccessRules rules = access.rules();
     long showSerial = rules.listing(show.toString()).serial();
     List<Ticket> tickets = new ArrayList<>();
     for (String name : viewers) {
       String viewer = Objects.requireNonNullElse(name, "");
-      long serial =
-          Math.max(
-              leastSerial, rules.viewerSerial(AccessRules.revocationKey(viewer), show.toString()));
+      long serial = rules.viewerSerial(AccessRules.revocationKey(viewer), show.toString());
       tickets.add(
           new Ticket(
               viewer,
@@ -176,7 +174,8 @@ public final class TicketOffice {
               serial,
               showSerial,
               false,
-              access.run()));
+              access.run(),
+              sold));
     }
     recordUse(keyId, expires, Duration.ofSeconds(lifeS / 8));
     recordUse(show.toString(), expires, SHOW_LEAD);
@@ -190,14 +189,15 @@ public final class TicketOffice {
    * the operator's clock, so such an origin dates its tickets, and notes that for later revocations
    * to go above.
    */
-  private long leastSerial() {
+  private Ticket.@Nullable SaleDate saleDate() {
     access.caughtUpRules();
     if (!access.mayBeBehind()) {
-      return 0;
+      return null;
     }
-    Instant now = Instant.now();
-    recordUse(AccessRules.DATED_SALES, now.plusSeconds(1), Duration.ZERO);
-    return now.toEpochMilli();
+    Ticket.SaleDate date = access.saleDate();
+    recordUse(
+        AccessRules.DATED_SALES, Instant.ofEpochMilli(date.wallMs()).plusSeconds(1), Duration.ZERO);
+    return date;
   }
 
   /**
@@ -228,7 +228,8 @@ public final class TicketOffice {
                     old.viewerSerial(),
                     old.showSerial(),
                     false,
-                    old.run()));
+                    old.run(),
+                    old.sold()));
     recordUse(old.keyId(), expires, Duration.ofSeconds(lifeS / 8));
     renewed.increment();
     return Response.bytes("application/jwt", fresh.getBytes(UTF_8));

@@ -138,7 +138,9 @@ class AccessTest {
     start("origin1", "s1");
     String refunded = ticket("ann", 600);
     new AccessClient(cluster, operator)
-        .send(serial -> AccessRules.ofViewerInShows("ann", Set.of(show.toString()), serial), 1_000);
+        .send(
+            serial -> AccessRules.ofViewerInShows("ann", Set.of(show.toString()), serial),
+            anHourAheadMs());
     assertRefused("s1", refunded, Reason.BAD_TICKET, "revoked");
     String boughtAgain = ticket("ann", 600);
     assertThat(answer("s1", boughtAgain)).isInstanceOf(Welcome.class);
@@ -179,7 +181,7 @@ class AccessTest {
     TestViewer watching = connect("s1", before);
     next(Welcome.class, watching);
 
-    assertThat(revoke("ann", 1_000))
+    assertThat(revoke("ann", anHourAheadMs()))
         .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of(), true, false));
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
     String between = ticket("ann", 600);
@@ -195,11 +197,16 @@ class AccessTest {
     stop("registrar1");
     Folders.delete(folder.resolve("data/origin1"));
     Files.writeString(folder.resolve("data/s1/access.json"), "{\"viewers\": {");
-    start("s1", "origin1");
+    start("s1");
+    assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
+    start("origin1");
     assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
     String after = ticket("ann", 600);
     // Until it has heard the origin, whose clock it lacks, the site sends viewers on.
     await().atMost(Duration.ofSeconds(6)).until(() -> !(answer("s1", after) instanceof Neighbors));
+    assertThat(answer("s1", after)).isInstanceOf(Welcome.class);
+    stop("s1");
+    start("s1");
     assertThat(answer("s1", after)).isInstanceOf(Welcome.class);
   }
 
@@ -246,13 +253,45 @@ class AccessTest {
   @KnownBug(journal = "ticket-after-revoke-is-dead", failsWith = "the ticket has been revoked")
   void aTicketFromAnOriginThatMissedARevocationWorksThoughItsClockIsBehind() throws Exception {
     start("origin1", "s1");
-    revoke("ann", System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+    revoke("ann", anHourAheadMs());
     stop("origin1", "s1");
     start("origin2");
     String ticket = ticket("ann", 600);
 
     start("origin1", "s1");
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  void aDatedTicketEndsThoughTheRevocationMissesItsOriginAndComesFromASlowClock() throws Exception {
+    start("origin2", "s1");
+    await().atMost(WAIT).until(() -> saved("s1").contains("run-start/"));
+    stop("s1");
+    String ticket = ticket("ann", 600);
+    stop("origin2");
+    start("origin1", "registrar1", "registrar2", "registrar3", "s1");
+
+    revoke("ann", System.currentTimeMillis() - Duration.ofHours(1).toMillis());
+
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
+  }
+
+  @Test
+  void soDoesOneWhoseOriginNobodyHeardWhateverItsClockSaid() throws Exception {
+    start("origin2");
+    long soldMs = System.currentTimeMillis();
+    String ticket = ticket("ann", 600);
+    stop("origin2");
+    start("origin1", "registrar1", "registrar2", "s1");
+
+    // To all but that origin, a revocation after the sale looks so if its clock was ahead.
+    AccessRules revocation = AccessRules.ofViewer("ann", soldMs - Duration.ofHours(1).toMillis());
+    operator.post("s1", SharedAccess.OPERATOR_PATH, revocation, Object.class);
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
+    stop("s1");
+    start("origin2", "s1");
+
+    assertRefused("s1", ticket, Reason.BAD_TICKET, "revoked");
   }
 
   @Test
@@ -455,9 +494,7 @@ class AccessTest {
     String ticket =
         await()
             .atMost(WAIT)
-            .until(
-                () -> ticket("ann", 600),
-                sold -> reader.verify(sold).viewerSerial() >= revokedAtMs);
+            .until(() -> ticket("ann", 600), sold -> reader.verify(sold).sold() != null);
 
     operator.post(
         "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
@@ -472,11 +509,7 @@ class AccessTest {
   void aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation() throws Exception {
     startAllAndStop();
     long revokedAtMs = System.currentTimeMillis();
-    Tickets reader = new Tickets(keys, InstantSource.system());
-    String ticket =
-        await()
-            .atMost(WAIT)
-            .until(() -> ticket("ann", 600), sold -> reader.verify(sold).viewerSerial() == 0);
+    String ticket = undatedTicket();
 
     operator.post(
         "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
@@ -632,16 +665,12 @@ class AccessTest {
 
   @Test
   void aSiteThatTheOperatorCannotReachHearsFromItsNeighbor() throws Exception {
-    start("origin1", "s1", "s2");
-    TestViewer watching = connect("s2", ticket("ann", 600));
+    start("registrar1", "registrar2", "origin1", "s1", "s2");
+    TestViewer watching = connect("s2", undatedTicket());
     next(Welcome.class, watching);
-    stop("origin1");
+    stop("origin1", "registrar1", "registrar2");
 
-    operator.post(
-        "s1",
-        SharedAccess.OPERATOR_PATH,
-        AccessRules.ofViewer("ann", System.currentTimeMillis()),
-        Object.class);
+    operator.post("s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", 1), Object.class);
 
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
   }
@@ -770,6 +799,11 @@ class AccessTest {
     List.of(ids).forEach(id -> nodes.remove(id).close());
   }
 
+  /** Above every date of a sale, so that only this serial itself can raise a later one. */
+  private static long anHourAheadMs() {
+    return System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+  }
+
   private Delivery revoke(String viewer, long clockMs) {
     return new AccessClient(cluster, operator)
         .send(serial -> AccessRules.ofViewer(viewer, serial), clockMs);
@@ -777,6 +811,14 @@ class AccessTest {
 
   private String ticket(String viewer, int lifeS) throws IOException {
     return new OriginClient(cluster, operator).tickets("encore", List.of(viewer), lifeS).getFirst();
+  }
+
+  /** For ann, from an origin that hears most registrars. */
+  private String undatedTicket() {
+    Tickets reader = new Tickets(keys, InstantSource.system());
+    return await()
+        .atMost(WAIT)
+        .until(() -> ticket("ann", 600), sold -> reader.verify(sold).sold() == null);
   }
 
   private TestViewer connect(String site, String ticket) {

@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One viewer's right to watch one show. A viewing may begin from {@code opens} until {@code
@@ -18,6 +19,7 @@ import java.time.Instant;
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
  * @param run names the issuer's process; empty if the ticket does not say
+ * @param sold only if the issuer may have missed a revocation
  */
 public record Ticket(
     String viewer,
@@ -29,7 +31,11 @@ public record Ticket(
     long viewerSerial,
     long showSerial,
     boolean lookalikesCount,
-    String run) {
+    String run,
+    @Nullable SaleDate sold) {
+  /** By the issuer's wall clock, and by how long its process had run. */
+  public record SaleDate(long wallMs, long uptimeMs) {}
+
   public static final int MAX_VIEWER_BYTES = 128;
 
   /** The longest show, begun at the last moment, and half a day of pauses. */

@@ -65,7 +65,8 @@ public final class TicketIssuer {
             0,
             0,
             false,
-            ""));
+            "",
+            null));
   }
 
   public String sign(Ticket ticket) {
@@ -73,6 +74,7 @@ public final class TicketIssuer {
     if (signer == null) {
       throw new BadInputException("the ticket's key is retired");
     }
+    Ticket.SaleDate sold = ticket.sold();
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
@@ -86,6 +88,8 @@ public final class TicketIssuer {
                 .expirationTime(Date.from(ticket.expires()))
                 .claim(Tickets.RUN_CLAIM, ticket.run().isEmpty() ? null : ticket.run())
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
+                .claim(Tickets.SOLD_CLAIM, sold == null ? null : sold.wallMs())
+                .claim(Tickets.UPTIME_CLAIM, sold == null ? null : sold.uptimeMs())
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
                     Tickets.EXACT_NAME_CLAIM,

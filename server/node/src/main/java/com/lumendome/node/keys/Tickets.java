@@ -30,6 +30,8 @@ public final class Tickets {
   static final String VIEWER_SERIAL_CLAIM = "rev";
   static final String SHOW_SERIAL_CLAIM = "pub";
   static final String RUN_CLAIM = "run";
+  static final String SOLD_CLAIM = "sold";
+  static final String UPTIME_CLAIM = "up";
   static final String EXACT_NAME_CLAIM = "exact";
 
   private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
@@ -136,6 +138,8 @@ public final class Tickets {
         throw new BadInputException("a ticket needs the claims sub, show and exp");
       }
       Date opens = claims.getNotBeforeTime();
+      Long soldMs = claims.getLongClaim(SOLD_CLAIM);
+      Long uptimeMs = claims.getLongClaim(UPTIME_CLAIM);
       return new Ticket(
           viewer,
           Digest.parse(show),
@@ -146,7 +150,8 @@ public final class Tickets {
           Objects.requireNonNullElse(claims.getLongClaim(VIEWER_SERIAL_CLAIM), 0L),
           Objects.requireNonNullElse(claims.getLongClaim(SHOW_SERIAL_CLAIM), 0L),
           !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
-          Objects.requireNonNullElse(claims.getStringClaim(RUN_CLAIM), ""));
+          Objects.requireNonNullElse(claims.getStringClaim(RUN_CLAIM), ""),
+          soldMs == null || uptimeMs == null ? null : new Ticket.SaleDate(soldMs, uptimeMs));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);

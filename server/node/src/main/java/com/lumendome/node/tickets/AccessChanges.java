@@ -22,8 +22,10 @@ final class AccessChanges {
    *
    * @param held what it now holds for those viewers and shows, which may be later
    * @param left what is left to do, by the node or by the operator
+   * @param wallMs its clock as it answers. Earlier versions do not say
    */
-  record Confirmation(AccessRules held, int connectionsEnded, @Nullable String left) {}
+  record Confirmation(
+      AccessRules held, int connectionsEnded, @Nullable String left, @Nullable Long wallMs) {}
 
   private final SharedAccess access;
   private volatile ToIntFunction<AccessRules> connections = _ -> 0;
@@ -61,7 +63,9 @@ final class AccessChanges {
     if (!change.shows().isEmpty()) {
       work.forEach(each -> await(each, "it is in force, but the show is still stored"));
     }
-    return Response.json(new Confirmation(access.rules().partOf(change), ended, left.orElse(null)));
+    return Response.json(
+        new Confirmation(
+            access.rules().partOf(change), ended, left.orElse(null), System.currentTimeMillis()));
   }
 
   private static void await(CompletableFuture<?> work, String otherwise) {

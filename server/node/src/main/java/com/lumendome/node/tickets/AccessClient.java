@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ import java.util.stream.Stream;
 /** The operator's side of the {@link AccessRules}. */
 public record AccessClient(ClusterFile cluster, OperatorClient client) {
   private static final int PROBE_MS = 1_000;
+
+  /** Less than a command takes to start, and more than clocks that are kept right differ by. */
+  private static final long CLOCK_SLACK_MS = 200;
 
   /**
    * How far a change got. Only origins and sites are named.
@@ -89,10 +94,24 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    */
   public Delivery send(LongFunction<AccessRules> changeWithSerial, long firstSerial) {
     int ended = 0;
+    long startNs = System.nanoTime();
+    LongAccumulator nodesStartMs = new LongAccumulator(Math::max, 0);
+    Consumer<Confirmation> readClock =
+        each -> {
+          if (each.wallMs() != null) {
+            nodesStartMs.accumulate(each.wallMs() - (System.nanoTime() - startNs) / 1_000_000);
+          }
+        };
     for (long serial = firstSerial; ; ) {
       AccessRules change = changeWithSerial.apply(serial);
       List<NodePoll.Answer<Optional<Confirmation>>> answers =
-          NodePoll.ask(holders(), node -> post(node, change));
+          NodePoll.ask(
+              holders(),
+              node -> {
+                Optional<Confirmation> confirmation = post(node, change);
+                confirmation.ifPresent(readClock);
+                return confirmation;
+              });
       List<Confirmation> confirmed =
           answers.stream()
               .flatMap(answer -> Stream.ofNullable(answer.value()).flatMap(Optional::stream))
@@ -106,12 +125,27 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
           highest =
               Math.max(highest, 1_000 * each.held().keyUse(AccessRules.DATED_SALES).lastExpiryS());
         }
+        // An origin that did not answer may have dated tickets too, which go by the sites' clocks.
+        if (!change.viewers().isEmpty()
+            && missesAnOrigin(answers)
+            && nodesStartMs.get() - CLOCK_SLACK_MS > serial) {
+          highest = Math.max(highest, nodesStartMs.get());
+        }
       }
       if (highest <= serial) {
         return delivery(answers, confirmed.size(), ended);
       }
       serial = highest + 1;
     }
+  }
+
+  private static boolean missesAnOrigin(List<NodePoll.Answer<Optional<Confirmation>>> answers) {
+    return answers.stream()
+        .anyMatch(answer -> answer.node().role() == Role.ORIGIN && !isConfirmed(answer));
+  }
+
+  private static boolean isConfirmed(NodePoll.Answer<Optional<Confirmation>> answer) {
+    return answer.value() != null && answer.value().isPresent();
   }
 
   public Survey survey() {
@@ -242,7 +276,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     }
     List<Role> savers =
         answers.stream()
-            .filter(answer -> answer.value() != null && answer.value().isPresent())
+            .filter(AccessClient::isConfirmed)
             .map(answer -> answer.node().role())
             .toList();
     boolean most =

@@ -166,6 +166,10 @@ final class AccessGossip {
     return run;
   }
 
+  long uptimeMs() {
+    return nowMs() - startedMs;
+  }
+
   /** A ticket that names no origin is of version 0.2, and has no run to name either. */
   Predicate<Ticket> judgeable() {
     boolean isNew = seemsNew();
@@ -266,7 +270,8 @@ final class AccessGossip {
         informed || startedIntact,
         runs,
         recalled.timesMs(node.tickets().now(), nowMs()),
-        signsWith.get());
+        signsWith.get(),
+        isOrigin() ? new SaleDates.Uptime(run, uptimeMs()) : null);
   }
 
   private void hearOwnClock() {
@@ -428,6 +433,10 @@ final class AccessGossip {
         .clocks()
         .forEach((origin, at) -> clocks.hear(origin, at, answer.askedMs(), answer.arrivedMs()));
     clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
+    if (state.uptime() != null && hasRole(node.id(), Role.EDGE)) {
+      Instant arrived = node.tickets().now().minusMillis(nowMs() - answer.arrivedMs());
+      access.merge(SaleDates.heard(access.rules(), state.uptime(), arrived));
+    }
     if (hasRole(partner, Role.REGISTRAR)) {
       recalled.hear(
           partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), answer.arrivedMs());

@@ -33,9 +33,8 @@ public record AccessRules(
   static final int MAX_REVOCATIONS = 100_000;
 
   /**
-   * The entry of {@link #keys} that is above the serial of every ticket that an origin dated by its
-   * clock, because it may have missed a revocation. It is in seconds, and serials are in
-   * milliseconds.
+   * The entry of {@link #keys} that is above the date of every ticket that an origin dated, because
+   * it may have missed a revocation. It is in seconds, and serials are in milliseconds.
    */
   public static final String DATED_SALES = "dated-sales";
 

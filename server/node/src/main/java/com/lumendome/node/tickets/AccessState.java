@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     AccessCatchUp}
  * @param recalledMs each origin's time by its own wall clock; see {@link RecalledClocks}
  * @param signsWith the id of the ticket key that an origin signs with
+ * @param uptime an origin's
  */
 public record AccessState(
     String tag,
@@ -31,7 +32,8 @@ public record AccessState(
     @Nullable Boolean intact,
     @Nullable Set<String> runs,
     @Nullable Map<String, Long> recalledMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signsWith) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signsWith,
+    @JsonInclude(JsonInclude.Include.NON_NULL) SaleDates.@Nullable Uptime uptime) {
   /** The earliest of the origins' times. */
   public Optional<Instant> slowestClock() {
     return clocks.values().stream()

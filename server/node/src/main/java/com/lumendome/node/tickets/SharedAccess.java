@@ -167,6 +167,11 @@ public final class SharedAccess implements AutoCloseable {
     return gossip.run();
   }
 
+  /** For an origin's {@link Ticket#sold}. */
+  public Ticket.SaleDate saleDate() {
+    return new Ticket.SaleDate(System.currentTimeMillis(), gossip.uptimeMs());
+  }
+
   /** Whether it may lack changes from before it started, or from the other side of a cut. */
   public boolean mayBeBehind() {
     return !gossip.isInformed() || !gossip.hearsMostRegistrars();

@@ -20,6 +20,12 @@ public enum SharedNumber {
   /** Likewise, if the copy was known to be there when its show was unpublished. */
   COPY_UNPUBLISHED("unpublished/", true),
 
+  /**
+   * By an origin's run, when it began, in milliseconds since 1970. It is negated so that the
+   * earliest is kept; see {@link SaleDates}.
+   */
+  RUN_START_NEGATED_MS("run-start/", false),
+
   /** By a site's id; see {@link SiteDisks}. */
   SITE_USED("site-used/", false),
 

@@ -51,10 +51,10 @@ public record TicketJudge(
 
     /** Whether the viewer is revoked, or the show unpublished, by these rules. */
     public Optional<Denial> deniedBy(AccessRules rules) {
-      if (ticket.viewerSerial() < rules.viewerSerial(viewerKey, showId)
+      long serial = SaleDates.serialOf(ticket, rules);
+      if (serial < rules.viewerSerial(viewerKey, showId)
           || (ticket.lookalikesCount()
-              && ticket.viewerSerial()
-                  < rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId))) {
+              && serial < rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId))) {
         return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
       }
       // A ticket that was sold after the show's return may come before the word of it.
@@ -80,7 +80,7 @@ public record TicketJudge(
   public static void rehearse(Tickets tickets) {
     tickets.rehearse();
     Ticket ticket =
-        new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0, false, "");
+        new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0, false, "", null);
     String secret = AccessRules.viewerKey(ticket.viewer());
     String pass = Pass.seal(secret.repeat(8), ticket, secret);
     if (Pass.parse(pass).filter(parsed -> parsed.isSealedWith(secret)).isEmpty()) {

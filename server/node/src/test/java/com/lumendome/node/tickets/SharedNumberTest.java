@@ -14,6 +14,7 @@ class SharedNumberTest {
     "SHOW_DATE_MS, published/a, false",
     "COPY_ON_SALE, stamp/a, false",
     "COPY_UNPUBLISHED, unpublished/a, true",
+    "RUN_START_NEGATED_MS, run-start/a, false",
     "SITE_USED, site-used/a, false",
     "SITE_ERASED, site-erased/a, true"
   })

@@ -149,7 +149,8 @@ class TicketJudgeTest {
                     0,
                     0,
                     true,
-                    ""));
+                    "",
+                    null));
     rules =
         rules.merge(new AccessRules(Map.of(AccessRules.viewerKey(name), 1L), Map.of(), Map.of()));
     assertDenied(ticket, Kind.TICKET, "revoked");
@@ -260,7 +261,8 @@ class TicketJudgeTest {
                 serial,
                 showSerial,
                 false,
-                ""));
+                "",
+                null));
   }
 
   private String pass(String ticket) {
