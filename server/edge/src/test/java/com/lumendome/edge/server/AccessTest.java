@@ -84,6 +84,8 @@ class AccessTest {
   private static final Playhead PLAYHEAD = new Playhead(0, 0, 0, 0);
   private static final LinkReport LINK = new LinkReport(1_000_000, 20, 0);
 
+  private static final String SECRET = "(\"pass_secret\":\")[0-9a-f]{64}";
+
   @TempDir Path folder;
 
   private final Map<String, Node> nodes = new HashMap<>();
@@ -568,6 +570,20 @@ class AccessTest {
     TestViewer viewer = connect(site, ticket);
     assertThat(next(SiteMessage.class, viewer)).isInstanceOf(Neighbors.class);
     assertThat(next(Goodbye.class, viewer).cause()).contains(cause);
+  }
+
+  @Test
+  void aRuleThatOneDiskHasChangedSpreadsToNobody() throws Exception {
+    start("origin1", "s1", "s2");
+    String pass = next(Renewed.class, connect("s1", ticket("ann", 600))).ticket();
+    await().atMost(WAIT).until(() -> saved("s2").matches(".*" + SECRET + ".*"));
+    stop("s2");
+    Files.writeString(savedFile("s2"), saved("s2").replaceFirst(SECRET, "$1" + "f".repeat(64)));
+
+    start("s2");
+
+    assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
+    assertThat(answer("s1", pass)).isInstanceOf(Welcome.class);
   }
 
   @Test

@@ -4,14 +4,12 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.http.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,7 +49,7 @@ final class AccessRulesFile implements AutoCloseable {
     if (saved.isIntact()) {
       SavedAccess partial = SavedAccess.of(saved.rules(), true, Map.of(), Map.of());
       try {
-        AtomicFiles.writePrivate(path, Json.write(partial));
+        AtomicFiles.writePrivate(path, partial.toJson());
       } catch (IOException e) {
         parts.fails(partName(path), Causes.describe(e));
       }
@@ -65,12 +63,7 @@ final class AccessRulesFile implements AutoCloseable {
   /** A file that is missing or damaged counts as empty: other nodes have the rules too. */
   static SavedAccess read(Path path) {
     try {
-      SavedAccess saved = Json.read(Files.readAllBytes(path), SavedAccess.class);
-      return SavedAccess.of(
-          saved.rules(),
-          !saved.isIntact(),
-          Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
-          Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()));
+      return SavedAccess.parse(Files.readAllBytes(path));
     } catch (NoSuchFileException e) {
       return SavedAccess.NONE;
     } catch (IOException | BadInputException e) {
@@ -100,7 +93,7 @@ final class AccessRulesFile implements AutoCloseable {
     }
     String part = partName(path);
     try {
-      AtomicFiles.writePrivate(path, Json.write(rules));
+      AtomicFiles.writePrivate(path, rules.toJson());
       written = rules;
       parts.works(part);
     } catch (IOException e) {
