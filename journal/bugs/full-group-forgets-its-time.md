@@ -6,10 +6,10 @@
 
 **Cause.** A store saved its [measured time](two-wrong-clocks-expire-early.md) only while it had room.
 
-**Fix.** If traces expire, a full store saves it as often as it could leave a mark, which is at least once a day.
+**Fix.** A full store saves it each minute in the file `scrap`, one sector that is overwritten in place. At a start, the later of that and the database's counts.
 
-**Rejected.** Saving each minute: each write on a full disk lends out the room that is held for deletes, and another program could take it.
+**Rejected.** Writing to the database each minute: each write on a full disk lends out the room that is held for deletes, and another program could take it. A first fix wrote there once a day, so such a reboot still lost up to a day, and all the time on a disk with no byte free.
 
-**Cost.** Such a reboot still delays expiry by up to a day.
+**Cost.** A file system that never writes in place may refuse even that sector. The time then counts only up to the last save.
 
-**Test.** `ExpiryTest.theTimeForWhichTheDisksWereFullOutlastsARebootOfAll`.
+**Test.** `ExpiryTest.theTimeForWhichTheDisksWereFullOutlastsARebootOfAll` and `fullDisksThatRebootLoseNotEvenPartOfADay`, and `FullDiskTest.aScrapIsKeptOnADiskWithNotOneByteFree`.

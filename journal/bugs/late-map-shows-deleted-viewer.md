@@ -6,8 +6,10 @@
 
 **Cause.** A map's age counted from the arrival of the reply.
 
-**Fix.** It counts from the first query that the store has not answered, and a reply that nobody asked for is dropped. Replies name no query, so a link that held back two of one store's for minutes, with a new query between their arrivals, would still misdate the second.
+**Fix.** A query carries the site's time, the reply repeats it, and the map's age counts from then. With a store of an earlier version, it counts from the first query that the store has not answered.
 
-**Cost.** After a lost query, a site may ask once more.
+**A first fix** had only that second rule. A link that held back two of one store's replies, with a new query between their arrivals, still misdated the second.
 
-**Test.** `CrowdMapsTest.aReplyThatWaitedWhileTheSiteWasPausedShowsNoDeletedViewer`.
+**Cost.** Eight bytes in each message, and a new type of reply, which only a site that sends its time gets.
+
+**Test.** `CrowdMapsTest.aReplyThatWaitedWhileTheSiteWasPausedShowsNoDeletedViewer` and `theSecondOfTwoRepliesThatWereHeldUpShowsNoDeletedViewer`.

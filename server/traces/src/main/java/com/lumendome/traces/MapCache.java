@@ -27,8 +27,8 @@ final class MapCache {
     long askedUs;
 
     /**
-     * When each store was first asked since its last reply. A reply is taken to be that old, since
-     * it may have waited in a socket while this site was paused.
+     * When each store was first asked since its last reply. An earlier version's reply names no
+     * query, and is taken to be that old.
      */
     final Map<String, Long> unansweredUs = new HashMap<>();
   }
@@ -54,10 +54,16 @@ final class MapCache {
     return map.length == 0 ? null : map;
   }
 
+  /** A reply is as old as its query, since it may have been held up on its way. */
   void receive(String store, MapReply reply) {
     Copy copy = leastRecentFirst.get(reply.window());
-    Long askedUs = copy == null ? null : copy.unansweredUs.remove(store);
-    if (copy == null || askedUs == null || copy.freshness.checkedAfter(askedUs)) {
+    if (copy == null) {
+      return;
+    }
+    Long firstAskedUs = copy.unansweredUs.remove(store);
+    Long askedUs = reply.askedUs() == null ? firstAskedUs : reply.askedUs();
+    // A later time than that of the last query is from the clock of an earlier boot.
+    if (askedUs == null || askedUs > copy.askedUs || copy.freshness.checkedAfter(askedUs)) {
       return;
     }
     boolean changed = reply.version() != copy.version;
@@ -84,7 +90,7 @@ final class MapCache {
       copy.askedStore = chooser.choose(groups.forWindow(window), nowUs);
       copy.askedUs = nowUs;
       copy.unansweredUs.putIfAbsent(copy.askedStore, nowUs);
-      peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version)));
+      peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version, nowUs)));
     }
     return copy;
   }

@@ -56,6 +56,14 @@ public final class MeasuredTime {
     }
   }
 
+  /** The later of two results of {@link #save}. */
+  public static byte @Nullable [] later(byte @Nullable [] one, byte @Nullable [] other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
+    }
+    return ByteBuffer.wrap(one).getLong() >= ByteBuffer.wrap(other).getLong() ? one : other;
+  }
+
   /** Stands for this boot of this machine. */
   public static long thisBoot() {
     try {

@@ -109,9 +109,9 @@ final class PeerTargets {
                 true,
                 Map.of(1L, 0L),
                 new TraceMessage.Vote(5, true, 0, 7L, null)),
-            new TraceMessage.MapQuery(window, 0),
+            new TraceMessage.MapQuery(window, 0, 0L),
             new TraceMessage.MapReply(
-                window, 1, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),
+                window, 1, 0L, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),
             new TraceMessage.SampleQuery(window, 8),
             new TraceMessage.SampleReply(window, List.of(ENTRY)),
             new TraceMessage.TombstoneQuery(0, 10, "t7,t8,t9"),
@@ -150,7 +150,7 @@ final class PeerTargets {
         stores.get("t1").save(TOMBSTONE, _ -> {}, nowUs[0]);
       }
       if (tick == 13) {
-        byte[] query = TraceCodec.encode(new TraceMessage.MapQuery(MapWindow.of(SHOW, 0), 0));
+        byte[] query = TraceCodec.encode(new TraceMessage.MapQuery(MapWindow.of(SHOW, 0), 0, 0L));
         stores.get("t1").receive("s1", query, nowUs[0]);
         stores.get("t1").tick(nowUs[0]);
         Stream.of("s1", "t2", "t4", "t5", "t6")

@@ -45,7 +45,7 @@ final class RehearsalBackend implements Peers {
     } else if (STORES.contains(node)) {
       TraceMessage reply =
           TraceCodec.decode(message) instanceof TraceMessage.MapQuery query
-              ? new TraceMessage.MapReply(query.window(), 1, MAPS)
+              ? new TraceMessage.MapReply(query.window(), 1, query.askedUs(), MAPS)
               : new TraceMessage.Outcome(UploadResult.SAVED, List.of(Digest.of(message)));
       loop.deliver(node, TraceCodec.encode(reply));
     }

@@ -68,7 +68,7 @@ public final class ChunkAges {
     this.store = store;
     this.ledger = ledger;
     this.storage = storage;
-    this.time = new MeasuredTime(storage.get(Layout.TIME_KEY));
+    this.time = new MeasuredTime(MeasuredTime.later(storage.get(Layout.TIME_KEY), storage.scrap()));
   }
 
   /** Takes the readings of the peers that answer now, which may have measured this store's stop. */
@@ -88,19 +88,17 @@ public final class ChunkAges {
    * Call once a second. Leaves a mark if one is due, and votes for the expiry of what lies before
    * those that have been too old for a while. Throws {@link Storage.WriteFailedException}.
    *
+   * @param isEnrolled whether it has heard its peers since the start, or needs none
    * @param mayWrite is asked only when there is something to write
    */
-  public void tick(boolean hasRoom, BooleanSupplier mayWrite) {
+  public void tick(boolean hasRoom, boolean isEnrolled, BooleanSupplier mayWrite) {
     if (!time.isKnown()) {
       return;
     }
     ClockReading own = time.reading();
     markIfDue(own.keep(), mayWrite);
-    // A full disk lends the room that it holds for deletes, so it writes no more often than for
-    // marks.
-    long saveMs = hasRoom ? SAVE_MS : step(own.keep()).toMillis();
-    if (time.nowMs() - saveMs >= savedMs && mayWrite.getAsBoolean()) {
-      writeDated(List.of());
+    if (time.nowMs() - SAVE_MS >= savedMs && isEnrolled) {
+      saveTime(hasRoom);
     }
     long peersKeepMs =
         peers.stream().mapToLong(ClockReading::keepMs).min().orElse(ClockReading.FOR_EVER);
@@ -114,6 +112,16 @@ public final class ChunkAges {
     if (++looks >= Math.clamp(own.keepMs() / 20_000, FEWEST_LOOKS, MOST_LOOKS)) {
       looks = 0;
       voteOnMarksUntil(lowestCutoffMs, mayWrite);
+    }
+  }
+
+  /** A write to a full disk would lend out the room that is held for deletes. */
+  private void saveTime(boolean hasRoom) {
+    if (hasRoom) {
+      writeDated(List.of());
+    } else {
+      storage.keepScrap(time.save());
+      savedMs = time.nowMs();
     }
   }
 

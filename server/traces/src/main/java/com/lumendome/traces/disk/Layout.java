@@ -9,6 +9,7 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Disk formats 1 and 2: the keys and values of a trace store. Numbers are big-endian.
@@ -139,6 +140,11 @@ public final class Layout {
 
   public static byte[] chunksOf(Digest show, String viewer) {
     return owner(CHUNKS, show, viewer);
+  }
+
+  /** A key before every chunk of a later show, or of any show if this one is null. */
+  public static byte[] chunksAfter(@Nullable Digest show) {
+    return show == null ? CHUNKS.clone() : afterAll(chunksOf(show));
   }
 
   static byte[] head(long stream) {

@@ -89,6 +89,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final StoreFolder files;
   private final FileStore disk;
   private final Ballast ballast;
+  private final ScrapFile scrapFile;
   private final long reserveBytes;
   private final BloomFilter filter = new BloomFilter(10);
   private final Options options = options(filter);
@@ -121,6 +122,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       this.disk = Files.getFileStore(this.folder);
       this.ballast = new Ballast(this.folder);
       this.db = open(usualOpenBytes());
+      this.scrapFile = new ScrapFile(this.folder);
     } catch (IOException | RocksDBException e) {
       String message = folder + ": cannot open the trace store: " + e.getMessage();
       throw needsOperator(e)
@@ -275,6 +277,16 @@ public final class RocksStorage implements Storage, AutoCloseable {
     } catch (RocksDBException e) {
       throw failed(e);
     }
+  }
+
+  @Override
+  public void keepScrap(byte[] bytes) {
+    scrapFile.write(bytes);
+  }
+
+  @Override
+  public byte @Nullable [] scrap() {
+    return scrapFile.read();
   }
 
   /** Throws if the folder has lost its files, since what was just synced is then on no disk. */

@@ -43,6 +43,14 @@ public interface Storage {
   /** Throws {@link WriteFailedException}. */
   void sync();
 
+  /**
+   * Replaces up to 255 bytes that are kept apart, in room of their own, and syncs them. That works
+   * on most full disks. If it does not, {@link #scrap} may return earlier bytes or none.
+   */
+  void keepScrap(byte[] bytes);
+
+  byte @Nullable [] scrap();
+
   /** False when the disk is too full to take more. */
   boolean hasRoom();
 

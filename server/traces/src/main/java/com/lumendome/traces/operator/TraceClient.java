@@ -249,9 +249,10 @@ public final class TraceClient implements StorePages, AutoCloseable {
     return chunks;
   }
 
-  /** The ids of the shows of which stores hold chunks. Stores up to version 0.4.0 cannot say. */
+  /** The ids of the shows of which stores hold chunks. */
   public Set<String> shows() throws IOException {
     Set<String> shows = new TreeSet<>();
+    boolean listed = true;
     for (List<String> group : groups) {
       GroupAnswers answers =
           GroupAnswers.ask(
@@ -260,6 +261,11 @@ public final class TraceClient implements StorePages, AutoCloseable {
               Duration.ZERO);
       checkAnswered(answers.refusal(404).isPresent() ? List.of() : answers.gaps());
       answers.bodies().forEach(body -> shows.addAll(List.of(Json.read(body, String[].class))));
+      listed &= answers.enough();
+    }
+    if (!listed) {
+      // Stores up to version 0.4.0 have no such list.
+      reads.shows().forEach(show -> shows.add(show.toString()));
     }
     return shows;
   }

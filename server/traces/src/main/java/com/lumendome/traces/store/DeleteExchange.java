@@ -10,6 +10,7 @@ import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,9 @@ final class DeleteExchange {
    * answer tells the operator's command of the group.
    */
   void receive(String from, TombstoneQuery query) {
+    if (!ledger.joined() && query.joining().isEmpty() && outsiders.contains(from)) {
+      return; // A group that is back would take this unfinished list for all that it has missed.
+    }
     if (!isNoted(query) && storage.makeRoomToErase()) {
       ledger.add(ledger.knownGroups().note(query.joining(), true));
     }
@@ -108,12 +112,12 @@ final class DeleteExchange {
         awaited ? Stream.concat(ownPeers.stream(), outsiders.stream()).toList() : ownPeers, nowUs);
   }
 
-  /** Whether it has copied another group's deletes since the start, or knows of no such group. */
+  /** Whether it has copied another group's deletes since the start, or is the only group. */
   boolean heardAnotherGroup() {
-    return otherGroups.stream().anyMatch(this::isCopied)
+    return otherGroups.isEmpty()
+        || otherGroups.stream().anyMatch(this::isCopied)
         || ledger.knownGroups().names().stream()
-            .flatMap(name -> Stream.of(name.split(",")))
-            .noneMatch(outsiders::contains);
+            .noneMatch(name -> Collections.disjoint(List.of(name.split(",")), group));
   }
 
   private boolean isCopied(List<String> stores) {

@@ -49,7 +49,7 @@ final class MapServer {
   }
 
   private static final class Job {
-    final Map<String, Long> versionBySite = new LinkedHashMap<>();
+    final Map<String, MapQuery> queryBySite = new LinkedHashMap<>();
     final List<Entry> sample = new ArrayList<>();
 
     /** For each group that has not answered, the store that was asked. */
@@ -89,9 +89,9 @@ final class MapServer {
         && cached.build != null
         && (cached.build.settled() || !cached.freshness.due(nowUs))
         && noneDeleted(window, cached.build, cached.generation)) {
-      answer(site, window, query.version(), cached.build);
+      answer(site, query, cached.build);
     } else if (jobs.size() < MAX_JOBS || jobs.containsKey(window)) {
-      jobs.computeIfAbsent(window, _ -> new Job()).versionBySite.put(site, query.version());
+      jobs.computeIfAbsent(window, _ -> new Job()).queryBySite.put(site, query);
     } else {
       dropped++;
     }
@@ -177,7 +177,7 @@ final class MapServer {
       leastRecentFirst.pollFirstEntry();
     }
     if (noneDeleted(window, build, job.generation)) {
-      job.versionBySite.forEach((site, version) -> answer(site, window, version, build));
+      job.queryBySite.forEach((site, query) -> answer(site, query, build));
     }
   }
 
@@ -192,8 +192,10 @@ final class MapServer {
             .noneMatch(viewer -> ledger.deletes().bans(window.show(), viewer));
   }
 
-  private void answer(String site, MapWindow window, long siteVersion, MapBuild build) {
-    List<byte[]> maps = siteVersion == build.version() ? List.of() : build.maps();
-    peers.send(site, TraceCodec.encode(new MapReply(window, build.version(), maps)));
+  private void answer(String site, MapQuery query, MapBuild build) {
+    List<byte[]> maps = query.version() == build.version() ? List.of() : build.maps();
+    peers.send(
+        site,
+        TraceCodec.encode(new MapReply(query.window(), build.version(), query.askedUs(), maps)));
   }
 }

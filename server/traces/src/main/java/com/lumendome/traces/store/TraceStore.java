@@ -245,7 +245,7 @@ public final class TraceStore implements PeerMachine {
       ages.compare(peersClocks(nowUs));
       if (nowUs >= agesDueUs) {
         agesDueUs = nowUs + AGES_US;
-        ages.tick(hasRoom, () -> mayMark(clock.keep()));
+        ages.tick(hasRoom, remembersDeletes(), () -> mayMark(clock.keep()));
       }
       if (caughtUp
           && enrolment.isVouchedFor()

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a {@link TraceMessage}, big-endian. "..." repeats to the end of the message.
@@ -39,7 +40,7 @@ import java.util.stream.LongStream;
  * 0x21 Outcome         result u8 | digest 32 ...
  * 0x22 Forward         stream u64 | first number u64 | entry ...
  * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ... | vote
- * 0x24 MapQuery        window | version u64
+ * 0x24 MapQuery        window | version u64 | asked us i64
  * 0x25 MapReply        window | version u64 | (length u16 | map) ...
  * 0x26 SampleQuery     window | viewers u32
  * 0x27 SampleReply     window | entry ...
@@ -47,6 +48,7 @@ import java.util.stream.LongStream;
  * 0x29 TombstoneReply  fingerprint u64 | skip u32 | entry ...
  * 0x2a Declined        entry ...
  * 0x2b ShowGeneration  show 32 | generation u32
+ * 0x2c MapReply        window | version u64 | asked us i64 | (length u16 | map) ...
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
@@ -56,6 +58,7 @@ import java.util.stream.LongStream;
  *
  * <p>A store of version 0.2.0 sends no vote. It reads one as three streams with heads below zero,
  * which ask nothing of it. Version 0.3.0 stops before the deletes, and 0.4.0 before the standing.
+ * Earlier versions neither send nor read the time of a map's query, and get 0x25 in reply.
  */
 public final class TraceCodec {
   /** Enough for the fixed fields of any message. */
@@ -93,11 +96,12 @@ public final class TraceCodec {
               pairs(m),
               head ->
                   ByteBuffer.allocate(16).putLong(head.getKey()).putLong(head.getValue()).array());
-      case MapQuery m -> fixed(0x24, out -> put(out, m.window()).putLong(m.version()));
+      case MapQuery m ->
+          fixed(0x24, out -> putIfAny(put(out, m.window()).putLong(m.version()), m.askedUs()));
       case MapReply m ->
           join(
-              0x25,
-              out -> put(out, m.window()).putLong(m.version()),
+              m.askedUs() == null ? 0x25 : 0x2c,
+              out -> putIfAny(put(out, m.window()).putLong(m.version()), m.askedUs()),
               m.maps(),
               map ->
                   ByteBuffer.allocate(2 + map.length).putChar((char) map.length).put(map).array());
@@ -127,14 +131,17 @@ public final class TraceCodec {
         case 0x21 -> new Outcome(result(in.get()), rest(in, Digest::read));
         case 0x22 -> new Forward(in.getLong(), in.getLong(), rest(in, Entry::read));
         case 0x23 -> status(in);
-        case 0x24 -> new MapQuery(window(in), in.getLong());
-        case 0x25 -> new MapReply(window(in), in.getLong(), rest(in, TraceCodec::map));
+        case 0x24 ->
+            new MapQuery(window(in), in.getLong(), in.hasRemaining() ? in.getLong() : null);
+        case 0x25 -> new MapReply(window(in), in.getLong(), null, rest(in, TraceCodec::map));
         case 0x26 -> new SampleQuery(window(in), in.getInt());
         case 0x27 -> new SampleReply(window(in), rest(in, Entry::read));
         case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt(), Utf8.decode(in));
         case 0x29 -> new TombstoneReply(in.getLong(), in.getInt(), rest(in, Entry::read));
         case 0x2a -> new Declined(rest(in, Entry::read));
         case 0x2b -> new ShowGeneration(Digest.read(in), ShowDelete.checkGeneration(in.getInt()));
+        case 0x2c ->
+            new MapReply(window(in), in.getLong(), in.getLong(), rest(in, TraceCodec::map));
         default -> throw new BadInputException("trace message type " + bytes[0] + " is not known");
       };
     } catch (BufferUnderflowException e) {
@@ -167,6 +174,10 @@ public final class TraceCodec {
 
   private static ByteBuffer put(ByteBuffer out, Stamp stamp) {
     return out.putLong(stamp.incarnation()).putLong(stamp.commit());
+  }
+
+  private static ByteBuffer putIfAny(ByteBuffer out, @Nullable Long value) {
+    return value == null ? out : out.putLong(value);
   }
 
   private static byte flag(boolean value) {

@@ -78,15 +78,21 @@ public sealed interface TraceMessage {
     public static final Stamp NONE = new Stamp(0, 0);
   }
 
-  /** Site to store: send this window's crowd maps, unless they are still {@code version}. */
-  record MapQuery(MapWindow window, long version) implements TraceMessage {}
+  /**
+   * Site to store: send this window's crowd maps, unless they are still {@code version}.
+   *
+   * @param askedUs the site's clock; null from an earlier version
+   */
+  record MapQuery(MapWindow window, long version, @Nullable Long askedUs) implements TraceMessage {}
 
   /**
    * Store to site.
    *
    * @param maps one for each segment, empty where there is none; no list if the site has them
+   * @param askedUs that of the query; null if the site or the store is of an earlier version
    */
-  record MapReply(MapWindow window, long version, List<byte[]> maps) implements TraceMessage {}
+  record MapReply(MapWindow window, long version, @Nullable Long askedUs, List<byte[]> maps)
+      implements TraceMessage {}
 
   /** Store to a store of another group: send the chunks of so many of this window's viewers. */
   record SampleQuery(MapWindow window, int viewers) implements TraceMessage {}

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,11 @@ class FullDiskTest {
   @Test
   void aDiskThatHadNoInodeLeftTakesWritesOnceItHas(@TempDir Path mount) throws Exception {
     run(NoInodes.class, mount);
+  }
+
+  @Test
+  void aScrapIsKeptOnADiskWithNotOneByteFree(@TempDir Path mount) throws Exception {
+    run(Scrap.class, mount);
   }
 
   /** The present options name an ordinary user's id, which has no meaning in the namespace. */
@@ -200,6 +206,27 @@ class FullDiskTest {
           Thread.sleep(100);
         }
         assertThat(storage.hasRoom()).isTrue();
+      }
+    }
+  }
+
+  static final class Scrap {
+    private Scrap() {}
+
+    public static void main(String[] args) throws IOException {
+      Path disk = Path.of(args[0], "disk");
+      try (RocksStorage storage = new RocksStorage(disk, RESERVE_BYTES)) {
+        assertThat(storage.scrap()).isNull();
+        assertThatThrownBy(() -> Files.write(Path.of(args[0], "filler"), new byte[161 << 20]))
+            .isInstanceOf(IOException.class);
+        storage.keepScrap(new byte[] {1, 2, 3});
+        storage.keepScrap(new byte[] {4});
+        assertThat(new ScrapFile(disk).read()).containsExactly(4);
+
+        byte[] damaged = Files.readAllBytes(disk.resolve("scrap"));
+        damaged[33]++;
+        Files.write(disk.resolve("scrap"), damaged, StandardOpenOption.WRITE);
+        assertThat(storage.scrap()).isNull();
       }
     }
   }

@@ -175,6 +175,24 @@ class ExpiryTest {
     assertAllHold(young);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullDisksThatRebootLoseNotEvenPartOfADay(boolean noByteFree) {
+    ALL.forEach(store -> group.disks.get(store).setNearlyFull(true));
+    ALL.forEach(store -> group.disks.get(store).setFull(noByteFree));
+    group.run(1);
+    day(25, KEEP, ALL, 5);
+    day(25.9, KEEP, ALL, 5);
+    ALL.forEach(group::crash);
+    ALL.forEach(store -> group.disks.get(store).setNearlyFull(false));
+    ALL.forEach(store -> group.disks.get(store).setFull(false));
+    ALL.forEach(group::reboot);
+    day(29.99, KEEP, ALL);
+    assertAllHold(old, young);
+    day(30.01, KEEP, ALL, 140);
+    assertAllHold(young);
+  }
+
   @Test
   void anEmptyDiskLearnsAgesFromPeersWhoseClocksAreBehind() {
     slip(-1_000, List.of("a", "b"));

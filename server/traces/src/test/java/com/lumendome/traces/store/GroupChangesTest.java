@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -33,6 +34,7 @@ class GroupChangesTest {
   private static final List<String> ABC = List.of("a", "b", "c");
   private static final List<String> ABG = List.of("a", "b", "g");
   private static final List<String> DEF = List.of("d", "e", "f");
+  private static final List<String> XYZ = List.of("x", "y", "z");
   private static final List<List<String>> NEW_ON_TOP = List.of(DEF, ABC);
   private static final Entry.Chunk ANN = Chunks.of("ann", 0);
   private static final Entry.Chunk BOB = Chunks.of("bob", 0);
@@ -98,11 +100,7 @@ class GroupChangesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aForgottenGroupThatIsPutBackFirstCopiesTheDeletesThatItMissed(boolean rebooted) {
-    group.regroup(Group.TWO);
-    DEF.forEach(group::crash);
-    restart(Group.ONE, "a", "b", "c");
-    group.await(group.saveAt("a", group.stores.get("a").knownGroups().note("d,e,f", false)));
-    assertThat(deleteAsTheCommandDoes(Group.ONE, "ann")).isTrue();
+    forgetDefAndDeleteAnn();
 
     DEF.forEach(rebooted ? group::reboot : group::restart);
     group.run(1);
@@ -113,6 +111,55 @@ class GroupChangesTest {
     assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
     assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
     assertThat(gaps(Group.TWO)).isEmpty();
+  }
+
+  @Test
+  void aGroupThatIsPutBackWaitsAlsoIfEveryGroupThatItKnewHasGone() {
+    forgetDefAndDeleteAnn();
+    List<List<String>> second = List.of(ABC, XYZ);
+    restart(second, "a", "b", "c", "x", "y", "z");
+    ABC.forEach(group::crash);
+
+    List<List<String>> third = List.of(XYZ, DEF);
+    restart(third, "d", "e", "f");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(RETRY);
+    restart(third, "x", "y", "z");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aGroupThatIsPutBackDoesNotTakeANewGroupsWordForTheDeletes() {
+    forgetDefAndDeleteAnn();
+    List<List<String>> all = List.of(ABC, DEF, XYZ);
+    restart(all, "x", "y", "z", "d", "e", "f");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(RETRY);
+    restart(all, "a", "b", "c");
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  @Test
+  @KnownBug(journal = "running-forgotten-group-says-saved", failsWith = "a deleted viewer's upload")
+  void aGroupThatIsForgottenWhileItRunsDoesNotSaveADeletedViewer() {
+    group.regroup(Group.TWO);
+    forgetDefAtAbcAndDeleteAnn();
+    group.run(5);
+    assertThat(group.await(group.saveAt("d", ANN)))
+        .as("a deleted viewer's upload")
+        .isNotEqualTo(SAVED);
+  }
+
+  private void forgetDefAndDeleteAnn() {
+    group.regroup(Group.TWO);
+    DEF.forEach(group::crash);
+    forgetDefAtAbcAndDeleteAnn();
+  }
+
+  private void forgetDefAtAbcAndDeleteAnn() {
+    restart(Group.ONE, "a", "b", "c");
+    group.await(group.saveAt("a", group.stores.get("a").knownGroups().note("d,e,f", false)));
+    assertThat(deleteAsTheCommandDoes(Group.ONE, "ann")).isTrue();
   }
 
   @Test
