@@ -20,4 +20,8 @@ public record ViewerScript(
     Digest show,
     IntFunction<SegmentIndex> indexes,
     Trace trace,
-    Predictor predictor) {}
+    Predictor predictor) {
+  public ViewerScript with(Predictor other) {
+    return new ViewerScript(viewer, player, ticket, show, indexes, trace, other);
+  }
+}

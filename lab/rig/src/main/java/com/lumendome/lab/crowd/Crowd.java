@@ -15,8 +15,6 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.Trace;
 import com.lumendome.node.config.ClusterFile;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -95,9 +93,9 @@ public final class Crowd {
   private final List<ViewerScript> roles = new ArrayList<>();
   private final Map<String, InetSocketAddress> sources = new HashMap<>();
 
-  /** Does all that is slow: reads the traces, and gets tickets and indexes from an origin. */
+  /** Does all that is slow: reads traces, gets tickets and indexes, and loads the players' code. */
   public Crowd(Scenario scenario, ClusterFile cluster, Policy policy, Part part)
-      throws IOException {
+      throws IOException, InterruptedException {
     this.scenario = scenario;
     this.part = part;
     scenario.sites().forEach(site -> cluster.site(site.id()));
@@ -113,6 +111,9 @@ public final class Crowd {
       }
     }
     roles.sort(Comparator.comparingLong(role -> role.viewer().joinUs()));
+    if (!roles.isEmpty()) {
+      FirstDial.play(scenario, cluster, roles.getFirst().with(policy.predictor()), known);
+    }
   }
 
   /** Looks in this file for the names of sites that are added while it plays. */
@@ -188,9 +189,7 @@ public final class Crowd {
     long startUs = ChronoUnit.MICROS.between(Instant.EPOCH, start);
     long zeroNs = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
     LongSupplier clockUs = () -> (System.nanoTime() - zeroNs) / 1_000;
-    EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, EpollIoHandler.newFactory(0, () -> Section::awaitCycle));
+    EventLoopGroup loops = Section.loops(threads);
     List<ViewerRecordWriter> records = new ArrayList<>();
     List<Stage> stages = new ArrayList<>();
     List<Section> sections = new ArrayList<>();

@@ -11,6 +11,9 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.IntSupplier;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -90,11 +93,16 @@ final class Section {
     return outcome.whenComplete((_, _) -> cycles.cancel(false));
   }
 
+  static EventLoopGroup loops(int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads, EpollIoHandler.newFactory(0, () -> Section::awaitCycle));
+  }
+
   /**
    * The loop's way to wait. It sleeps through arriving packets and reads them once a cycle, since
    * to wake a thread costs the sender more than the packet does.
    */
-  static int awaitCycle(IntSupplier readySockets, boolean hasTasks) throws Exception {
+  private static int awaitCycle(IntSupplier readySockets, boolean hasTasks) throws Exception {
     if (!hasTasks) {
       LockSupport.parkNanos(CYCLE_US * 1_000);
     }

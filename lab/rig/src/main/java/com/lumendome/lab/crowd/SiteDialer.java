@@ -74,7 +74,7 @@ final class SiteDialer {
     return urlOf(cluster.site(site).viewerAddress());
   }
 
-  private String urlOf(Address address) {
+  String urlOf(Address address) {
     return (cluster.settings().tls() ? "wss://" : "ws://") + address;
   }
 
