@@ -147,6 +147,18 @@ class HttpTest {
         .hasMessageContaining("origin2 cannot be reached");
   }
 
+  /** A timer may still be at work. Netty would log stack traces, and might never answer. */
+  @Test
+  void aNodeThatHasClosedDialsNobody() throws IOException {
+    Node closed = cluster.start("s2");
+    closed.close();
+
+    assertThat(closed.client().get("origin1", "/health", PATIENT_MS))
+        .failsWithin(Duration.ofMillis(PATIENT_MS))
+        .withThrowableThat()
+        .withMessageContaining("this node is stopping");
+  }
+
   @Test
   void eachAccessLevelAdmitsOnlyItsOwn() throws IOException {
     String token = server.keys().operatorToken();

@@ -69,7 +69,12 @@ public final class Network implements AutoCloseable {
     return names.resolve(target.address()).thenCompose(at -> connect(target.address(), at));
   }
 
-  private CompletableFuture<Channel> connect(Address address, InetSocketAddress resolved) {
+  /** Excludes the start of closing, since Netty logs stack traces for a dial on ended threads. */
+  private synchronized CompletableFuture<Channel> connect(
+      Address address, InetSocketAddress resolved) {
+    if (group.isShuttingDown()) {
+      return CompletableFuture.failedFuture(new IOException("this node is stopping"));
+    }
     CompletableFuture<Channel> connected = new CompletableFuture<>();
     ChannelFuture attempt =
         new Bootstrap()
@@ -160,7 +165,10 @@ public final class Network implements AutoCloseable {
     if (open != null && open.isOpen()) {
       open.close().awaitUninterruptibly();
     }
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    synchronized (this) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+    group.terminationFuture().awaitUninterruptibly();
   }
 
   private static SslHandler handler(SslContext context, Channel channel) {

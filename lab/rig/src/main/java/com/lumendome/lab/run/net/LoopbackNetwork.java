@@ -19,12 +19,13 @@ import java.util.concurrent.TimeUnit;
 /**
  * Nodes on addresses 127.1.x.y, with a {@link Shaper} in front of each site. It needs no rights.
  *
- * <p>All nodes use the same two ports. The runner holds both on 127.0.0.1 for the whole run, so no
- * other run is given them, even while a node is down.
+ * <p>All nodes use the same two ports, and all shapers a third. The runner holds them on 127.0.0.1
+ * for the whole run, so no other run is given them, even while a node is down.
  */
 public final class LoopbackNetwork implements RunNetwork {
   private final ServerSocket clusterPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final ServerSocket viewerPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  private final ServerSocket shaperPort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
   private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(EpollIoHandler.newFactory());
   private final Map<String, Shaper> shapers = new HashMap<>();
   private final Map<String, NodeLocation> places = new HashMap<>();
@@ -40,7 +41,7 @@ public final class LoopbackNetwork implements RunNetwork {
       Address edge = new Address(host, viewerPort.getLocalPort());
       Long bitsPerS = linkBitsPerS.get(node);
       if (bitsPerS != null) {
-        shapers.put(node, new Shaper(edge.resolve(), bitsPerS, loops));
+        shapers.put(node, new Shaper(edge.resolve(), shaperPort.getLocalPort(), bitsPerS, loops));
       }
       Address viewers = bitsPerS == null ? edge : new Address(host, shaper(node).port());
       places.put(
@@ -88,7 +89,8 @@ public final class LoopbackNetwork implements RunNetwork {
   public void close() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     try (clusterPort;
-        viewerPort) {
+        viewerPort;
+        shaperPort) {
       shapers.clear();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

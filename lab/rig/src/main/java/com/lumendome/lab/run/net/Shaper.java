@@ -42,7 +42,8 @@ final class Shaper {
   private final LongAdder wireBytes = new LongAdder();
   private final LongAdder packets = new LongAdder();
 
-  Shaper(InetSocketAddress edge, long bitsPerS, EventLoopGroup loops) {
+  /** Listens on this port of the edge's address, or on any if it is 0. */
+  Shaper(InetSocketAddress edge, int port, long bitsPerS, EventLoopGroup loops) {
     this.edge = edge;
     this.bitsPerS = bitsPerS;
     listener =
@@ -57,7 +58,7 @@ final class Shaper {
                     connect(viewer);
                   }
                 })
-            .bind(edge.getAddress(), 0)
+            .bind(edge.getAddress(), port)
             .syncUninterruptibly()
             .channel();
   }
