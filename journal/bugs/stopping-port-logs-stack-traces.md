@@ -8,6 +8,6 @@
 
 **Fix.** Each thread works off its queue before it is told to stop.
 
-**Not fixed.** In the same run, on a machine with a load of 60 to 90, nodes also warned of peers that were silent for seconds while all ten started on those two cores.
+The same run had [warnings of silent peers](silent-peers-at-start.md).
 
 **Test.** `ViewerPortTest.callersThatWaitForABusyThreadAreTakenUpBeforeItStops`.

@@ -28,8 +28,11 @@ public final class FailingParts {
   /** A part that fails now and then must not flood the log. */
   private static final long LOG_GAP_US = 10_000_000;
 
-  /** Nodes that start together all answer within this time, even ten on two cores. */
-  private static final long STARTING_US = 20_000_000;
+  /** Ten nodes that start together on two cores keep each other short of CPU for over a minute. */
+  private static final long STARTING_US = 120_000_000;
+
+  /** None of them is silent for this long meanwhile. */
+  private static final long LASTING_SILENCE_US = 20_000_000;
 
   private record Failure(String text, boolean stopsNode) {}
 
@@ -59,14 +62,15 @@ public final class FailingParts {
 
   /**
    * As {@link #fails}, for another node that does not answer. While this one has just started, that
-   * one may be starting too, so only a later call is logged.
+   * one may be starting too, so only a silence that lasts is logged, at a later call.
    */
   public void isSilent(String part, String why) {
-    if (clockUs.getAsLong() - openedUs < STARTING_US) {
-      part(part).failure = new Failure(part + " fails: " + why, false);
-    } else {
-      fails(part, why);
-    }
+    part(part).beSilent(new Failure(part + " fails: " + why, false));
+  }
+
+  /** As {@link #isSilent}, for nodes without which this one is not ready. */
+  public void isSilentAndStopsNode(String part, String why) {
+    part(part).beSilent(new Failure(part + " fails: " + why, true));
   }
 
   /** The part fails, and the node cannot do its job without it. The node is not ready. */
@@ -109,6 +113,7 @@ public final class FailingParts {
 
     // Guarded by this.
     private boolean logged;
+    private long silentSinceUs = Long.MAX_VALUE;
     private long loggedUs = clockUs.getAsLong() - LOG_GAP_US;
 
     Part(String name) {
@@ -127,8 +132,19 @@ public final class FailingParts {
       }
     }
 
+    synchronized void beSilent(Failure now) {
+      long nowUs = clockUs.getAsLong();
+      silentSinceUs = Math.min(silentSinceUs, nowUs);
+      if (nowUs - openedUs < STARTING_US && nowUs - silentSinceUs < LASTING_SILENCE_US) {
+        failure = now;
+      } else {
+        fail(now);
+      }
+    }
+
     synchronized void recover() {
       failure = null;
+      silentSinceUs = Long.MAX_VALUE;
       if (logged) {
         LOG.info("{} works again", name);
         logged = false;

@@ -15,6 +15,8 @@ class FailingPartsTest {
 
   @Test
   void aPeerThatMayBeStartingTooIsInTheStatusAtOnceAndInTheLogOnlyLater() {
+    parts.isSilent("traces2", "no answer");
+    assertThat(parts.warnings()).hasSize(1);
     nowUs = 19_999_999;
     parts.isSilent("traces2", "no answer");
     parts.fails("the disk", "it is full");
@@ -24,5 +26,23 @@ class FailingPartsTest {
     nowUs++;
     parts.isSilent("traces2", "no answer");
     assertThat(logged).endsWith("traces2 fails: no answer");
+  }
+
+  @Test
+  void shortSilencesAreLoggedOnlyAfterTheFirstTwoMinutes() {
+    for (nowUs = 0; nowUs < 120_000_000; nowUs += 1_000_000) {
+      if (nowUs % 20_000_000 == 0) {
+        parts.works("origin2");
+        parts.works("the registrars");
+      }
+      parts.isSilent("origin2", "no answer");
+      parts.isSilentAndStopsNode("the registrars", "no answer");
+      assertThat(parts.warnings()).containsExactly("origin2 fails: no answer");
+      assertThat(parts.problem()).hasValue("the registrars fails: no answer");
+    }
+    assertThat(logged).isEmpty();
+
+    parts.isSilent("origin1", "no answer");
+    assertThat(logged).containsExactly("origin1 fails: no answer");
   }
 }

@@ -75,7 +75,7 @@ final class SiteHealth implements AutoCloseable {
       // If the registrars themselves are down, a balancer must still have a site to send viewers
       // to.
       if (first && hasHadRegistrars && !contact.neighborIsCutOff()) {
-        node.parts().failsAndStopsNode(part, why);
+        node.parts().isSilentAndStopsNode(part, why);
       } else {
         node.parts().isSilent(part, why);
       }

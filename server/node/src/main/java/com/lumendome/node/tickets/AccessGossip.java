@@ -325,12 +325,12 @@ final class AccessGossip {
     }
     if (!isInformed() && !seemsNew() && nowMs() - startedMs > CUT_OFF_MS) {
       node.parts()
-          .fails(
+          .isSilent(
               NEWS,
               "it has not caught up since it started, and admits no ticket that was sold before");
     } else if (isCutOff()) {
       node.parts()
-          .fails(NEWS, "no other node answers, so viewers who are revoked now play on here");
+          .isSilent(NEWS, "no other node answers, so viewers who are revoked now play on here");
     } else {
       node.parts().works(NEWS);
     }
