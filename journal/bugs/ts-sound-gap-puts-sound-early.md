@@ -6,7 +6,7 @@
 
 **Cause.** ffmpeg takes a step of over 10 s in any one stream for a jump of the file's clock, and closes it.
 
-**Fix.** `TransportStream` takes a gap for a jump only if both streams have it and come back together. ffmpeg's limit is raised above every other gap.
+**Fix.** `ClockJumps` takes a gap for a jump only if both streams have it. ffmpeg's limit is raised above every other gap.
 
 **Failed attempt.** The first rule called a gap a dropout only if the other stream went on. A second tester lost the signal of both, and let them return 1.4 s apart: the sound was 11 s early again.
 

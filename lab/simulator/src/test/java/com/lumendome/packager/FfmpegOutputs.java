@@ -8,6 +8,7 @@ import com.lumendome.media.VideoFormat;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
@@ -36,8 +37,11 @@ public final class FfmpegOutputs {
   }
 
   public static void packets(byte[] input) {
+    Stream<String> listing = new String(input, UTF_8).lines();
     PacketTimes times =
-        PacketTimes.read(new String(input, UTF_8).lines(), 0, List.of(1), input.length % 2 == 0);
+        input.length % 2 == 0
+            ? TransportStream.times(listing, 0, List.of(1))
+            : PacketTimes.read(listing, 0);
     assertThat(times.frameRate()).isBetween(1, VideoFormat.MAX_FRAME_RATE);
     assertThat(times.segments()).isPositive();
   }

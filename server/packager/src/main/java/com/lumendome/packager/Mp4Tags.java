@@ -44,6 +44,13 @@ record Mp4Tags(String bytes) {
     }
   }
 
+  /** Such a file, as for DASH, can end between two fragments with no sign of damage. */
+  static boolean indexesFragments(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return !children(channel, new Box(0, channel.size()), "sidx").isEmpty();
+    }
+  }
+
   /** Whether an {@code SA3D} box calls these channels ambisonic. It refuses any but AmbiX. */
   boolean isAmbisonic(int channels) {
     int bodyBytes = SA3D_FIELD_BYTES + channels * Integer.BYTES;

@@ -50,16 +50,20 @@ record SoundTrack(Path file, String errors) {
       errors = finish(decoder);
       encoder.finishCleanly();
     }
-    long bytes = Files.size(file);
-    if (bytes % PACKET_BYTES != 0) {
+    SoundTrack track = new SoundTrack(file, errors);
+    if (Files.size(file) % PACKET_BYTES != 0) {
       throw new IOException("ffmpeg's Opus packets are not of one size");
     }
     if (!errors.isEmpty()) {
       SourceVideo.requireLength(
           Math.min(maxSeconds, video.times().extent(sound.streams().getFirst()).heldSeconds()),
-          (double) bytes / PACKET_BYTES / SOUND_PACKETS_A_SEGMENT);
+          track.seconds());
     }
-    return new SoundTrack(file, errors);
+    return track;
+  }
+
+  double seconds() throws IOException {
+    return (double) Files.size(file) / PACKET_BYTES / SOUND_PACKETS_A_SEGMENT;
   }
 
   private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {

@@ -38,6 +38,7 @@ final class SourceDecoder implements AutoCloseable {
   private final double owedSeconds;
 
   private long frames;
+  private long leastFrames;
   private boolean ended;
   private String errors = "";
 
@@ -102,6 +103,11 @@ final class SourceDecoder implements AutoCloseable {
         .options("%s-fps_mode passthrough -f rawvideo pipe:1", limit);
   }
 
+  /** Holds the last frame, if the picture ends before then. */
+  void holdUntil(long seconds) {
+    leastFrames = seconds * video.frameRate();
+  }
+
   /** Empty at the end. A last part of a second is filled with its last frame. */
   Optional<RawSecond> next() throws IOException {
     if (!readFrame()) {
@@ -149,8 +155,9 @@ final class SourceDecoder implements AutoCloseable {
         }
       }
     }
-    frames += ended ? 0 : 1;
-    return !ended;
+    boolean any = !ended || (frames > 0 && frames < leastFrames);
+    frames += any ? 1 : 0;
+    return any;
   }
 
   private void finish() throws IOException {

@@ -2,6 +2,11 @@ package com.lumendome.packager;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.packager.SourcePicture.SphereTurn;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ShortBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -23,6 +28,12 @@ record SourceSound(List<Integer> streams, String downmix) {
   /** Both what a broadcast's cable carries, with stereo on the first two, and the third order. */
   private static final int SDI_CHANNELS = 16;
 
+  /** These always name their speakers. */
+  private static final Set<String> SURROUND_CODECS = Set.of("ac3", "eac3", "dts", "truehd");
+
+  /** 60 dB below full scale, of 16 bits. An unused input has a little noise. */
+  private static final int SILENT_PEAK = 32;
+
   /** Resampling by the timestamps fills a late start and any gaps, so the sound stays in step. */
   static final String FILL_GAPS = "async=1:min_hard_comp=0.02:first_pts=0";
 
@@ -34,8 +45,7 @@ record SourceSound(List<Integer> streams, String downmix) {
     }
     int channels = streams.getFirst().path("channels").asInt(0);
     String layout = streams.getFirst().path("channel_layout").asString("");
-    // Cameras often leave the tag out, and AAC calls any four channels "4.0".
-    boolean untagged = Set.of("", "unknown", "4.0").contains(layout);
+    boolean untagged = isUntagged(streams.getFirst());
     boolean tagged =
         channels >= 4 && (layout.startsWith("ambisonic") || tags.isAmbisonic(channels));
     if (untagged && !tagged && channels == SDI_CHANNELS && !container.equals("mxf")) {
@@ -49,9 +59,57 @@ record SourceSound(List<Integer> streams, String downmix) {
     }
     return new SourceSound(
         indexes,
-        untagged && channels > MOST_GUESSED
+        (untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)
             ? "pan=stereo|c0=c0|c1=c1"
             : "aresample=ochl=stereo:rematrix_maxval=1");
+  }
+
+  /**
+   * Eight untagged channels in MXF may be a broadcast's pairs or surround sound. If only the first
+   * two sound, both readings agree. Any other such file is refused.
+   */
+  static void requireOnePair(Path file, JsonNode stream, String container) throws IOException {
+    if (!isEightFromACable(stream, container)) {
+      return;
+    }
+    Ffmpeg.Command others =
+        Ffmpeg.ffmpeg()
+            .input(file)
+            .options("-map 0:%d -af channelmap=2|3|4|5|6|7:5.1", Tracks.index(stream))
+            .options("-f s16be pipe:1");
+    try (Ffmpeg run = others.start(Path.of("."))) {
+      if (!isSilent(run.output())) {
+        throw new BadInputException(
+            "its 8 channels of sound have no tag, and may be surround sound or a broadcast's pairs;"
+                + " export it in stereo, or as MOV with its speakers tagged");
+      }
+      run.finish();
+    }
+  }
+
+  private static boolean isSilent(InputStream bigEndian) throws IOException {
+    ShortBuffer samples;
+    do {
+      samples = ByteBuffer.wrap(bigEndian.readNBytes(1 << 16)).asShortBuffer();
+      while (samples.hasRemaining()) {
+        if (Math.abs(samples.get()) > SILENT_PEAK) {
+          return false;
+        }
+      }
+    } while (samples.capacity() > 0);
+    return true;
+  }
+
+  private static boolean isEightFromACable(JsonNode stream, String container) {
+    return container.equals("mxf")
+        && stream.path("channels").asInt(0) == MOST_GUESSED
+        && isUntagged(stream);
+  }
+
+  /** Cameras often leave the tag out, and AAC calls any four channels "4.0". */
+  private static boolean isUntagged(JsonNode stream) {
+    return Set.of("", "unknown", "4.0").contains(stream.path("channel_layout").asString(""))
+        && !SURROUND_CODECS.contains(stream.path("codec_name").asString(""));
   }
 
   /** The filters from the file's streams to stereo. */
@@ -60,9 +118,10 @@ record SourceSound(List<Integer> streams, String downmix) {
       return "[0:" + streams.getFirst() + "]" + downmix;
     }
     // Joining ignores timestamps and stops with the shorter track, so both are filled out first.
-    double endSeconds =
-        streams.stream().mapToDouble(it -> times.extent(it).endSeconds()).max().orElseThrow();
-    String filled = "aresample=" + FILL_GAPS + ",apad=whole_dur=" + (long) Math.ceil(endSeconds);
+    double endSeconds = streams.stream().mapToDouble(times::secondsUntilEndOf).max().orElseThrow();
+    String filled =
+        "aresample=%s,apad=whole_dur=%sms"
+            .formatted(FILL_GAPS, Math.max(0, Math.round(1_000 * endSeconds)));
     return "[0:%1$s]%3$s[left];[0:%2$s]%3$s[right];[left][right]%4$s"
         .formatted(streams.getFirst(), streams.getLast(), filled, downmix);
   }

@@ -24,12 +24,11 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * A video file that is fit to publish.
  *
- * @param retiming nothing, or a filter and a comma that date frames whose times the file lacks
+ * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
  */
 record SourceVideo(
     FileStamp stamp,
-    String container,
     SourcePicture picture,
     Optional<SourceSound> sound,
     PacketTimes times,
@@ -48,9 +47,7 @@ record SourceVideo(
 
   /** Makes it the input of a run of ffmpeg. */
   Ffmpeg.Command openWith(Ffmpeg.Command ffmpeg) {
-    if (container.equals(TransportStream.CONTAINER)) {
-      ffmpeg.options("-dts_delta_threshold %.0f", times.jumpSeconds());
-    }
+    times.jumps().ifPresent(it -> ffmpeg.options("-dts_delta_threshold %.0f", it.limitSeconds()));
     return ffmpeg.input(file());
   }
 
@@ -99,23 +96,35 @@ record SourceVideo(
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
       sound = Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.turn()));
+      SourceSound.requireOnePair(file, tracks.sound().getFirst(), container);
     }
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
     double statedSeconds = transportStream ? 0 : facts.path("format").path("duration").asDouble(0);
-    checkLength(statedSeconds);
+    // Most files state the time at which they end.
+    checkLength(statedSeconds - startSeconds(facts.path("format")));
+    if (transportStream) {
+      TransportHeaders.check(file, tracks);
+    }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
     PacketTimes times;
-    try (Ffmpeg probe =
-        Ffmpeg.ffprobe().options(PacketTimes.LISTING).input(file).start(Path.of("."))) {
+    try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
       Stream<String> lines =
           new BufferedReader(new InputStreamReader(probe.output(), UTF_8)).lines();
-      times = PacketTimes.read(lines, picture.stream(), soundStreams, transportStream);
-      requireStatedLength(tracks, times, statedSeconds, !probe.finish().isEmpty());
+      times =
+          transportStream
+              ? TransportStream.times(lines, picture.stream(), soundStreams)
+              : PacketTimes.read(lines, picture.stream());
+      boolean endsBadly = !probe.finish().isEmpty();
+      requireStatedLength(
+          tracks,
+          times,
+          statedSeconds,
+          endsBadly || (container.equals("mov") && Mp4Tags.indexesFragments(file)));
     }
     checkLength((double) times.segments());
     requireNothingLeftOut(tracks, times);
     String retiming = retiming(facts, tracks, times);
-    return new SourceVideo(stamp, container, picture, sound, times, retiming, ffmpegVersion);
+    return new SourceVideo(stamp, picture, sound, times, retiming, ffmpegVersion);
   }
 
   /**
@@ -123,9 +132,8 @@ record SourceVideo(
    */
   private static String retiming(JsonNode facts, Tracks tracks, PacketTimes times) {
     JsonNode stream = tracks.picture();
-    double start =
-        stream.path("start_time").asDouble(0) - facts.path("format").path("start_time").asDouble(0);
     if (tracks.container().equals("avi")) {
+      double start = startSeconds(stream) - startSeconds(facts.path("format"));
       return String.format(Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", start);
     }
     // ffmpeg's own MXF lacks the order of H.264's frames. One is then dated late by the decoder's
@@ -135,7 +143,11 @@ record SourceVideo(
       return "setpts='if(N,round(max(PREV_OUTPTS+1/FRAME_RATE/TB,PTS-%d/FRAME_RATE/TB)),PTS)',"
           .formatted(delay);
     }
-    return "";
+    return times.jumps().map(ClockJumps::dropStrays).orElse("");
+  }
+
+  private static double startSeconds(JsonNode fileOrStream) {
+    return fileOrStream.path("start_time").asDouble(0);
   }
 
   private static boolean isH26x(JsonNode stream) {
@@ -150,19 +162,15 @@ record SourceVideo(
           "its sound does not begin within %d s, or cannot be read"
               .formatted(Ffmpeg.PROBED_SECONDS));
     }
-    if (times.handedOver()) {
-      throw new BadInputException(
-          "its picture or sound moves to another stream midway, as when recordings are joined;"
-              + " export it with one stream for each");
-    }
   }
 
   /**
    * Only picture and sound count, since one packet of timecode or captions may span the whole. A
-   * last frame may be held for long, so MP4 and MKV are cut short only if they also end badly.
+   * last frame may be held for long, so MP4 and MKV are cut short only if they also end badly, or
+   * if an index lists their fragments.
    */
   private static void requireStatedLength(
-      Tracks tracks, PacketTimes times, double statedSeconds, boolean endsBadly) {
+      Tracks tracks, PacketTimes times, double statedSeconds, boolean mayBeCut) {
     List<JsonNode> used = tracks.used();
     ToDoubleFunction<JsonNode> end = stream -> times.extent(Tracks.index(stream)).endSeconds();
     double lastEnd = used.stream().mapToDouble(end).max().orElseThrow();
@@ -173,7 +181,7 @@ record SourceVideo(
       double counted = tracks.picture().path("nb_frames").asDouble(0) * frameSeconds;
       // A writer that cannot go back to the header leaves a huge count in it.
       requireLength(counted > Manifest.MAX_SEGMENTS ? 0 : counted, lastEnd);
-    } else if (endsBadly || tracks.container().equals("mxf")) {
+    } else if (mayBeCut || tracks.container().equals("mxf")) {
       requireLength(statedSeconds, lastEnd);
       if (tracks.container().equals("mov")) {
         used.forEach(it -> requireLength(it.path("duration").asDouble(0), end.applyAsDouble(it)));

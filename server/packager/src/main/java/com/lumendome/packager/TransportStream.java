@@ -1,66 +1,48 @@
 package com.lumendome.packager;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
-/** Tells the jumps of a transport stream's clock from dropouts. */
+/** Reads the packets of a transport stream, whose clock may jump and whose streams may change. */
 final class TransportStream {
   static final String CONTAINER = "mpegts";
 
-  /** ffmpeg's own limit. */
-  private static final double LEAST_JUMP_S = 10;
+  private final int picture;
+  private final List<Integer> sound;
+  private final DoubleStream.Builder framesShown = DoubleStream.builder();
+  private final DoubleStream.Builder framesDecoded = DoubleStream.builder();
+  private final DoubleStream.Builder samples = DoubleStream.builder();
+  private final Handovers soundHandovers = new Handovers();
 
-  /** Times that differ by less are taken for one. */
-  private static final double MARGIN_S = 1;
-
-  /**
-   * A gap in one stream.
-   *
-   * @param sharedSeconds its length in both streams, or 0 unless they come back together
-   */
-  private record Gap(double seconds, double sharedSeconds) {}
-
-  private TransportStream() {}
-
-  /**
-   * The length from which on a gap is taken for a jump of the clock. ffmpeg closes such a gap by
-   * moving the whole file, which puts picture and sound out of step unless both have it.
-   *
-   * @param picture the times of its packets, sorted, as are those of {@code sound}
-   */
-  static double jumpSeconds(double[] picture, double[] sound) {
-    List<Gap> gaps =
-        Stream.concat(gaps(picture, sound), gaps(sound, picture))
-            .sorted(Comparator.comparingDouble(Gap::sharedSeconds))
-            .toList();
-    double limit = LEAST_JUMP_S;
-    for (Gap gap : gaps) {
-      if (gap.sharedSeconds() < limit + MARGIN_S) {
-        limit = Math.max(limit, Math.ceil(gap.seconds() + MARGIN_S));
-      }
-    }
-    return limit;
+  private TransportStream(int picture, List<Integer> sound) {
+    this.picture = picture;
+    this.sound = sound;
   }
 
-  private static Stream<Gap> gaps(double[] times, double[] others) {
-    return IntStream.range(1, times.length)
-        .filter(i -> times[i] - times[i - 1] > LEAST_JUMP_S - MARGIN_S)
-        .mapToObj(i -> new Gap(times[i] - times[i - 1], shared(times[i - 1], times[i], others)));
+  /** Refuses a file whose picture and sound cannot be followed to its end. */
+  static PacketTimes times(Stream<String> listing, int picture, List<Integer> sound) {
+    TransportStream file = new TransportStream(picture, sound);
+    Map<Integer, PacketTimes.Extent> streams = PacketTimes.extents(listing, file::take);
+    file.soundHandovers.requireNone();
+    double[] decoded = file.framesDecoded.build().toArray();
+    return PacketTimes.of(
+        StreamClock.of(decoded).apart(file.framesShown.build().toArray()),
+        Optional.of(ClockJumps.of(decoded, file.samples.build().toArray())),
+        streams);
   }
 
-  private static double shared(double from, double until, double[] others) {
-    int found = Arrays.binarySearch(others, until - MARGIN_S);
-    int next = found < 0 ? -found - 1 : found;
-    // A stream that has not begun, or has ended, cannot get out of step.
-    double otherFrom = next == 0 ? from : others[next - 1];
-    if (next == 0 || next == others.length) {
-      return until - Math.max(from, otherFrom);
+  private void take(Packet packet) {
+    if (packet.stream() == picture) {
+      framesShown.add(packet.shownS());
+      framesDecoded.add(packet.decodedS());
+    } else if (sound.contains(packet.stream())) {
+      samples.add(packet.decodedS());
+      soundHandovers.used();
+    } else if (packet.type().equals("audio")) {
+      soundHandovers.other(packet.stream(), packet.decodedS());
     }
-    boolean alike =
-        others[next] < until + MARGIN_S && Math.abs(otherFrom - from) < LEAST_JUMP_S / 2;
-    return alike ? Math.min(until - from, others[next] - otherFrom) : 0;
   }
 }

@@ -72,6 +72,10 @@ record VideoEncoding(
             : Optional.empty();
     int segments = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, width(), work)) {
+      if (sound.isPresent()) {
+        // Rounded, since sound often runs on for a packet or two.
+        decoder.holdUntil(Math.round(sound.get().seconds()));
+      }
       while (segments < maxSeconds && take(decoder, segments, sharp, sound)) {
         SourceVideo.checkLength(++segments);
         draft.progress().accept(segments - pool.underWay());

@@ -1,6 +1,7 @@
 package com.lumendome.packager;
 
 import static com.lumendome.packager.TestFilms.H264;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -8,11 +9,13 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +30,8 @@ class BroadcastFilesTest {
   private static final String SIXTY_MBPS =
       "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 10 -b:v 60M -minrate 60M -maxrate 60M"
           + " -bufsize 60M -x264-params nal-hrd=cbr";
+
+  private static final String AC3 = H264 + " -c:a ac3";
 
   @TempDir Path folder;
 
@@ -52,9 +57,7 @@ class BroadcastFilesTest {
   @Test
   void soundThatBeginsTooLateToBeReadIsNotLeftOut() throws IOException {
     Path film = make("film.ts", picture(45), "-itsoffset 40", sound(5, 0), H264, "-c:a aac");
-    assertThatThrownBy(() -> SourceVideo.probe(film))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("its sound does not begin within 30 s");
+    assertRefused(film, "its sound does not begin within 30 s");
   }
 
   @ParameterizedTest
@@ -106,9 +109,7 @@ class BroadcastFilesTest {
             folder.resolve("film.ts"),
             make("a.ts", picture(2), sound(2, 1), codecs),
             make("b.ts", picture(2), sound(2, 1), codecs, move));
-    assertThatThrownBy(() -> SourceVideo.probe(film))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("moves to another stream");
+    assertRefused(film, "moves to another stream");
   }
 
   @Test
@@ -122,18 +123,142 @@ class BroadcastFilesTest {
     Path film =
         TestFilms.join(
             folder.resolve("film.ts"), first, make("c.ts", picture(2), sound(2, 1), codecs, "5"));
-    assertThatThrownBy(() -> SourceVideo.probe(film))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("moves to another stream");
+    assertRefused(film, "moves to another stream");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-af aselect='gte(t,2)'", "-fps_mode passthrough -vf select='gte(t,2)'"})
+  void aJumpOfAnHourIsClosedThoughOneReturnsLater(String late) throws IOException {
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture(3), sound(3, 99), AC3),
+                make("b.ts", picture(5), sound(5, 3), late, AC3, "-output_ts_offset 3600")));
+    assertThat(video.seconds()).isBetween(6, 9);
+    assertThat(decodedSeconds(video)).isBetween(8, 9);
+    assertThat(toneS(video)).isCloseTo(6, within(0.25));
+  }
+
+  @Test
+  void aJumpThatWouldMixTwoRecordingsIsNotHeldForAnHour() throws IOException {
+    String lateSound = "-af aselect='gte(t,8)' -output_ts_offset 3600";
+    assertRefused(
+        joined(
+            make("a.ts", picture(2), sound(10, 1), AC3),
+            make("b.ts", picture(10), sound(10, 1), lateSound, AC3)),
+        "its clock jumps");
+  }
+
+  /** The second's frames fall between the first's. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void recordingsWhoseClocksBothBeginAtZeroFollowEachOther(int firstSeconds) throws IOException {
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture(firstSeconds), sound(firstSeconds, 99), AC3),
+                make("b.ts", picture(5), sound(5, 1), AC3, "-output_ts_offset 0.07")));
+    assertThat(video.frameRate()).isEqualTo(5);
+    assertThat(video.seconds()).isEqualTo(firstSeconds + 5);
+    assertThat(toneS(video)).isCloseTo(firstSeconds + 1, within(0.25));
+  }
+
+  @Test
+  void aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes() throws IOException {
+    String dropout = "-af aselect='not(between(t,1,13))'";
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture(20), sound(20, 14), dropout, AC3),
+                make("b.ts", picture(15), sound(15, 99), AC3)));
+    assertThat(decodedSeconds(video)).isBetween(35, 36);
+    assertThat(toneS(video)).isCloseTo(14, within(0.05));
+  }
+
+  @Test
+  void aStepBackThatIsShorterThanADropoutIsRefused() throws IOException {
+    assertRefused(
+        joined(
+            make("a.ts", picture(5), sound(5, 1), AC3),
+            make("b.ts", picture(16), sound(16, 1), "-af aselect='not(between(t,1,13))'", AC3)),
+        "its clock jumps");
+  }
+
+  /** The error adds 5.8 s. With B-frames, the time of decoding is a field of its own. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void oneWrongTimestampCostsNoMoreThanItsFrame(int bFrames) throws IOException {
+    Path film = make("film.ts", picture(4), sound(4, 3), AC3, "-bf " + bFrames);
+    String bytes = Files.readString(film, ISO_8859_1);
+    int at = 0;
+    for (int frame = 0; frame < 5; frame++) {
+      at = bytes.indexOf("\0\0\1\340", at + 1);
+    }
+    byte[] spoiled = bytes.getBytes(ISO_8859_1);
+    spoiled[at + 11] |= 0x20;
+    SourceVideo video = SourceVideo.probe(Files.write(film, spoiled));
+
+    assertThat(decodedSeconds(video)).isBetween(4, 5);
+    assertThat(toneS(video)).isCloseTo(3, within(0.25));
+  }
+
+  /** The last swaps the streams of picture and sound. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-c:a aac", "-c:a mp2", "-streamid 0:257 -streamid 1:256"})
+  void aChangeOfCodecIsNoSilence(String change) throws IOException {
+    assertRefused(
+        joined(
+            make("a.ts", picture(3), sound(3, 1), AC3),
+            make("b.ts", picture(3), sound(3, 1), AC3, change, "-output_ts_offset 3")),
+        "the codec of its picture or sound changes");
+  }
+
+  @Test
+  void butEnhancedAc3MayFollowAc3() throws IOException {
+    Path first = make("a.ts", picture(3), sound(3, 99), AC3);
+    Path second = make("b.ts", picture(3), sound(3, 1), AC3, "-c:a eac3 -output_ts_offset 3");
+    assertThat(toneS(SourceVideo.probe(joined(first, second)))).isCloseTo(4, within(0.25));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-streamid 1:512",
+        "-mpegts_start_pid 512 -mpegts_service_id 2 -mpegts_pmt_start_pid 4200"
+      })
+  void aMoveAfterTheProbeIsFoundToo(String move) throws IOException {
+    String codecs = H264 + " -c:a aac";
+    assertRefused(
+        joined(
+            make("a.ts", picture(33), sound(33, 1), codecs),
+            make("b.ts", picture(6), sound(6, 1), codecs, move, "-output_ts_offset 33")),
+        "moves to another stream");
+  }
+
+  @Test
+  void eightChannelsOfAnMxfAreAPairOnlyIfTheRestIsSilent() throws IOException {
+    String mxf = "-r 25 -ar 48000 -c:v mpeg2video";
+    String pair = TestFilms.sound("TONE|TONE" + "|0".repeat(6), "7.1");
+    SourceVideo video = SourceVideo.probe(make("pair.mxf", picture(2), pair, mxf));
+    FloatBuffer samples = samples(video);
+    assertThat(IntStream.range(0, samples.limit()).mapToDouble(samples::get).max().orElseThrow())
+        .isCloseTo(0.5, within(0.1));
+
+    String more = TestFilms.sound("TONE|TONE" + "|0".repeat(5) + "|TONE", "7.1");
+    assertRefused(make("more.mxf", picture(2), more, mxf), "8 channels");
+  }
+
+  @Test
+  void fourChannelsOfAc3AreNotAmbisonic() throws IOException {
+    Path film = make("film.ts", picture(2), TestFilms.sound("0|0|TONE|0", "4.0"), AC3);
+    assertThat(toneS(SourceVideo.probe(film))).isCloseTo(1, within(0.05));
   }
 
   @Test
   void sixteenChannelsWithNoTagAreNotGuessedAt() throws IOException {
     String sound = TestFilms.sound("TONE|TONE" + "|0".repeat(14), "0xFFFF");
     Path film = make("film.mkv", picture(2), sound, "-c:a pcm_s16le", H264);
-    assertThatThrownBy(() -> SourceVideo.probe(film))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("16 channels");
+    assertRefused(film, "16 channels");
   }
 
   private static String picture(int seconds) {
@@ -149,6 +274,16 @@ class BroadcastFilesTest {
     return TestFilms.make(folder.resolve(name), options);
   }
 
+  private Path joined(Path first, Path second) throws IOException {
+    return TestFilms.join(folder.resolve("film.ts"), first, second);
+  }
+
+  private static void assertRefused(Path film, String cause) {
+    assertThatThrownBy(() -> SourceVideo.probe(film))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
+  }
+
   private int decodedSeconds(SourceVideo video) throws IOException {
     int seconds = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
@@ -160,12 +295,16 @@ class BroadcastFilesTest {
   }
 
   private double toneS(SourceVideo video) throws IOException {
+    return TestFilms.onset(samples(video), 0);
+  }
+
+  private FloatBuffer samples(SourceVideo video) throws IOException {
     assertThat(video.sound()).isPresent();
-    SoundTrack track = SoundTrack.encode(video, video.sound().get(), video.seconds(), folder);
+    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 60, folder);
     List<ByteBuffer> packets = new ArrayList<>();
-    for (int segment = 0; segment < video.seconds(); segment++) {
+    for (int segment = 0; segment < track.seconds(); segment++) {
       packets.addAll(track.packets(segment));
     }
-    return TestFilms.onset(TestFilms.samples(folder, packets), 0);
+    return TestFilms.samples(folder, packets);
   }
 }

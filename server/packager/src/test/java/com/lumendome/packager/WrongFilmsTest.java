@@ -1,6 +1,7 @@
 package com.lumendome.packager;
 
 import static com.lumendome.packager.TestFilms.H264;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files and faults that must never give a show that differs from its film. */
 class WrongFilmsTest {
@@ -53,6 +55,52 @@ class WrongFilmsTest {
 
     halve(film);
     assertRefused(() -> SourceVideo.probe(film), "it is cut short");
+  }
+
+  @Test
+  void soIsOneThatEndsBetweenTheFragmentsOfItsIndex() throws IOException {
+    String dash = "-g 30 -c:a aac -movflags dash+global_sidx+frag_keyframe";
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, SOUND, H264, dash);
+    assertThat(SourceVideo.probe(film).seconds()).isBetween(6, 7);
+
+    String bytes = Files.readString(film, ISO_8859_1);
+    int cut = bytes.indexOf("moof", bytes.length() / 2) - Integer.BYTES;
+    Files.writeString(film, bytes.substring(0, cut), ISO_8859_1);
+    assertRefused(() -> SourceVideo.probe(film), "it is cut short");
+  }
+
+  /** The sound is two tracks, which are filled out to the file's end. */
+  @ParameterizedTest
+  @CsvSource({"film.mkv", "film.mov"})
+  void aClockThatBeginsAfterADayMakesNoFilmTooLong(String name) throws IOException {
+    String late = "-map 0 -map 1 -map 1 -output_ts_offset 90000";
+    SourceVideo video =
+        SourceVideo.probe(TestFilms.make(folder.resolve(name), PICTURE, SOUND, STREAMED, late));
+
+    assertThat(video.seconds()).isEqualTo(6);
+    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 100, folder).seconds())
+        .isBetween(6.0, 6.2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.1, 1", "3, 3"})
+  void soundThatOutlastsThePictureIsKept(double soundSeconds, int segments) throws IOException {
+    String picture = "-f lavfi -i testsrc2=s=384x192:r=5:d=1";
+    String sound = "-f lavfi -i sine=r=48000:d=" + soundSeconds;
+    Path film = TestFilms.make(folder.resolve("film.mov"), picture, sound, STREAMED);
+
+    VideoShow show = new VideoShow("encore", film, _ -> {});
+    assertThat(new Publisher(folder.resolve("shows")).publish(show, _ -> {}).segments())
+        .isEqualTo(segments);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 25})
+  void pulldownLosesNoFrames(int rate) throws IOException {
+    String picture = "-f lavfi -i testsrc2=s=384x192:d=2:r=" + rate;
+    String fields = "-vf settb=1/60 -fps_mode passthrough -enc_time_base 1/60";
+    Path film = TestFilms.make(folder.resolve("film.mkv"), picture, fields, H264);
+    assertThat(SourceVideo.probe(film).frameRate()).isEqualTo(rate);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# Joined recordings whose clocks both began at zero gave a wrong show
+
+**Found by** an independent model tester of the clients and connectors.
+
+**How it showed.** Two recordings of 50 frames a second gave a show of 32. Two of 4 s gave 12 s, with a held frame between them. A dropout in the first put its sound out of step.
+
+**Cause.** All times were sorted together, so one recording's frames fell between the other's, and hid its dropouts. And ffmpeg closes a step back twice if it is shorter than its limit for gaps: the first recording's last packets come after the second's first, and are then a gap that it keeps.
+
+**Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if picture and sound do not go back equally often.
+
+**Limit.** A step back of under 3 s is left to ffmpeg, and may leave a held frame as long. Picture and sound stay in step.
+
+**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes` and `aStepBackThatIsShorterThanADropoutIsRefused`.

@@ -1,0 +1,67 @@
+package com.lumendome.packager;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The clock of one stream in a transport stream. It goes back where recordings are joined, and an
+ * error in reception can put one timestamp anywhere.
+ *
+ * @param shifts for each packet, what puts its recording long after the one before; NaN for a
+ *     packet whose timestamp is such an error
+ * @param leastStepS the shortest step back, of either kind; infinite if there is none
+ */
+record StreamClock(double[] shifts, int recordings, double leastStepS) {
+  /** A shorter step back cannot be told from a dropout, and costs a held frame as long. */
+  private static final double STEP_S = 3;
+
+  /** Far more than the 26.5 hours that a timestamp can count. */
+  private static final double RECORDINGS_APART_S = 1e6;
+
+  /** One timestamp may date many packets of sound. */
+  private static final int MOST_STRAYS = 32;
+
+  /** Takes the times at which packets are decoded, in the file's order. */
+  static StreamClock of(double[] times) {
+    double[] shifts = new double[times.length];
+    int restarts = 0;
+    double leastStepS = Double.POSITIVE_INFINITY;
+    for (int i = 1; i < times.length; i++) {
+      double step = times[i] - times[i - 1];
+      int after = afterStrays(times, i);
+      if (after > i) {
+        leastStepS = Math.min(leastStepS, Math.abs(step));
+        Arrays.fill(shifts, i, after, Double.NaN);
+        i = after;
+      } else if (step < -STEP_S) {
+        leastStepS = Math.min(leastStepS, -step);
+        restarts++;
+      }
+      shifts[i] = restarts * RECORDINGS_APART_S;
+    }
+    return new StreamClock(shifts, restarts + 1, leastStepS);
+  }
+
+  /** The packets' times, of any kind, with recordings set apart and errors left out. */
+  double[] apart(double[] times) {
+    return IntStream.range(0, times.length)
+        .mapToDouble(i -> times[i] + shifts[i])
+        .filter(Double::isFinite)
+        .toArray();
+  }
+
+  /** If the clock leaves at this packet and soon returns, where it does; or else this packet. */
+  private static int afterStrays(double[] times, int first) {
+    if (!steps(times, first - 1, first)) {
+      return first;
+    }
+    return IntStream.range(first + 1, Math.min(times.length, first + MOST_STRAYS + 1))
+        .filter(i -> steps(times, i - 1, i) && !steps(times, first - 1, i))
+        .findFirst()
+        .orElse(first);
+  }
+
+  private static boolean steps(double[] times, int from, int to) {
+    return Math.abs(times[to] - times[from]) > STEP_S;
+  }
+}
