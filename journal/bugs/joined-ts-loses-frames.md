@@ -8,6 +8,8 @@
 
 **Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if picture and sound do not go back equally often.
 
-**Limit.** A step back of under 3 s is left to ffmpeg, and may leave a held frame as long. Picture and sound stay in step.
+**Failed attempt.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s.
+
+**Limit.** A step back of under 0.9 s is left to ffmpeg, and may leave a held frame as long. So is one of under 3 s if a dropout is longer: that is no reason to refuse a concert.
 
 **Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes` and `aStepBackThatIsShorterThanADropoutIsRefused`.

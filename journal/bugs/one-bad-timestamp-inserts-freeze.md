@@ -8,6 +8,6 @@
 
 **Fix.** `StreamClock` finds such packets, and ffmpeg's limit goes below their step, so both steps are closed. A filter drops a frame that is shown further from the last than any is decoded.
 
-**Limit.** An error of under 3 s may still leave a held frame as long.
+**Limit.** A short error may still leave a held frame, [as a short step back does](joined-ts-loses-frames.md).
 
 **Test.** `BroadcastFilesTest.oneWrongTimestampCostsNoMoreThanItsFrame`.

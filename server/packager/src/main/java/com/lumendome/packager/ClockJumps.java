@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -16,12 +18,20 @@ import java.util.stream.Stream;
  *
  * @param limitSeconds a longer gap is a jump, and takes no time
  * @param longestFrameSeconds until the next frame is decoded, once the jumps are closed
+ * @param any whether ffmpeg will move the file at all
  */
-record ClockJumps(double limitSeconds, double longestFrameSeconds) {
+record ClockJumps(
+    double limitSeconds, double longestFrameSeconds, boolean any, StreamClock picture) {
   /** ffmpeg's own limit. */
   private static final double USUAL_LIMIT_S = 10;
 
-  /** Times that differ by less are taken for one. */
+  /**
+   * The shortest steps back that the limit should lie below, and that it must. Any other costs a
+   * held frame as long.
+   */
+  private static final List<Double> NOTICED_STEPS_S = List.of(0.9, 3.0);
+
+  /** Times that differ by less are taken for one, unless the clock's steps are nearly as short. */
   private static final double MARGIN_S = 1;
 
   /** At a jump that is closed, this much of one stream may play with the other's wrong part. */
@@ -44,31 +54,40 @@ record ClockJumps(double limitSeconds, double longestFrameSeconds) {
    *     {@code sound}
    */
   static ClockJumps of(double[] picture, double[] sound) {
-    StreamClock pictureClock = StreamClock.of(picture);
-    StreamClock soundClock = StreamClock.of(sound);
+    return NOTICED_STEPS_S.stream()
+        .flatMap(noticedS -> of(picture, sound, noticedS).stream())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "its clock jumps, as when recordings are joined, and a dropout keeps its picture and"
+                        + " sound from being put in step; export each part alone, and join those"));
+  }
+
+  private static Optional<ClockJumps> of(double[] picture, double[] sound, double noticedS) {
+    StreamClock pictureClock = StreamClock.of(picture, noticedS);
+    StreamClock soundClock = StreamClock.of(sound, noticedS);
     double[] frames = Arrays.stream(pictureClock.apart(picture)).sorted().toArray();
     double[] samples = Arrays.stream(soundClock.apart(sound)).sorted().toArray();
-    double most = Math.floor(Math.min(pictureClock.leastStepS(), soundClock.leastStepS()));
-    double least = Math.min(USUAL_LIMIT_S, most - MARGIN_S);
+    double stepS = Math.min(pictureClock.leastStepS(), soundClock.leastStepS());
+    double margin = Math.min(MARGIN_S, stepS / 4);
+    double least = Math.min(USUAL_LIMIT_S, stepS - margin);
     List<Gap> gaps =
-        Stream.concat(gaps(frames, samples, least), gaps(samples, frames, least))
+        Stream.concat(gaps(frames, samples, least - margin), gaps(samples, frames, least - margin))
             .sorted(Comparator.comparingDouble(Gap::sharedSeconds))
             .toList();
-    double limit = aboveDropouts(gaps, least);
-    if (limit > most - MARGIN_S
+    double limit = aboveDropouts(gaps, least, margin);
+    if (limit > stepS - margin
         || (sound.length > 0 && soundClock.recordings() != pictureClock.recordings())
         || gaps.stream().anyMatch(it -> it.sharedSeconds > LONGEST_HELD_S && it.seconds < limit)) {
-      throw new BadInputException(
-          "its clock jumps, as when recordings are joined, and a dropout keeps its picture and"
-              + " sound from being put in step; export each part alone, and join those");
+      return Optional.empty();
     }
-    double longest =
-        IntStream.range(1, frames.length)
-            .mapToDouble(i -> frames[i] - frames[i - 1])
-            .filter(seconds -> seconds <= limit)
-            .max()
-            .orElse(0);
-    return new ClockJumps(limit, longest);
+    return Optional.of(
+        new ClockJumps(
+            limit,
+            steps(frames).filter(seconds -> seconds <= limit).max().orElse(0),
+            DoubleStream.concat(steps(picture), steps(sound)).anyMatch(it -> it < 0 || it > limit),
+            pictureClock));
   }
 
   /**
@@ -80,27 +99,27 @@ record ClockJumps(double limitSeconds, double longestFrameSeconds) {
         Locale.ROOT, "select='not(gt(t-prev_t,%.3f))',", longestFrameSeconds + MARGIN_S);
   }
 
-  private static double aboveDropouts(List<Gap> leastSharedFirst, double least) {
+  private static double aboveDropouts(List<Gap> leastSharedFirst, double least, double margin) {
     double limit = least;
     for (Gap gap : leastSharedFirst) {
       // What is left of a gap once the shared part is closed is a dropout.
-      limit = above(limit, gap.mixes ? gap.seconds : gap.seconds - gap.sharedSeconds);
+      limit = Math.max(limit, gap.seconds - (gap.mixes ? 0 : gap.sharedSeconds) + margin);
     }
     for (Gap gap : leastSharedFirst) {
-      if (gap.sharedSeconds < limit + MARGIN_S) {
-        limit = above(limit, gap.seconds);
+      if (gap.sharedSeconds < limit + margin) {
+        limit = Math.max(limit, gap.seconds + margin);
       }
     }
     return limit;
   }
 
-  private static double above(double limit, double dropoutSeconds) {
-    return Math.max(limit, Math.ceil(dropoutSeconds + MARGIN_S));
+  private static DoubleStream steps(double[] times) {
+    return IntStream.range(1, times.length).mapToDouble(i -> times[i] - times[i - 1]);
   }
 
-  private static Stream<Gap> gaps(double[] times, double[] others, double limit) {
+  private static Stream<Gap> gaps(double[] times, double[] others, double leastSeconds) {
     return IntStream.range(1, times.length)
-        .filter(i -> times[i] - times[i - 1] > limit - MARGIN_S)
+        .filter(i -> times[i] - times[i - 1] > leastSeconds)
         .mapToObj(i -> gap(times[i - 1], times[i], others));
   }
 

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of ffmpeg or ffprobe. No shell is involved. Closing it ends the process. */
@@ -120,6 +121,10 @@ final class Ffmpeg implements AutoCloseable {
 
   InputStream output() {
     return process.getInputStream();
+  }
+
+  Stream<String> lines() {
+    return process.inputReader(UTF_8).lines();
   }
 
   OutputStream input() {

@@ -67,11 +67,12 @@ record SoundTrack(Path file, String errors) {
   }
 
   private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {
-    return video
-        .openWith(Ffmpeg.ffmpeg().options("-t %d", maxSeconds + 1))
-        .options("-filter_complex %s[sound] -map [sound]", sound.graph(video.times()))
-        .options("-c:a pcm_f32le -f nut pipe:1")
-        .options(SourceDecoder.KEEP_IN_STEP, video.picture().stream());
+    return video.keepInStep(
+        video
+            .openWith(Ffmpeg.ffmpeg().options("-t %d", maxSeconds + 1))
+            .options("-filter_complex %s[sound] -map [sound]", sound.graph(video.times()))
+            .options("-c:a pcm_f32le -f nut pipe:1"),
+        video.picture().stream());
   }
 
   private static Ffmpeg.Command encoder(Path file) {

@@ -17,12 +17,6 @@ import java.util.Optional;
  * file: seeking is not exact in a transport stream or at a variable frame rate.
  */
 final class SourceDecoder implements AutoCloseable {
-  /**
-   * ffmpeg counts a transport stream's time from the earliest stream in use. So the picture's run
-   * also uses the sound, and the sound's run the picture, by copying it to nowhere.
-   */
-  static final String KEEP_IN_STEP = "-map 0:%d -c copy -f null -";
-
   /** Fixed, so that a show's bytes do not depend on the machine's cores. */
   private static final int FILTER_THREADS = 8;
 
@@ -57,9 +51,7 @@ final class SourceDecoder implements AutoCloseable {
   static SourceDecoder whole(SourceVideo video, int width, Path work) throws IOException {
     String rate = video.retiming() + onGrid(video) + ",fps=" + video.frameRate() + ":start_time=0";
     Ffmpeg.Command command = decode(Ffmpeg.ffmpeg(), video, width, rate, "");
-    video
-        .sound()
-        .ifPresent(sound -> sound.streams().forEach(it -> command.options(KEEP_IN_STEP, it)));
+    video.sound().ifPresent(sound -> sound.streams().forEach(it -> video.keepInStep(command, it)));
     return new SourceDecoder(video, width, work, video.times().pictureSeconds(), command);
   }
 

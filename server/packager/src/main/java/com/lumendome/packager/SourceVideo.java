@@ -1,13 +1,9 @@
 package com.lumendome.packager;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +12,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.node.MissingNode;
@@ -47,8 +42,18 @@ record SourceVideo(
 
   /** Makes it the input of a run of ffmpeg. */
   Ffmpeg.Command openWith(Ffmpeg.Command ffmpeg) {
-    times.jumps().ifPresent(it -> ffmpeg.options("-dts_delta_threshold %.0f", it.limitSeconds()));
+    times.jumps().ifPresent(it -> ffmpeg.options("-dts_delta_threshold %.3f", it.limitSeconds()));
     return ffmpeg.input(file());
+  }
+
+  /**
+   * Sends a stream to nowhere, so that the picture's run of ffmpeg and the sound's keep the same
+   * time. ffmpeg counts a transport stream's from the earliest stream in use, and closes a jump by
+   * other amounts for a stream that it copies than for one that it decodes.
+   */
+  Ffmpeg.Command keepInStep(Ffmpeg.Command ffmpeg, int stream) {
+    boolean decode = times.jumps().filter(ClockJumps::any).isPresent();
+    return ffmpeg.options("-map 0:%d %s-f null -", stream, decode ? "" : "-c copy ");
   }
 
   int frameRate() {
@@ -91,7 +96,8 @@ record SourceVideo(
     JsonNode stream = tracks.picture();
     SourcePicture.requireWholeSphere(
         tags(file, tracks, stream).bytes() + stream.path("tags").toString());
-    SourcePicture picture = SourcePicture.of(stream, firstKeyFrame(file, stream));
+    JsonNode keyFrame = firstKeyFrame(file, stream);
+    SourcePicture picture = SourcePicture.of(stream, keyFrame);
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
@@ -104,16 +110,15 @@ record SourceVideo(
     checkLength(statedSeconds - startSeconds(facts.path("format")));
     if (transportStream) {
       TransportHeaders.check(file, tracks);
+      PictureChanges.check(file, stream, keyFrame);
     }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
     PacketTimes times;
     try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
-      Stream<String> lines =
-          new BufferedReader(new InputStreamReader(probe.output(), UTF_8)).lines();
       times =
           transportStream
-              ? TransportStream.times(lines, picture.stream(), soundStreams)
-              : PacketTimes.read(lines, picture.stream());
+              ? TransportStream.times(probe.lines(), picture.stream(), soundStreams)
+              : PacketTimes.read(probe.lines(), picture.stream());
       boolean endsBadly = !probe.finish().isEmpty();
       requireStatedLength(
           tracks,

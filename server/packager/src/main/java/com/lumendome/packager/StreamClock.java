@@ -12,28 +12,28 @@ import java.util.stream.IntStream;
  * @param leastStepS the shortest step back, of either kind; infinite if there is none
  */
 record StreamClock(double[] shifts, int recordings, double leastStepS) {
-  /** A shorter step back cannot be told from a dropout, and costs a held frame as long. */
-  private static final double STEP_S = 3;
-
   /** Far more than the 26.5 hours that a timestamp can count. */
   private static final double RECORDINGS_APART_S = 1e6;
 
   /** One timestamp may date many packets of sound. */
   private static final int MOST_STRAYS = 32;
 
-  /** Takes the times at which packets are decoded, in the file's order. */
-  static StreamClock of(double[] times) {
+  /**
+   * @param times at which packets are decoded, in the file's order
+   * @param noticedS any shorter step is passed over
+   */
+  static StreamClock of(double[] times, double noticedS) {
     double[] shifts = new double[times.length];
     int restarts = 0;
     double leastStepS = Double.POSITIVE_INFINITY;
     for (int i = 1; i < times.length; i++) {
       double step = times[i] - times[i - 1];
-      int after = afterStrays(times, i);
+      int after = afterStrays(times, i, noticedS);
       if (after > i) {
         leastStepS = Math.min(leastStepS, Math.abs(step));
         Arrays.fill(shifts, i, after, Double.NaN);
         i = after;
-      } else if (step < -STEP_S) {
+      } else if (step < -noticedS) {
         leastStepS = Math.min(leastStepS, -step);
         restarts++;
       }
@@ -51,17 +51,15 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
   }
 
   /** If the clock leaves at this packet and soon returns, where it does; or else this packet. */
-  private static int afterStrays(double[] times, int first) {
-    if (!steps(times, first - 1, first)) {
+  private static int afterStrays(double[] times, int first, double noticedS) {
+    double before = times[first - 1];
+    if (Math.abs(times[first] - before) <= noticedS) {
       return first;
     }
     return IntStream.range(first + 1, Math.min(times.length, first + MOST_STRAYS + 1))
-        .filter(i -> steps(times, i - 1, i) && !steps(times, first - 1, i))
+        .filter(i -> Math.abs(times[i] - times[i - 1]) > noticedS)
+        .filter(i -> Math.abs(times[i] - before) <= noticedS)
         .findFirst()
         .orElse(first);
-  }
-
-  private static boolean steps(double[] times, int from, int to) {
-    return Math.abs(times[to] - times[from]) > STEP_S;
   }
 }

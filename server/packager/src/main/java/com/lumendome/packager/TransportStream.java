@@ -27,11 +27,10 @@ final class TransportStream {
     TransportStream file = new TransportStream(picture, sound);
     Map<Integer, PacketTimes.Extent> streams = PacketTimes.extents(listing, file::take);
     file.soundHandovers.requireNone();
-    double[] decoded = file.framesDecoded.build().toArray();
+    ClockJumps jumps =
+        ClockJumps.of(file.framesDecoded.build().toArray(), file.samples.build().toArray());
     return PacketTimes.of(
-        StreamClock.of(decoded).apart(file.framesShown.build().toArray()),
-        Optional.of(ClockJumps.of(decoded, file.samples.build().toArray())),
-        streams);
+        jumps.picture().apart(file.framesShown.build().toArray()), Optional.of(jumps), streams);
   }
 
   private void take(Packet packet) {

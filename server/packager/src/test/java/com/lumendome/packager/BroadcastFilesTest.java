@@ -2,6 +2,8 @@ package com.lumendome.packager;
 
 import static com.lumendome.packager.TestFilms.H264;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -151,7 +153,7 @@ class BroadcastFilesTest {
 
   /** The second's frames fall between the first's. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 20})
+  @ValueSource(ints = {2, 5, 20})
   void recordingsWhoseClocksBothBeginAtZeroFollowEachOther(int firstSeconds) throws IOException {
     SourceVideo video =
         SourceVideo.probe(
@@ -161,6 +163,36 @@ class BroadcastFilesTest {
     assertThat(video.frameRate()).isEqualTo(5);
     assertThat(video.seconds()).isEqualTo(firstSeconds + 5);
     assertThat(toneS(video)).isCloseTo(firstSeconds + 1, within(0.25));
+  }
+
+  /** The last clip turns white as its tone begins. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void theSoundDoesNotDriftAtJoins(int clocksApartS) throws IOException {
+    Path film = folder.resolve("film.ts");
+    for (int clip = 0; clip < 6; clip++) {
+      int fromS = clip < 5 ? 99 : 1;
+      String picture = "-f lavfi -i color=s=384x192:r=25:d=4,negate=enable='gte(t," + fromS + ")'";
+      String clock = "-output_ts_offset " + (1 + clip * clocksApartS);
+      Path part = make("clip.ts", picture, sound(4, fromS), AC3, clock);
+      Files.write(film, Files.readAllBytes(part), CREATE, APPEND);
+    }
+    SourceVideo video = SourceVideo.probe(film);
+
+    assertThat(toneS(video)).isCloseTo(whiteS(video), within(0.05));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-colorspace bt2020nc -color_primaries bt2020 -color_trc arib-std-b67, colors changes",
+    "-vf scale=320:180 -aspect 16:9, 320 x 180"
+  })
+  void aLaterPartOfAnotherKindIsRefused(String kind, String cause) throws IOException {
+    assertRefused(
+        joined(
+            make("a.ts", picture(2), H264),
+            make("b.ts", picture(2), H264, kind, "-output_ts_offset 2")),
+        cause);
   }
 
   @Test
@@ -292,6 +324,20 @@ class BroadcastFilesTest {
       }
     }
     return seconds;
+  }
+
+  private double whiteS(SourceVideo video) throws IOException {
+    int frames = 0;
+    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+      while (true) {
+        byte[] strips = Files.readAllBytes(decoder.next().orElseThrow().file(0));
+        for (int at = 0; at < strips.length; at += RawSecond.stripBytes(384), frames++) {
+          if (Byte.toUnsignedInt(strips[at]) > 128) {
+            return (double) frames / video.frameRate();
+          }
+        }
+      }
+    }
   }
 
   private double toneS(SourceVideo video) throws IOException {
