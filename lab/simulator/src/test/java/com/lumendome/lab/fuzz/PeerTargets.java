@@ -7,7 +7,9 @@ import com.lumendome.edge.site.SiteReport;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.Registrar;
+import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
 import com.lumendome.traces.TraceRelay;
@@ -61,6 +63,7 @@ final class PeerTargets {
     return List.of(
         new Target("seat-request", requests, input -> seatRequest(requests.getFirst(), input)),
         new Target("seat-reply", replies, PeerTargets::seatReply),
+        new Target("claim-list", claimLists(), PeerTargets::claimList),
         new Target("site-report", List.of(REPORT.encode()), PeerTargets::siteReport),
         new Target("trace-message", traceMessages(), PeerTargets::traceMessage),
         new Target("trace-entry", List.of(ENTRY.encode(), TOMBSTONE.encode()), PeerTargets::entry));
@@ -92,6 +95,37 @@ final class PeerTargets {
     keeper.tick(READY_US + TICK_US);
     long lapsedUs = READY_US + SeatMap.MAX_LEASE_US;
     assertThat(keeper.claim("ann", 3, 3, lapsedUs).covers(lapsedUs, lapsedUs + 1)).isFalse();
+  }
+
+  /** What a site without registrars tells another, and the answer to it. */
+  private static List<byte[]> claimLists() {
+    List<byte[]> lists = new ArrayList<>();
+    SeatKeeper keeper = keeper(NOBODY);
+    keeper.claim("cy", 3, 3, READY_US).watchedUntil(Long.MAX_VALUE);
+    keeper.tick(2 * READY_US);
+    ClaimExchange exchange =
+        new ClaimExchange(keeper, (_, list) -> lists.add(list), () -> List.of("s2"), List::of);
+    exchange.tick(2 * READY_US);
+    exchange.receive("s2", lists.getFirst(), 2 * READY_US);
+    assertThat(lists).hasSize(2);
+    return lists;
+  }
+
+  /** No list seats anybody, and no answer is longer than its question or is answered in turn. */
+  private static void claimList(byte[] input) {
+    SeatKeeper keeper = keeper(NOBODY);
+    Seat seat = keeper.claim("cy", 3, 3, READY_US);
+    Queue<byte[]> answers = new ArrayDeque<>();
+    ClaimExchange exchange =
+        new ClaimExchange(keeper, (_, list) -> answers.add(list), List::of, List::of);
+    exchange.receive("s2", input, READY_US);
+    if (!answers.isEmpty()) {
+      assertThat(answers.peek()).hasSizeLessThanOrEqualTo(input.length);
+      exchange.receive("s2", answers.remove(), READY_US);
+    }
+    assertThat(answers).isEmpty();
+    keeper.tick(READY_US + TICK_US);
+    assertThat(seat.covers(READY_US + TICK_US, READY_US + TICK_US + 1)).isFalse();
   }
 
   private static List<byte[]> traceMessages() {
