@@ -1,11 +1,21 @@
 # An origin on most registrars' side of a split sells a ticket that does not work
 
-This is open. It was found by an independent model tester of the fixes for tickets and caches.
+This is open for a sale that names no receipt, at an origin that still hears a site. It was found by an independent model tester of the fixes for tickets and caches.
 
-**How it shows.** An origin and two registrars are cut off from the operator and the sites. `revoke` exits with 3, and is in force at the nodes that it reached. The origin then sells that viewer a ticket, which hears bad ticket. Every clock is right. A ticket that is sold once the network is whole works.
+**How it showed.** An origin and two registrars were cut off from the operator and the sites. `revoke` exited with 3, and was in force at the nodes that it reached. The origin then sold that viewer a ticket, which heard bad ticket. Every clock was right.
 
-**Cause.** An origin [dates its tickets](partitioned-origin-sells-dead-ticket.md) only while most registrars are silent, but a revocation takes force without them.
+**Cause.** An origin [dated its tickets](partitioned-origin-sells-dead-ticket.md) only while most registrars were silent, but a revocation takes force without them.
 
-**Ways that we considered, and did not build.** To date tickets whenever any origin or site is silent would make revocations rest on clocks for most of a large fleet's life. To let a revocation wait for most registrars would leave the viewer playing at sites that the operator can reach.
+**Fix.** It also dates them while no site has answered in the last 2.5 s. A sale that names the revocation's [receipt](ticket-after-revoke-is-dead.md), as `lumen ticket` does, works in any split.
 
-**Test.** `AccessTest.aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation` is marked as a known bug.
+**Cost.** An origin asks one site at random in each round, so it dates its tickets for a round whenever that site is down. Each second of such sales changes the rules on every node.
+
+**What is left.** The origin hears most registrars and some site, the operator reaches only other sites, and the sale names no receipt. Nothing then passes from the command to the origin, so only clocks can order the two, and one of these must give way:
+
+- To date every ticket would order them by clocks. Every revocation that misses an origin, as one does after any crash, would then rest on clocks too. If those of the operator and the nodes had been set back, as one machine's can be, it would end no ticket of that lost time. Today no clock can save a ticket that a healthy origin has sold.
+- To let a revocation wait for most registrars would leave the viewer playing at sites that the operator can reach.
+- To sell nothing unless every site answers would stop all sales while any is down.
+
+We keep the refusal, which another ticket mends. After status 3 the operator is told to repeat the command, and that ends this ticket in any case.
+
+**Tests.** In `AccessTest`, `soDoesOneFromAnOriginThatHearsEveryRegistrarAndNoSite` and `aSaleWithAReceiptFollowsThatRevocationAndNoLaterOneOnAnyClock`. `aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation` is marked as a known bug.

@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
@@ -11,15 +12,20 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.Receipt;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
+import com.lumendome.origin.TicketOffice;
 import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +95,49 @@ class FullAnswersTest {
           .contains("the title of show " + damaged + " cannot be read");
     }
     lumen(0, "revoke", "--viewer", "ann", "--show", whole);
+  }
+
+  @Test
+  void orIfAStoppedOriginHasAFolderOfItsOwn() throws IOException {
+    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
+    start("origin1", "registrar1", "registrar2");
+    lumen(0, "revoke", "--viewer", "ann", "--show", "encore");
+
+    String own = Files.readString(file).replace("id: origin2", "id: origin2, data: shows2");
+    AtomicFiles.write(file, own.getBytes(UTF_8));
+
+    assertThat(lumen(3, "revoke", "--viewer", "ann", "--show", "encore"))
+        .contains("an origin did not list its shows: origin2");
+  }
+
+  @Test
+  void aTicketFollowsARevocationThatItsOriginMissedByItsReceipt() throws IOException {
+    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
+    start("origin1", "registrar1", "registrar2");
+    String text = lumen(0, "revoke", "--viewer", "ann").replaceAll("(?s).*Receipt: (\\S+).*", "$1");
+    long serial = Receipt.parse("ann", text).serial();
+    nodes.values().forEach(Node::close);
+    start("origin2");
+    Tickets reader = nodes.get("origin2").tickets();
+
+    assertThat(lumen(0, "ticket", "encore", "ann", "bob").lines())
+        .map(ticket -> reader.verify(ticket).viewerSerial())
+        .containsExactly(serial, 0L);
+    assertThat(reader.verify(sell("ann", text)).viewerSerial()).isEqualTo(serial);
+    assertThatThrownBy(() -> sell("bob", text)).hasMessageContaining("for that viewer");
+    assertThatThrownBy(() -> sell("ann", "9" + text)).hasMessageContaining("for that viewer");
+  }
+
+  /** As a storefront does. */
+  private String sell(String viewer, String receipt) throws IOException {
+    Map<String, Object> order =
+        Map.of("show", "encore", "viewers", List.of(viewer), "after", Map.of(viewer, receipt));
+    try (OperatorClient client = new OperatorClient(cluster, WAIT)) {
+      return client
+          .post("origin2", TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class)
+          .tickets()
+          .getFirst();
+    }
   }
 
   @Test

@@ -5,6 +5,8 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.Receipt;
+import com.lumendome.node.tickets.ReceiptLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -54,19 +56,26 @@ final class RevokeCommand implements Callable<Integer> {
           throw versions.notFound(idOrTitle);
         }
         change = serial -> AccessRules.ofViewerInShows(viewer, ids, serial);
-        doubts = down -> versions.doubts(idOrTitle, down);
+        doubts = down -> versions.doubts(idOrTitle, versions.searchedByOthers(cluster, down));
       }
+      ReceiptLog receipts = ReceiptLog.of(cluster);
+      long lastSerial = receipts.latest(viewer).map(Receipt::serial).orElse(0L);
       AccessClient.Delivery delivery =
-          new AccessClient(cluster, client).send(change, System.currentTimeMillis());
+          new AccessClient(cluster, client)
+              .send(change, Math.max(System.currentTimeMillis(), lastSerial + 1));
+      // Even a node that did not confirm it may have it.
+      Receipt receipt = new Receipt(viewer, delivery.serial());
+      receipts.add(receipt);
       int status =
           AccessReport.print(
               delivery,
-              "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
+              "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d. Receipt: %s"
                   .formatted(
                       viewer,
                       show == null ? "" : " for " + show,
                       AccessRules.describe(AccessRules.revocationKey(viewer)),
-                      delivery.connectionsEnded()),
+                      delivery.connectionsEnded(),
+                      receipt.text()),
               spec.commandLine());
       List<String> missed = doubts.apply(delivery.down());
       for (String why : missed) {

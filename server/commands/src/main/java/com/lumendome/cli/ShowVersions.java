@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
@@ -89,6 +90,21 @@ record ShowVersions(
                 .map(origin -> "an origin did not list its shows: " + origin.getValue()),
             nameless.stream().map(id -> "the title of show " + id + " cannot be read"))
         .toList();
+  }
+
+  /** Those of this machine's stopped nodes whose shows another origin has listed. */
+  List<String> searchedByOthers(ClusterFile cluster, List<String> down) {
+    List<Member> searched =
+        cluster.origins().stream().filter(origin -> !unsearched.containsKey(origin.id())).toList();
+    return down.stream()
+        .filter(id -> searched.stream().anyMatch(other -> sharesStorage(cluster, other, id)))
+        .toList();
+  }
+
+  private static boolean sharesStorage(ClusterFile cluster, Member origin, String localOrigin) {
+    return cluster.settings().store().s3().isPresent()
+        || (origin.address().isLoopback()
+            && cluster.dataFolder(origin.id()).equals(cluster.dataFolder(localOrigin)));
   }
 
   private boolean isId(String idOrTitle) {

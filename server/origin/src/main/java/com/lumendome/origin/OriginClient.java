@@ -7,6 +7,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.tickets.ReceiptLog;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -126,11 +127,20 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     while (tickets.size() < viewers.size()) {
       int end = Math.min(viewers.size(), tickets.size() + TicketOffice.MAX_BATCH);
       List<@Nullable String> batch = new ArrayList<>(viewers.subList(tickets.size(), end));
-      TicketOffice.Issued issued = buy(sellers, new TicketOffice.Order(show, batch, lifeS, opens));
+      Map<String, @Nullable String> after = receipts(viewers.subList(tickets.size(), end));
+      TicketOffice.Issued issued =
+          buy(sellers, new TicketOffice.Order(show, batch, lifeS, opens, after));
       show = issued.show();
       tickets.addAll(issued.tickets());
     }
     return tickets;
+  }
+
+  private Map<String, @Nullable String> receipts(List<String> viewers) {
+    ReceiptLog log = ReceiptLog.of(cluster);
+    Map<String, @Nullable String> texts = new LinkedHashMap<>();
+    viewers.forEach(viewer -> log.latest(viewer).ifPresent(last -> texts.put(viewer, last.text())));
+    return texts;
   }
 
   /**
@@ -160,7 +170,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     boolean unreadable = false;
     for (String origin : sellers) {
       try {
-        return client.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+        return buyAt(origin, order);
       } catch (HttpError e) {
         if (e.status() != 404 && e.status() != 503) {
           throw e;
@@ -176,6 +186,18 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
       throw unknown(String.valueOf(order.show()));
     }
     throw new IOException("no origin can sell the show now: " + String.join("; ", failures));
+  }
+
+  private TicketOffice.Issued buyAt(String origin, TicketOffice.Order order) throws IOException {
+    try {
+      return client.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+    } catch (HttpError e) {
+      if (e.status() == 400 && order.after() != null && !order.after().isEmpty()) {
+        // An earlier version knows no receipts.
+        return buyAt(origin, order.withoutReceipts());
+      }
+      throw e;
+    }
   }
 
   public static BadInputException unknown(String idOrTitle) {

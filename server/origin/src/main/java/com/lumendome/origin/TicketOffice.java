@@ -18,6 +18,7 @@ import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessRules.KeyUse;
 import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.Receipt;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import io.micrometer.core.instrument.Counter;
@@ -55,15 +56,33 @@ public final class TicketOffice {
    * @param show an id, or a title, which stands for its newest version
    * @param lifeS the cluster's {@code ticket_life_s} if absent
    * @param opens when the tickets' life begins; at once if absent
+   * @param after by viewer, the {@link Receipt} of a revocation that this sale follows
    */
   public record Order(
       @Nullable String show,
       @Nullable List<@Nullable String> viewers,
       @Nullable Integer lifeS,
-      // An origin of version 0.2 refuses a name that it does not know.
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant opens) {
+      // An origin of an earlier version refuses a name that it does not know.
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant opens,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, @Nullable String> after) {
     public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
-      this(show, viewers, lifeS, null);
+      this(show, viewers, lifeS, null, null);
+    }
+
+    Order withoutReceipts() {
+      return new Order(show, viewers, lifeS, opens, null);
+    }
+
+    /** Each receipt's serial, by viewer. */
+    private Map<String, Long> receipts() {
+      Map<String, Long> serials = new HashMap<>();
+      if (after != null) {
+        after.forEach(
+            (viewer, text) ->
+                serials.put(
+                    viewer, Receipt.parse(viewer, Objects.requireNonNullElse(text, "")).serial()));
+      }
+      return serials;
     }
   }
 
@@ -140,6 +159,7 @@ public final class TicketOffice {
     }
     int lifeS = Objects.requireNonNullElse(order.lifeS(), node.cluster().settings().ticketLifeS());
     checkLife(lifeS);
+    Map<String, Long> receipts = order.receipts();
     Digest show =
         shows
             .find(order.show())
@@ -160,9 +180,15 @@ public final class TicketOffice {
     AccessRules rules = access.rules();
     long showSerial = rules.listing(show.toString()).serial();
     List<Ticket> tickets = new ArrayList<>();
+    long unheardSerial = 0;
     for (String name : viewers) {
       String viewer = Objects.requireNonNullElse(name, "");
       long serial = rules.viewerSerial(AccessRules.revocationKey(viewer), show.toString());
+      long receipt = receipts.getOrDefault(viewer, 0L);
+      if (receipt > serial) {
+        serial = receipt;
+        unheardSerial = Math.max(unheardSerial, receipt);
+      }
       tickets.add(
           new Ticket(
               viewer,
@@ -176,6 +202,9 @@ public final class TicketOffice {
               false,
               access.run(),
               sold));
+    }
+    if (unheardSerial > 0) {
+      keepRevocationsAbove(unheardSerial);
     }
     recordUse(keyId, expires, Duration.ofSeconds(lifeS / 8));
     recordUse(show.toString(), expires, SHOW_LEAD);
@@ -195,9 +224,12 @@ public final class TicketOffice {
       return null;
     }
     Ticket.SaleDate date = access.saleDate();
-    recordUse(
-        AccessRules.DATED_SALES, Instant.ofEpochMilli(date.wallMs()).plusSeconds(1), Duration.ZERO);
+    keepRevocationsAbove(date.wallMs());
     return date;
+  }
+
+  private void keepRevocationsAbove(long serial) {
+    recordUse(AccessRules.DATED_SALES, Instant.ofEpochMilli(serial).plusSeconds(1), Duration.ZERO);
   }
 
   /**

@@ -33,6 +33,8 @@ import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessClient.Delivery;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.Receipt;
+import com.lumendome.node.tickets.ReceiptLog;
 import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
@@ -183,8 +185,11 @@ class AccessTest {
     TestViewer watching = connect("s1", before);
     next(Welcome.class, watching);
 
-    assertThat(revoke("ann", anHourAheadMs()))
-        .isEqualTo(new Delivery(3, 1, List.of("origin2", "s2"), List.of(), List.of(), true, false));
+    long serial = anHourAheadMs();
+    assertThat(revoke("ann", serial))
+        .isEqualTo(
+            new Delivery(
+                3, 1, List.of("origin2", "s2"), List.of(), List.of(), true, false, serial));
     assertThat(next(Goodbye.class, watching).cause()).contains("revoked");
     String between = ticket("ann", 600);
     assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
@@ -502,6 +507,56 @@ class AccessTest {
         "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
 
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  void soDoesOneFromAnOriginThatHearsEveryRegistrarAndNoSite() throws Exception {
+    startAllAndStop();
+    undatedTicket();
+    await().atMost(WAIT).until(() -> saved("s1").contains("run-start/"));
+    stop("s1");
+    long revokedAtMs = System.currentTimeMillis();
+    Tickets reader = new Tickets(keys, InstantSource.system());
+    String ticket =
+        await()
+            .pollDelay(Duration.ofSeconds(1))
+            .atMost(WAIT)
+            .until(() -> ticket("ann", 600), sold -> reader.verify(sold).sold() != null);
+    start("s1");
+
+    operator.post(
+        "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", revokedAtMs), Object.class);
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSaleWithAReceiptFollowsThatRevocationAndNoLaterOneOnAnyClock(boolean originIsAlone)
+      throws Exception {
+    startAllAndStop();
+    String before = undatedTicket();
+    if (originIsAlone) {
+      stop("origin1", "registrar1", "registrar2", "registrar3", "s1");
+      start("origin1");
+    }
+    Receipt receipt = new Receipt("ann", anHourAheadMs());
+    ReceiptLog.of(cluster).add(receipt);
+    String after = ticket("ann", 600);
+    revoke("ann", 5);
+    if (originIsAlone) {
+      start("registrar1", "registrar2", "s1");
+    }
+    assertRefused("s1", after, Reason.BAD_TICKET, "revoked");
+
+    Receipt next = new Receipt("ann", receipt.serial() + Duration.ofHours(1).toMillis());
+    ReceiptLog.of(cluster).add(next);
+    String last = ticket("ann", 600);
+    operator.post(
+        "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", next.serial()), Object.class);
+
+    assertThat(answer("s1", last)).isInstanceOf(Welcome.class);
+    assertRefused("s1", before, Reason.BAD_TICKET, "revoked");
   }
 
   @Test
@@ -829,11 +884,12 @@ class AccessTest {
     return new OriginClient(cluster, operator).tickets("encore", List.of(viewer), lifeS).getFirst();
   }
 
-  /** For ann, from an origin that hears most registrars. */
+  /** For ann, from an origin that hears most registrars and a site. */
   private String undatedTicket() {
     Tickets reader = new Tickets(keys, InstantSource.system());
+    // In each round it asks one site at random, which may be down.
     return await()
-        .atMost(WAIT)
+        .atMost(WAIT.multipliedBy(3))
         .until(() -> ticket("ann", 600), sold -> reader.verify(sold).sold() == null);
   }
 

@@ -64,8 +64,7 @@ final class AccessChanges {
       work.forEach(each -> await(each, "it is in force, but the show is still stored"));
     }
     return Response.json(
-        new Confirmation(
-            access.rules().partOf(change), ended, left.orElse(null), System.currentTimeMillis()));
+        new Confirmation(access.rules().partOf(change), ended, left.orElse(null), access.wallMs()));
   }
 
   private static void await(CompletableFuture<?> work, String otherwise) {

@@ -46,6 +46,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    * @param inDoubt why each of the others did not confirm it
    * @param left what is left to do, by a node or by the operator
    * @param atMostRegistrars of the first group
+   * @param serial the last that was sent
    */
   public record Delivery(
       int saved,
@@ -54,7 +55,8 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
       List<String> inDoubt,
       List<String> left,
       boolean atAnOrigin,
-      boolean atMostRegistrars) {
+      boolean atMostRegistrars,
+      long serial) {
     /** Whatever nodes a starting site catches up from, one of them has it. */
     public boolean lasting() {
       return atAnOrigin && atMostRegistrars;
@@ -133,7 +135,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         }
       }
       if (highest <= serial) {
-        return delivery(answers, confirmed.size(), ended);
+        return delivery(answers, confirmed.size(), ended, serial);
       }
       serial = highest + 1;
     }
@@ -256,7 +258,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   }
 
   private Delivery delivery(
-      List<NodePoll.Answer<Optional<Confirmation>>> answers, int saved, int ended) {
+      List<NodePoll.Answer<Optional<Confirmation>>> answers, int saved, int ended, long serial) {
     List<String> down = new ArrayList<>();
     List<String> inDoubt = new ArrayList<>();
     List<String> left = new ArrayList<>();
@@ -281,6 +283,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
             .toList();
     boolean most =
         2 * Collections.frequency(savers, Role.REGISTRAR) > AccessPartners.spares(cluster).size();
-    return new Delivery(saved, ended, down, inDoubt, left, savers.contains(Role.ORIGIN), most);
+    return new Delivery(
+        saved, ended, down, inDoubt, left, savers.contains(Role.ORIGIN), most, serial);
   }
 }

@@ -94,6 +94,7 @@ final class AccessGossip {
 
   private final long startedMs = nowMs();
   private volatile long answeredAtMs = startedMs;
+  private volatile long siteAskedAtMs = NEVER;
   private volatile boolean closed;
   private volatile boolean startedIntact;
   private volatile Supplier<@Nullable String> signsWith = () -> null;
@@ -158,12 +159,21 @@ final class AccessGossip {
     return 2 * fresh > spares.size();
   }
 
+  /** Whether a site has answered in the last round. */
+  boolean hearsASite() {
+    return siteAskedAtMs > nowMs() - FRESH_MS;
+  }
+
   private boolean isCutOff() {
     return nowMs() - answeredAtMs > CUT_OFF_MS;
   }
 
   String run() {
     return run;
+  }
+
+  long wallMs() {
+    return node.tickets().now().toEpochMilli();
   }
 
   long uptimeMs() {
@@ -277,7 +287,7 @@ final class AccessGossip {
   private void hearOwnClock() {
     if (isOrigin()) {
       long nowMs = nowMs();
-      clocks.hear(node.id(), new Reading(node.tickets().now().toEpochMilli(), 0), nowMs, nowMs);
+      clocks.hear(node.id(), new Reading(wallMs(), 0), nowMs, nowMs);
     }
   }
 
@@ -402,6 +412,9 @@ final class AccessGossip {
     }
     mergedTags.put(partner, state.tag());
     answeredAtMs = nowMs();
+    if (hasRole(partner, Role.EDGE)) {
+      siteAskedAtMs = askedMs;
+    }
     boolean intact = Objects.requireNonNullElse(state.intact(), state.informed());
     if (intact && !state.informed()) {
       catchUp.sawOldDisk();

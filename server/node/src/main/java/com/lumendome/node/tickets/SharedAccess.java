@@ -169,12 +169,12 @@ public final class SharedAccess implements AutoCloseable {
 
   /** For an origin's {@link Ticket#sold}. */
   public Ticket.SaleDate saleDate() {
-    return new Ticket.SaleDate(System.currentTimeMillis(), gossip.uptimeMs());
+    return new Ticket.SaleDate(wallMs(), gossip.uptimeMs());
   }
 
   /** Whether it may lack changes from before it started, or from the other side of a cut. */
   public boolean mayBeBehind() {
-    return !gossip.isInformed() || !gossip.hearsMostRegistrars();
+    return !gossip.isInformed() || !gossip.hearsMostRegistrars() || !gossip.hearsASite();
   }
 
   /** As {@link #mayBeBehind}, but a few slow answers do not make it so. */
@@ -249,6 +249,10 @@ public final class SharedAccess implements AutoCloseable {
 
   private Response take(Request request) {
     return changes.take(request.json(AccessRules.class));
+  }
+
+  long wallMs() {
+    return gossip.wallMs();
   }
 
   Tagged tagged() {
