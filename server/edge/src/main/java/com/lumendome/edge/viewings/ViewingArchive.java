@@ -142,9 +142,18 @@ final class ViewingArchive {
       inMemory = Stream.concat(unwritten.stream(), viewings.records().stream()).toList();
     }
     for (Path file : files.list()) {
-      out.write(ViewingFiles.lines(kept(ViewingFiles.read(file, query))));
+      out.write(answer(query, ViewingFiles.read(file, query)));
     }
-    out.write(ViewingFiles.lines(kept(inMemory.stream().filter(query::matches).toList())));
+    out.write(answer(query, inMemory));
+  }
+
+  private byte[] answer(ViewingQuery query, List<ViewingRecord> records) {
+    return ViewingFiles.lines(
+        kept(
+            records.stream()
+                .map(it -> it.titled(viewings::title))
+                .filter(query::matches)
+                .toList()));
   }
 
   private synchronized void hold(Supplier<List<ViewingRecord>> ended) {

@@ -173,7 +173,7 @@ final class ViewingFiles {
     return entries(NAME);
   }
 
-  /** The records in a file that are of interest, unless its day is well before {@code since}. */
+  /** The records in a file that may match, unless its day is well before {@code since}. */
   static List<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
     try {
       // In earlier versions a file could take a record in the first moment of the next day.
@@ -181,11 +181,7 @@ final class ViewingFiles {
       if (dayOf(file).compareTo(dayBefore.toString()) < 0) {
         return List.of();
       }
-      return linesOf(file).stream()
-          .filter(query.mayMatch())
-          .flatMap(ViewingFiles::parse)
-          .filter(query::matches)
-          .toList();
+      return linesOf(file).stream().filter(query.mayMatch()).flatMap(ViewingFiles::parse).toList();
     } catch (NoSuchFileException trimmed) {
       return List.of();
     }

@@ -17,12 +17,15 @@ final class ViewingMeters {
 
   private static final long IDLE_SHOW_US = 3_600_000_000L;
 
+  /** The title is empty until the site has heard it, and the show then gets new series. */
+  private record Labels(Digest show, String title) {}
+
   final Counter doubted;
 
   private final MeterRegistry registry;
   private final Function<Digest, String> titles;
   private final ExperienceMeters site;
-  private final Map<Digest, ExperienceMeters> shows = new ConcurrentHashMap<>();
+  private final Map<Labels, ExperienceMeters> shows = new ConcurrentHashMap<>();
   private final Map<Ending, Counter> endings = new EnumMap<>(Ending.class);
 
   ViewingMeters(MeterRegistry registry, Function<Digest, String> titles) {
@@ -40,7 +43,9 @@ final class ViewingMeters {
   void add(Digest show, Stretch stretch, long nowUs) {
     site.add(stretch, nowUs);
     ExperienceMeters own =
-        shows.computeIfAbsent(show, _ -> shows.size() < MAX_SHOWS ? register(show, nowUs) : null);
+        shows.computeIfAbsent(
+            new Labels(show, titles.apply(show)),
+            labels -> shows.size() < MAX_SHOWS ? register(labels, nowUs) : null);
     if (own != null) {
       own.add(stretch, nowUs);
     }
@@ -51,7 +56,7 @@ final class ViewingMeters {
   }
 
   void forgetIdleShows(long nowUs) {
-    for (Digest show : shows.keySet()) {
+    for (Labels show : shows.keySet()) {
       shows.computeIfPresent(
           show,
           (_, meters) -> {
@@ -68,8 +73,8 @@ final class ViewingMeters {
     return site.totals();
   }
 
-  private ExperienceMeters register(Digest show, long nowUs) {
-    Tags tags = Tags.of("show", show.toString(), "title", titles.apply(show));
+  private ExperienceMeters register(Labels labels, long nowUs) {
+    Tags tags = Tags.of("show", labels.show().toString(), "title", labels.title());
     return new ExperienceMeters(registry, "lumen.show.", tags, nowUs);
   }
 }

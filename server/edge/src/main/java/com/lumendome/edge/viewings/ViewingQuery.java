@@ -19,6 +19,8 @@ import java.util.function.Predicate;
 public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs) {
   static final String PATH = "/v1/viewings";
 
+  private static final String UNTITLED = "\"title\":\"\"";
+
   static ViewingQuery of(Request request) {
     try {
       return new ViewingQuery(
@@ -51,6 +53,6 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
     String named = viewer.isEmpty() ? show : viewer;
     String quoted = named.isEmpty() ? "" : new String(Json.write(named), UTF_8);
     String asId = quoted.toLowerCase(Locale.ROOT);
-    return line -> line.contains(quoted) || line.contains(asId);
+    return line -> line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED);
   }
 }

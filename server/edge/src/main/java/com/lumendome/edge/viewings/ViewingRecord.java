@@ -3,6 +3,7 @@ package com.lumendome.edge.viewings;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,30 +61,18 @@ public record ViewingRecord(
 
   /** As it stands once the process that wrote it has gone. */
   ViewingRecord cutShort() {
-    return end.equals(Ending.WATCHING.word())
-        ? new ViewingRecord(
-            ts,
-            started,
-            site,
-            viewer,
-            cid,
-            title,
-            sid,
-            sn,
-            msd,
-            playedMs,
-            bsa,
-            bsda,
-            lastStall,
-            qualityDb,
-            moves,
-            refusals,
-            pt,
-            mtp,
-            Ending.DISCONNECTED.word(),
-            cause,
-            piece)
-        : this;
+    return end.equals(Ending.WATCHING.word()) ? with(title, Ending.DISCONNECTED.word()) : this;
+  }
+
+  /** A site may have written it before it had heard its show's title. */
+  ViewingRecord titled(Function<Digest, String> titles) {
+    return title.isEmpty() ? with(titles.apply(Digest.parse(cid)), end) : this;
+  }
+
+  private ViewingRecord with(String newTitle, String newEnd) {
+    return new ViewingRecord(
+        ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece);
   }
 
   /** With a piece of the same viewing. The reports hold all that went before the last of them. */

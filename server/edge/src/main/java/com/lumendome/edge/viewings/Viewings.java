@@ -134,6 +134,11 @@ public final class Viewings {
     return viewing == null ? null : viewing.anchor();
   }
 
+  /** Empty until the site has heard it. */
+  String title(Digest show) {
+    return titles.apply(show);
+  }
+
   /** As things stand. */
   List<ViewingRecord> records() {
     List<ViewingRecord> records = new ArrayList<>();

@@ -20,6 +20,7 @@ import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -52,7 +53,8 @@ class ViewingsTest {
 
   private final SimpleMeterRegistry registry = new SimpleMeterRegistry();
   private long nowUs;
-  private final Viewings site = new Viewings("s1", _ -> "Encore", this::now, () -> nowUs, registry);
+  private String title = "Encore";
+  private final Viewings site = new Viewings("s1", _ -> title, this::now, () -> nowUs, registry);
   private DeletedViewers deleted = DeletedViewers.NONE;
 
   @Test
@@ -414,6 +416,22 @@ class ViewingsTest {
         .filteredOn(record -> record.sn() == 2)
         .extracting("viewer", "end")
         .containsExactlyInAnyOrder(tuple("ann", end), tuple("bob", end));
+  }
+
+  @Test
+  void aViewingThatEndsBeforeTheSiteHasHeardTheTitleIsFoundByIt() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    title = "";
+    watch(archive, "ann");
+    title = "Encore";
+    watch(archive, "bob");
+
+    assertThat(recordsIn(archive))
+        .extracting("viewer", "title")
+        .containsExactly(tuple("ann", "Encore"), tuple("bob", "Encore"));
+    assertThat(registry.find("lumen.show.played.seconds").tag("title", "Encore").counters())
+        .extracting(Counter::count)
+        .containsExactly(1.0);
   }
 
   @Test
