@@ -8,8 +8,8 @@
 
 **Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if picture and sound do not go back equally often.
 
-**Failed attempt.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s.
+**Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file.
 
 **Limit.** A step back of under 0.9 s is left to ffmpeg, and may leave a held frame as long. So is one of under 3 s if a dropout is longer: that is no reason to refuse a concert.
 
-**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes` and `aStepBackThatIsShorterThanADropoutIsRefused`.
+**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError` and `aStepBackThatIsShorterThanADropoutIsRefused`.

@@ -2,7 +2,7 @@
 
 **Found by** the model that fixed other bugs of films, from a tester's lead.
 
-**How it showed.** AC-3 was followed by AAC in the same stream. The publish warned of damage and exited with 0, and the rest of the show was silent.
+**How it showed.** AC-3 was followed by AAC in the same stream. The publish warned of damage and exited with 0, and the rest of the show was silent. An independent model tester also swapped the streams of picture and sound, and the show ended there.
 
 **Cause.** ffmpeg keeps each stream's first codec.
 

@@ -160,9 +160,8 @@ record SourceVideo(
   }
 
   private static void requireNothingLeftOut(Tracks tracks, PacketTimes times) {
-    if (tracks.sound().isEmpty()
-        && tracks.unreadSound().stream()
-            .anyMatch(it -> times.extent(Tracks.index(it)).endSeconds() != 0)) {
+    if (tracks.unreadSound().stream()
+        .anyMatch(it -> times.extent(Tracks.index(it)).endSeconds() != 0)) {
       throw new BadInputException(
           "its sound does not begin within %d s, or cannot be read"
               .formatted(Ffmpeg.PROBED_SECONDS));

@@ -50,7 +50,10 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
         .toArray();
   }
 
-  /** If the clock leaves at this packet and soon returns, where it does; or else this packet. */
+  /**
+   * If the clock leaves at this packet and soon goes on as before, where it does; or else this
+   * packet.
+   */
   private static int afterStrays(double[] times, int first, double noticedS) {
     double before = times[first - 1];
     if (Math.abs(times[first] - before) <= noticedS) {
@@ -58,7 +61,7 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
     }
     return IntStream.range(first + 1, Math.min(times.length, first + MOST_STRAYS + 1))
         .filter(i -> Math.abs(times[i] - times[i - 1]) > noticedS)
-        .filter(i -> Math.abs(times[i] - before) <= noticedS)
+        .filter(i -> times[i] > before && times[i] - before <= noticedS)
         .findFirst()
         .orElse(first);
   }

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param container ffprobe's first name for the file's format
  * @param sound none, one, or the left and the right channel
- * @param unreadSound the sound streams of which the probe learned nothing
+ * @param unreadSound the streams that would be used instead, had the probe learned anything of them
  */
 record Tracks(
     String container, JsonNode picture, List<JsonNode> sound, List<JsonNode> unreadSound) {
@@ -21,22 +21,25 @@ record Tracks(
   private static final Set<String> SIDE_TRACKS =
       Set.of("comment", "descriptions", "dub", "hearing_impaired", "visual_impaired");
 
+  private static final Comparator<JsonNode> RANK =
+      Comparator.comparing(Tracks::isDefault).thenComparing(Tracks::isMainSound);
+
   static Tracks choose(JsonNode facts) {
     String container = facts.path("format").path("format_name").asString("").replaceAll(",.*", "");
     JsonNode picture = picture(facts);
     List<JsonNode> listed =
         streams(facts, "audio").filter(stream -> shareAProgram(facts, picture, stream)).toList();
     List<JsonNode> sounds = listed.stream().filter(Tracks::hasChannels).toList();
-    Optional<JsonNode> first =
-        sounds.stream()
-            .max(Comparator.comparing(Tracks::isDefault).thenComparing(Tracks::isMainSound));
+    Optional<JsonNode> first = sounds.stream().max(RANK);
     // Only these containers are used to store each channel as a track.
     boolean split = Set.of("mov", "mxf").contains(container);
     return new Tracks(
         container,
         picture,
         first.map(it -> split ? withItsPartner(it, sounds) : List.of(it)).orElse(List.of()),
-        listed.stream().filter(it -> !hasChannels(it)).toList());
+        listed.stream()
+            .filter(it -> first.map(used -> RANK.compare(it, used) > 0).orElse(true))
+            .toList());
   }
 
   List<JsonNode> used() {

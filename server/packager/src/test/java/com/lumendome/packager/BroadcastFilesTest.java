@@ -62,6 +62,16 @@ class BroadcastFilesTest {
     assertRefused(film, "its sound does not begin within 30 s");
   }
 
+  @Test
+  void norDoesADescriptionTakeItsPlace() throws IOException {
+    String tracks =
+        "-map 0 -map 1 -map 2 -metadata:s:a language=eng -disposition:a:1 visual_impaired"
+            + " -max_interleave_delta 100000 -c:a aac";
+    assertRefused(
+        make("film.ts", picture(45), "-itsoffset 40", sound(5, 0), sound(45, 0), H264, tracks),
+        "its sound does not begin within 30 s");
+  }
+
   @ParameterizedTest
   @CsvSource({"-af aselect", "-fps_mode passthrough -vf select"})
   void pictureAndSoundStayInStepWhenOneDropsOut(String filter) throws IOException {
@@ -205,6 +215,18 @@ class BroadcastFilesTest {
                 make("b.ts", picture(15), sound(15, 99), AC3)));
     assertThat(decodedSeconds(video)).isBetween(35, 36);
     assertThat(toneS(video)).isCloseTo(14, within(0.05));
+  }
+
+  @Test
+  void theFramesBetweenADropoutAndAJoinAreNoError() throws IOException {
+    String dropout = "-fps_mode passthrough -vf select='not(between(t,0.9,13.9))'";
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture(16), sound(16, 99), dropout, AC3),
+                make("b.ts", picture(4), sound(4, 1), AC3)));
+    assertThat(decodedSeconds(video)).isBetween(20, 21);
+    assertThat(toneS(video)).isCloseTo(17, within(0.25));
   }
 
   @Test
