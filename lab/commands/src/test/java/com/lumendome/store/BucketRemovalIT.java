@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.store.OddGateway.Hold;
 import com.lumendome.store.OddGateway.S3Refusal;
 import java.io.IOException;
 import java.net.URI;
@@ -14,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
@@ -61,22 +61,13 @@ class BucketRemovalIT {
 
   @Test
   void aPublisherDoesNotOutwaitAnOriginThatIsHeldUp() throws Exception {
-    CountDownLatch deleting = new CountDownLatch(1);
-    CountDownLatch goOn = new CountDownLatch(1);
-    gateway.manner =
-        request -> {
-          if (request.startsWith("DELETE") && request.contains(".pack")) {
-            deleting.countDown();
-            goOn.await();
-          }
-          return null;
-        };
+    Hold deleting = gateway.hold(OddGateway::deletesAPack);
     try (S3Storage origin = origin()) {
       FutureTask<?> removal = new FutureTask<>(() -> origin.remove(show, SERIAL, "origin1"));
       Thread.startVirtualThread(removal);
-      deleting.await();
+      deleting.met.await();
       assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
-      goOn.countDown();
+      deleting.goOn.countDown();
       removal.get();
     }
     claim();
@@ -86,7 +77,7 @@ class BucketRemovalIT {
   void aDeleteThatGotNoAnswerHoldsPublishersOffThoughItsOriginRestarts() throws IOException {
     gateway.manner =
         request ->
-            request.startsWith("DELETE") && request.contains(".pack")
+            OddGateway.deletesAPack(request)
                 ? new S3Refusal(504, "GatewayTimeout", Map.of())
                 : null;
     try (S3Storage origin = origin()) {
@@ -120,7 +111,7 @@ class BucketRemovalIT {
   void soDoesOneThatAGatewayFailed(boolean hangsUp) throws IOException {
     gateway.manner =
         request -> {
-          boolean fails = request.startsWith("DELETE") && request.contains(".pack");
+          boolean fails = OddGateway.deletesAPack(request);
           if (fails && hangsUp) {
             throw new InterruptedException();
           }
@@ -145,26 +136,18 @@ class BucketRemovalIT {
 
   @Test
   void anOriginThatIsHeldUpInAFullBucketSparesANewCopy() throws Exception {
-    CountDownLatch deleting = new CountDownLatch(1);
-    CountDownLatch goOn = new CountDownLatch(1);
     try (S3Storage origin = origin()) {
       origin.tidy("origin1");
-      gateway.manner =
-          request -> {
-            if (request.startsWith("DELETE") && request.contains(".pack")) {
-              deleting.countDown();
-              goOn.await();
-            }
-            return request.startsWith("PUT") ? FULL : null;
-          };
+      gateway.manner = request -> request.startsWith("PUT") ? FULL : null;
+      Hold deleting = gateway.hold(OddGateway::deletesAPack);
       FutureTask<?> removal = new FutureTask<>(() -> origin.remove(show, SERIAL, "origin1"));
       Thread.startVirtualThread(removal);
-      deleting.await();
+      deleting.met.await();
       try {
         // The publisher finds room, which somebody has made meanwhile.
         assertThatThrownBy(this::claim).hasMessageContaining("origin1 may still be deleting");
       } finally {
-        goOn.countDown();
+        deleting.goOn.countDown();
       }
       removal.get();
       assertThat(minio.storage.filesOf(show)).doesNotContain(show + "/0/0.pack");

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** Stands before {@link Minio}, and makes it slow, busy or strict, as real stores are. */
 public final class OddGateway implements AutoCloseable {
@@ -38,6 +40,14 @@ public final class OddGateway implements AutoCloseable {
     S3Refusal meet(String request) throws InterruptedException;
   }
 
+  /** Keeps some requests waiting until the test lets them go on. */
+  public static final class Hold {
+    public final CountDownLatch met = new CountDownLatch(1);
+    public final CountDownLatch goOn = new CountDownLatch(1);
+
+    private Hold() {}
+  }
+
   private final AtomicInteger atOnce = new AtomicInteger();
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -56,6 +66,25 @@ public final class OddGateway implements AutoCloseable {
 
   public int port() {
     return server.getAddress().getPort();
+  }
+
+  /** From now on holds those requests, and then treats them as it did. */
+  public Hold hold(Predicate<String> which) {
+    Hold hold = new Hold();
+    Manner before = manner;
+    manner =
+        request -> {
+          if (which.test(request) && hold.goOn.getCount() > 0) {
+            hold.met.countDown();
+            hold.goOn.await();
+          }
+          return before.meet(request);
+        };
+    return hold;
+  }
+
+  public static boolean deletesAPack(String request) {
+    return request.startsWith("DELETE") && request.contains(".pack");
   }
 
   private void answer(HttpExchange exchange) throws IOException {
