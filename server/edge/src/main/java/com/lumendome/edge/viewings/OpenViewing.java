@@ -49,20 +49,21 @@ final class OpenViewing {
     heardUs = nowUs;
   }
 
-  Stretch report(ViewingTap from, Report report, Bid bid) {
+  /** Null if it has had this report, or a later one. */
+  @Nullable Claim report(ViewingTap from, Report report, Bid bid) {
     if (report.number() <= number) {
-      return Stretch.NOTHING;
+      return null;
     }
     // The player may not know yet that this site has counted its last report, or another has since.
-    Experience confirmed = report.confirmed();
-    Experience counted = number > 0 && lengthMs(total) >= lengthMs(confirmed) ? total : confirmed;
-    Stretch stretch = Stretch.between(counted, report.total(), !started);
+    Claim claim =
+        new Claim(key, report.number(), report.confirmed(), report.total(), !started).after(total);
     started |= report.total().startupMs() > 0;
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;
     number = report.number();
     total = report.total();
     unreported = Stretch.NOTHING;
-    return goOn(from, stretch, bid);
+    goOn(from, claim.stretch(), bid);
+    return claim;
   }
 
   /** A connection that has been replaced may still be read. Its stalls are the later one's too. */
@@ -184,10 +185,6 @@ final class OpenViewing {
     long stalledMs = total.stalledMs() + unreported.stalledMs();
     double dbMs = playedDb * playedMs + Grid.UNSHOWN_DB * stalledMs;
     return Math.round(100 * dbMs / (playedMs + stalledMs)) / 100.0;
-  }
-
-  private static long lengthMs(Experience experience) {
-    return (long) experience.playedMs() + experience.stalledMs();
   }
 
   private static int sum(int before, long more) {

@@ -16,11 +16,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +39,9 @@ public final class ViewingDesk implements AutoCloseable {
 
   private static final int STALL_MS = 2_000;
 
+  /** An arrival's report reaches the metrics after this, and the wait for a silent neighbor. */
+  private static final int ARRIVALS_MS = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(ViewingDesk.class);
 
   /** Stores that start or restart with the site are silent for less than this. */
@@ -48,6 +54,7 @@ public final class ViewingDesk implements AutoCloseable {
   private final ViewingArchive archive;
   private final ScheduledExecutorService thread = Background.timer("viewings");
   private final ScheduledExecutorService asking = Background.timer("deletes");
+  private final ScheduledExecutorService settling = Background.timer("arrivals");
 
   /** When it last had every delete, or else when it started. */
   private volatile long informedUs = MachineLoop.nowUs();
@@ -82,7 +89,14 @@ public final class ViewingDesk implements AutoCloseable {
             "lumen.viewings.deletes.unheard.seconds",
             () -> (MachineLoop.nowUs() - informedUs) / 1e6)
         .register(node.metrics());
+    Arrivals arrivals = new Arrivals(viewings, this::askNeighbors);
+    settling.scheduleWithFixedDelay(
+        arrivals::settle, ARRIVALS_MS, ARRIVALS_MS, TimeUnit.MILLISECONDS);
     node.routes()
+        .post(
+            Arrivals.PATH,
+            Access.NODE,
+            request -> Response.json(arrivals.answer(request.json(Arrivals.Question.class))))
         .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
         .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
     Retention retention =
@@ -99,6 +113,7 @@ public final class ViewingDesk implements AutoCloseable {
   @Override
   public void close() {
     asking.shutdownNow();
+    settling.shutdownNow();
     thread.execute(() -> attempt(archive::finish));
     thread.shutdown();
     try {
@@ -112,6 +127,19 @@ public final class ViewingDesk implements AutoCloseable {
     Duration keep = keep();
     archive.keepUp(wall, keep, retention.due(keep));
     retention.save();
+  }
+
+  /** Viewers come from the sites that list this one, and return from those that it lists. */
+  private List<CompletableFuture<byte[]>> askNeighbors(byte[] question) {
+    return node.cluster().sites().stream()
+        .flatMap(
+            site ->
+                site.id().equals(node.id())
+                    ? site.neighbors().stream()
+                    : Stream.of(site.id()).filter(_ -> site.neighbors().contains(node.id())))
+        .distinct()
+        .map(site -> node.client().post(site, Arrivals.PATH, question, STALL_MS))
+        .toList();
   }
 
   private void ended(Ending ending) {

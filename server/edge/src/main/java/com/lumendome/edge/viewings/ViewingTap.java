@@ -124,7 +124,7 @@ public final class ViewingTap {
     if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
       now.report = report;
       now.justReported = true;
-      viewings.count(key(viewing), open -> open.report(this, report, now.lastBid()));
+      viewings.report(key(viewing), this, report, now.lastBid());
       if (report.leaving()) {
         end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
       }

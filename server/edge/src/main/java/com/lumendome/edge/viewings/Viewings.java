@@ -3,6 +3,7 @@ package com.lumendome.edge.viewings;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Report;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ public final class Viewings {
   private final Map<Key, OpenViewing> open = new ConcurrentHashMap<>();
   private final Map<String, ReportAllowance> allowances = new ConcurrentHashMap<>();
 
+  private final LastReports lastReports = new LastReports();
+  private volatile Predicate<Claim> arrivals = _ -> false;
   private volatile Consumer<Ending> endListener = _ -> {};
 
   /**
@@ -70,19 +73,53 @@ public final class Viewings {
     return meters.totals();
   }
 
-  /** Changes a record, and adds to the metrics as much of the result as the viewer is good for. */
-  void count(Key key, Function<OpenViewing, Stretch> change) {
+  void report(Key key, ViewingTap from, Report report, Bid bid) {
     change(
         key,
         viewing -> {
-          Stretch claimed = change.apply(viewing);
-          long nowUs = clockUs.getAsLong();
-          double share = allowance(key).takeTime(claimed.costMs(), nowUs);
-          if (share < 1) {
-            meters.doubted.increment();
+          Claim claim = viewing.report(from, report, bid);
+          if (claim != null) {
+            take(claim);
           }
-          meters.add(key.show(), claimed.times(share), nowUs);
         });
+  }
+
+  /** A gap in the numbers means that a report went to another site. */
+  private void take(Claim claim) {
+    LastReports.Last last = lastReports.take(claim);
+    int lastNumber = last == null ? 0 : last.number();
+    Claim rest = last == null ? claim : claim.after(last.total());
+    if (claim.number() > lastNumber && !(claim.number() > lastNumber + 1 && arrivals.test(rest))) {
+      count(rest);
+    }
+  }
+
+  /** The holder runs on a network thread, and says whether it will {@link #count} the claim. */
+  void holdArrivalsWith(Predicate<Claim> holder) {
+    arrivals = holder;
+  }
+
+  LastReports lastReports() {
+    return lastReports;
+  }
+
+  void count(Claim claim) {
+    add(claim.key(), claim.stretch());
+  }
+
+  /** Changes a record, and adds the result to the metrics. */
+  void count(Key key, Function<OpenViewing, Stretch> change) {
+    change(key, viewing -> add(key, change.apply(viewing)));
+  }
+
+  /** Adds as much as the viewer is good for. */
+  private void add(Key key, Stretch claimed) {
+    long nowUs = clockUs.getAsLong();
+    double share = allowance(key).takeTime(claimed.costMs(), nowUs);
+    if (share < 1) {
+      meters.doubted.increment();
+    }
+    meters.add(key.show(), claimed.times(share), nowUs);
   }
 
   /** Changes a record, which is begun if need be. */

@@ -37,6 +37,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -369,15 +371,66 @@ class ViewingsTest {
   @Test
   @KnownBug(journal = "report-counted-twice", failsWith = "seconds played")
   void aReportWhoseConfirmationIsLostWithItsSiteCountsOnce() {
+    assertCountsOnceAfterAMove(_ -> CompletableFuture.failedFuture(new IOException("it is dead")));
+  }
+
+  @Test
+  void aReportWhoseConfirmationIsLostWithItsConnectionCountsOnce() {
+    Arrivals first = new Arrivals(site, _ -> List.of());
+    assertCountsOnceAfterAMove(
+        question ->
+            CompletableFuture.completedFuture(
+                Json.write(first.answer(Json.read(question, Arrivals.Question.class)))));
+  }
+
+  private void assertCountsOnceAfterAMove(Function<byte[], CompletableFuture<byte[]>> firstSite) {
     reporter("ann").received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
     Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    Arrivals arrivals = new Arrivals(next, question -> List.of(firstSite.apply(question)));
     ViewingTap tap = next.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
     tap.received(bid(START));
     tap.received(report(2, false, experience(11_000, 0, 0), Experience.NONE));
+    arrivals.settle();
 
     assertThat(site.totals().playedSeconds() + next.totals().playedSeconds())
         .as("seconds played")
         .isEqualTo(11);
+    assertThat(site.totals().starts() + next.totals().starts()).isOne();
+  }
+
+  @Test
+  void anArrivalIsCountedWholeIfNoNeighborHasTakenAnEarlierReport() {
+    Viewings later = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    Arrivals arrivals =
+        new Arrivals(
+            site,
+            question ->
+                List.of(
+                    CompletableFuture.failedFuture(new IOException("it is cut off")),
+                    CompletableFuture.completedFuture(
+                        Json.write(
+                            new Arrivals(later, _ -> List.of())
+                                .answer(Json.read(question, Arrivals.Question.class))))));
+    Experience here = experience(11_000, 0, 0);
+    reporter("ann").received(report(2, false, here, experience(1_000, 0, 0)));
+    ViewingTap tap = later.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
+    tap.received(bid(START));
+    tap.received(report(3, false, experience(12_000, 0, 0), here));
+    arrivals.settle();
+
+    assertThat(site.totals().playedSeconds()).isEqualTo(10);
+  }
+
+  @Test
+  void aPlayerThatComesBackAfterItsRecordWasClosedIsCountedOnce() {
+    ViewingTap tap = reporter("ann");
+    tap.received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
+    tap.closed();
+    nowUs += 20_000_000;
+    assertThat(site.takeEnded()).hasSize(1);
+    reporter("ann").received(report(2, false, experience(11_000, 0, 0), Experience.NONE));
+
+    assertThat(site.totals().playedSeconds()).isEqualTo(11);
   }
 
   @Test

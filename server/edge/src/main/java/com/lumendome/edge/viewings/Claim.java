@@ -1,0 +1,27 @@
+package com.lumendome.edge.viewings;
+
+import com.lumendome.protocol.Experience;
+
+/**
+ * What a report asks a site to add to its metrics.
+ *
+ * @param number the report's
+ * @param counted the most that some site is known to have counted
+ * @param mayStart false once this site has had the viewing's start-up time
+ */
+record Claim(Viewings.Key key, int number, Experience counted, Experience total, boolean mayStart) {
+  /** Now that a site is known to have counted this total of an earlier report. */
+  Claim after(Experience earlier) {
+    return lengthMs(earlier) >= lengthMs(counted)
+        ? new Claim(key, number, earlier, total, mayStart)
+        : this;
+  }
+
+  Stretch stretch() {
+    return Stretch.between(counted, total, mayStart);
+  }
+
+  private static long lengthMs(Experience experience) {
+    return (long) experience.playedMs() + experience.stalledMs();
+  }
+}
