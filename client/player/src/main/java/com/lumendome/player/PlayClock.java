@@ -5,6 +5,10 @@ import com.lumendome.media.Grid;
 /** The playhead. It moves only through segments that can be displayed, so none is ever skipped. */
 final class PlayClock {
   private final TileBuffer buffer;
+
+  /** When the first picture is due. */
+  private final long dueAtUs;
+
   private long positionUs;
 
   /** The moment that {@code positionUs} belongs to; in the future before a scheduled start. */
@@ -27,6 +31,7 @@ final class PlayClock {
     this.buffer = buffer;
     this.positionUs = positionUs;
     this.atUs = startAtUs;
+    this.dueAtUs = startAtUs;
     buffer.moveTo(segment());
   }
 
@@ -137,11 +142,12 @@ final class PlayClock {
 
   /**
    * When the playhead can move. After a seek into a segment it also waits for the next one, which a
-   * slow link could not bring in what is left of this. So does a start that is overdue anyway, at a
-   * site that is short of CPU.
+   * slow link could not bring in what is left of this. So does a start whose segment has come too
+   * late anyway, at a site that is short of CPU.
    */
   private long movesAtUs() {
-    boolean overdue = siteIsShortOfCpu && playedUs == 0 && stalling;
+    boolean cameLate = buffer.readyAtUs() - Grid.DECODE_US > dueAtUs;
+    boolean overdue = siteIsShortOfCpu && playedUs == 0 && stalling && cameLate;
     boolean needsNext =
         (overdue || (seeking && positionUs % Grid.SEGMENT_US > 0))
             && segment() + 1 < buffer.segments();

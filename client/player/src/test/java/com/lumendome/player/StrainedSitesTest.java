@@ -38,6 +38,17 @@ class StrainedSitesTest {
   }
 
   @Test
+  void norDoesOneWhoseSegmentHasComeInTimeAndIsStillBeingDecoded() {
+    PlayerRig rig = new PlayerRig(1, "home");
+    Socket site = rig.last().say(STRAINED).welcome();
+    rig.runTo(2_000);
+    site.base(0, 1);
+    rig.runTo(2_040);
+
+    assertThat(rig.frame()).isNotNull();
+  }
+
+  @Test
   void aStandbyIsKeptThoughItsSiteHasNoRoomForNow() {
     PlayerRig rig = PlayerRig.playing(1, new Neighbor("a", 9), new Neighbor("b", 9));
     rig.runTo(6_000);
