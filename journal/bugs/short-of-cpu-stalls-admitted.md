@@ -6,7 +6,7 @@
 
 **Cause.** A newcomer played as soon as it had one segment. Its second left a tick later, and waited its turn with the writers all over again. A rule for overdue starts did not apply, since the site took the wait in a hello that had queued for seconds to be still ahead.
 
-**Fix.** A site that is short of CPU sends the first two segments in one burst. A Java player whose start is overdue at such a site waits for the second. The page already waits for a second of media.
+**Fix.** A site that is short of CPU sends the first two segments in one burst. A Java player whose start is overdue at such a site waits for the second. The page [got that rule later](page-starts-overdue-on-one-segment.md).
 
 **Failed attempts.** The player's rule alone left 2 stalls in four seeds: their first segment came just in time. Sending two together only when the site saw little slack left the same 2.
 

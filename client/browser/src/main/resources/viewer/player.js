@@ -104,6 +104,7 @@ export class Player {
       trace.cut();
       return failover.connections.close(...failover.connections.all);
     }
+    playhead.siteIsShortOfCpu = failover.playing?.isStrained ?? false;
     playhead.advance(nowMs);
     if (this.#rested && !playhead.resting) failover.rivalry.resumed();
     this.#rested = playhead.resting;

@@ -15,6 +15,9 @@ export class Playhead {
 
   /** Whether play has ended for good, wherever it was. */
   stopped = false;
+
+  /** Whether the playing site may be slow with the next segment. */
+  siteIsShortOfCpu = false;
   stalls = 0;
   playedMs = 0;
 
@@ -63,9 +66,14 @@ export class Playhead {
     return Math.max(0, this.#buffer.baseFrom * SEGMENT_MS - this.positionMs);
   }
 
-  /** After a seek into a segment, a slow link could not bring the next one in what is left of it. */
+  /**
+   * After a seek into a segment, a slow link could not bring the next one in what is left of it.
+   * A start that is overdue anyway waits for it too, at a site that is short of CPU.
+   */
   get #awaitsNext() {
-    return !this.#hasMoved && this.bufferedMs < Math.min(SEGMENT_MS, this.durationMs - this.positionMs);
+    const overdue = this.siteIsShortOfCpu && this.startedLate && !this.#sought;
+    const neededMs = overdue ? (this.segment + 2) * SEGMENT_MS - this.positionMs : SEGMENT_MS;
+    return !this.#hasMoved && this.bufferedMs < Math.min(neededMs, this.durationMs - this.positionMs);
   }
 
   /** @param {number} nowMs */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -277,6 +278,26 @@ class BrowserRulesIT {
         return [near.isSpare, failover.verdict !== undefined];
         """;
     assertThat(run(PLAYING + script, by)).isEqualTo(List.of(false, by > 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 700, loading", "true, 600, playing", "false, 700, playing"})
+  void anOverdueStartAtASiteThatIsShortOfCpuWaitsForItsSecondSegment(
+      boolean shortOfCpu, int firstAtMs, String state) {
+    String script =
+        """
+        const [shortOfCpu, firstAtMs] = arguments[0];
+        const buffer = { baseFrom: 0, moveTo() {} };
+        const playhead = new (await import('./playhead.js')).Playhead(buffer, 0, 0);
+        playhead.siteIsShortOfCpu = shortOfCpu;
+        return [firstAtMs, firstAtMs + 20, firstAtMs + 40].map(nowMs => {
+          playhead.advance(nowMs);
+          buffer.baseFrom++;
+          return playhead.state;
+        });
+        """;
+    assertThat(run(script, List.of(shortOfCpu, firstAtMs)))
+        .isEqualTo(List.of("loading", state, "playing"));
   }
 
   /** Chromium gives I444 for this stream, and the worker passes on 4:2:0. */
