@@ -4,8 +4,9 @@ package com.lumendome.edge.site;
  * What the viewer port does with a new connection, before it has cost a TLS handshake.
  *
  * @param behind the site's CPU is not enough for the viewers that it has
- * @param redirects it is short of CPU, and a neighbor would take a newcomer. A site that was only
- *     paused serves those that waited for it, since they may know no other
+ * @param redirects it is short of CPU, it is behind or in a rush, and a neighbor would take a
+ *     newcomer. A site that was only paused serves those that waited for it, since they may know no
+ *     other
  */
 public record PortRule(boolean behind, boolean redirects) {
   public static final PortRule OPEN = new PortRule(false, false);

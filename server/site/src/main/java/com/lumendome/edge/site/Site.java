@@ -210,7 +210,7 @@ public final class Site implements PeerMachine {
   /** What the viewer port should do with new connections until the next tick. */
   public PortRule portRule() {
     return workload.portRule(
-        capacity.limit() == Capacity.Limit.CPU && watch.steadyRoomForNewcomers());
+        shortOfCpu() && watch.steadyRoomForNewcomers(), callers.lateUs(clearedAtUs) > 0);
   }
 
   /** While its code is still being compiled, a site invites nobody from another. */

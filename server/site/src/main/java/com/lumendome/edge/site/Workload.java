@@ -41,8 +41,16 @@ final class Workload {
     usualLateUs += (Math.min(lateUs, 2 * fullUs) - usualLateUs) * weight;
   }
 
-  PortRule portRule(boolean redirects) {
-    return new PortRule(writesLateUs >= fullUs || full(), redirects);
+  /**
+   * A few callers who have waited for each other are served. To close one would only send it to the
+   * end of another queue.
+   *
+   * @param mayRedirect the site is short of CPU, and a neighbor would take a newcomer
+   * @param rush callers have kept on queuing for their handshakes
+   */
+  PortRule portRule(boolean mayRedirect, boolean rush) {
+    boolean behind = writesLateUs >= fullUs || full();
+    return new PortRule(behind, mayRedirect && (behind || rush));
   }
 
   /** Whether one more viewer would put at risk those that it has. */

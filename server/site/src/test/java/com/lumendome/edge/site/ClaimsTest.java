@@ -268,6 +268,24 @@ class ClaimsTest {
     assertThat(SiteReport.decode(rig.toNeighbors.getLast()).offer.room()).isEqualTo(Room.NOBODY);
   }
 
+  @Test
+  void aSiteThatKeepsUpSendsAwayThoseWhoHaveQueuedOnlyInARush() {
+    admitted("v", 5, NEWCOMER);
+    rig.site.writesBehind(100_000);
+    run(6_000);
+    rig.site.callerWaited(600_000, rig.nowUs);
+    rig.run(25);
+    assertThat(rig.site.portRule().turnsAway(600_000)).isFalse();
+
+    for (int i = 0; i < 8; i++) {
+      reports.forEach((site, report) -> rig.site.receive(site, report.encode(), rig.nowUs));
+      rig.site.callerWaited(100_000, rig.nowUs);
+      rig.run(25);
+    }
+    assertThat(rig.site.portRule().turnsAway(249_000)).isFalse();
+    assertThat(rig.site.portRule().turnsAway(250_000)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "4, true"})
   void ticksThatComeLateFillASiteButOnePauseDoesNot(int lateTicks, boolean full) {
