@@ -2,10 +2,11 @@
 
 **Found by** the project's own tests of [viewers' claims](../viewers-claims.md).
 
-**How it shows.** False claims get as many base layers as the neighbors have room for, or have just lost. Viewers that reconnect without end also cost the others about 30% of their sharp bytes. At a byte scale of 0.01, where heads and beats weigh as much as base layer, 29 false claims left 45 viewers 3% of their sharp bytes in two runs. Before the promise won, 13 got in and left 42 and 43%. No deadline was missed.
+**How it shows.** False claims get as many base layers as the neighbors have room for, or have just lost. At a byte scale of 0.01, where heads and beats weigh as much as base layer, 29 false claims left 45 viewers 3% of their sharp bytes in two runs. Before the promise won, 13 got in and left 42 and 43%. No deadline was missed.
 
-**A failed attempt at the reconnections.** Selling no sharp tiles to a viewer that keeps restarting left 180 others 69, 69 and 71% beside 21 such viewers, against 70 to 73% without that rule. It was not kept.
-A trace showed that those viewers get almost no base layer either. The missing bytes went into the others' own buffers, which filled from 4 to 81% meanwhile. They also fill with no such viewers, but more slowly. Why the auction then prefers to read ahead was not found.
+**Reconnections seemed to cost 30%, and mostly do not.** Beside 21 viewers that reconnect without end, 180 others kept 67 to 73% of their sharp bytes. Selling no sharp tiles to those who restart left 69, 69 and 71%, and was not kept.
+The measurement began 14 s after the crowd came. Until then the price is above its moving average, so the auction reads nothing ahead. It then fills the crowd's buffers from 4 to about 85%, within the time that was measured.
+With nobody reconnecting, the crowd kept 81 and 88%. With the reconnections beginning 42 s after the crowd came, it kept 94 and 101%. These are two real runs each.
 
 **Why false claims must be served.**
 

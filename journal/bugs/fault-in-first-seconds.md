@@ -1,6 +1,6 @@
 # A fault or dropout in the first 2 s can make a viewer start late (open)
 
-**Found by** the project's random schedules, in 2 to 6 of 10,000. [Late starts](../late-starts.md#twenty-thousand-more) has each seed's course, and earlier attempts.
+**Found by** the project's random schedules, at first in 2 to 6 of 10,000, and [more often](#fresh-seeds) in harder ones. [Late starts](../late-starts.md#twenty-thousand-more) has each seed's course, and earlier attempts.
 
 **Cause.** A newcomer has no buffer. A dead home cost it 550 ms, a dial and a segment take seven round trips, and one dropout costs TCP about 600 ms more.
 
@@ -59,4 +59,44 @@ Tame schedules again draw early dropouts of any length, and cores of any slownes
 
 **Tests.** `FirstSecondsTest`, and `LateStartsTest`, whose `theViewerShouldStartInTime` is expected to fail for each of its seeds.
 
-**Fresh seeds.** With the storms whole again, 12 of the 3,100 schedules from seed 71,000,000 miss a deadline: 71000182, 71000990, 71001036, 71001324, 71001814, 71002012, 71002132, 71002266, 71002402, 71002496, 71002672 and 71002856. They have not been traced. In the last, the checker says that the base layer was there. The earlier, milder storms had [2 to 6 in 10,000](../late-starts.md#twenty-thousand-more).
+## Fresh seeds
+
+With the storms whole again, 12 of the 3,100 schedules from seed 71,000,000 missed a deadline, against [2 to 6 in 10,000](../late-starts.md#twenty-thousand-more) in the milder ones. All 12 were traced, and all still fail.
+
+| Cause | Seeds, less 71,000,000 | What happens |
+|---|---|---|
+| Handshakes on a core that is 45 to 247 times slower | 990, 1036, 1324, 1814, 2012, 2402, 2496, 2856 | A handshake costs 58 to 321 ms, and shares the core with the compiler and the writers. Home fails or is busy, and the dial that then matters waits 0.6 to 1.7 s behind other viewers' dials |
+| Dropouts in slow start | 182, 2132, 2266, 2672 | Home fails, or the link drops out once. A dropout after 1 s then hits every connection that feeds, and TCP takes about 0.5 s to go on |
+
+Tracing these and others found two bugs, which are mended: [a needless wait for the second segment](wait-for-second-segment-makes-start-late.md) and [callers that were turned away](few-callers-are-turned-away.md).
+
+Options were compared on the first 4.5 s of tame schedules from seed 73,000,000. *Slow* has those with a core over 55 times slower, among 16,000 seeds (4,473 joins) or 32,000 (8,996 joins). *Wi-Fi* has 3,774 joins on cores that are at most 30 times slower, with a dropout every 2 s on every link.
+The figures are schedules that failed, in one run each, and a difference of five is noise. The harness was not kept.
+
+| Option | Slow, of 16,000 | Wi-Fi |
+|---|---|---|
+| Before | 33 | 16 |
+| A newcomer's further dials ask in their hellos | 28 | 19 |
+| Any dial at the last chance does | | 24 |
+| Write the first segment whole, whatever TCP's window | 33 | 25 |
+| Dial a silent site afresh as soon as it is silent | | 14 |
+| Dial others while one feeds | | 17 |
+| Ask up to five sites in the last 700 ms | | 19 |
+| No second dial of a site whose handshake hangs | 32 | |
+| **The two mends** | 25 | |
+| The mends, and no sharp tiles while any caller has queued for 50 ms | 21 | |
+| The mends, and no compiler | 0 | |
+
+| With the two mends | Slow, of 32,000 |
+|---|---|
+| **Nothing more** | 52 |
+| One long wait of a caller stops sharp tiles | 52 |
+| That, and a second copy from sites that say that they are slow | 50 |
+| Those, and dials that ask | 45 |
+| Hang up on overdue dials at the first piece | 50 |
+| Await one site until 1.1 s are left | 54 |
+
+So no rule of the player's or the site's wins more than a few. Dials that ask would also send a far, slow link two copies. To stop sharp tiles for any caller would let one without a ticket do so.
+
+**The compiler decides.** An edge's first viewer sets off 12 s of compiling, which takes a third to a half of one core just when most viewers join. Without it none of the slow schedules above failed, and of the twelve only 182, 2132, 2496 and 2672 did.
+That is no fix yet. The simulator does not make code slower until it is compiled, so only real edges can show whether a compiler that gives way to handshakes gains more than it costs. That has not been tried.
