@@ -51,7 +51,7 @@ final class DeletedShows {
             .toList();
     for (ShowDelete delete : deletes) {
       List<DeleteIntent> intents =
-          (remembered.intents(delete).isEmpty() ? stores : remembered).intents(delete);
+          remembered.intents(delete).isEmpty() ? held(stores, delete) : remembered.intents(delete);
       if (!backedUp.contains(delete.record()) || isOfOtherStores(intents)) {
         Tombstone imported = RestoreNote.IMPORTED.on(delete);
         // Version 0.4.0 announced no delete, and wrote no list of intents in a backup.
@@ -68,6 +68,13 @@ final class DeletedShows {
       }
     }
     return verdicts;
+  }
+
+  /** Unless these stores made the delete, its intents are history that a restore has put back. */
+  private List<DeleteIntent> held(Deletes stores, ShowDelete delete) {
+    return stores.intents(delete).stream()
+        .filter(intent -> stores.has(delete.tombstone()) || !precedesBackup(intent))
+        .toList();
   }
 
   /** Rebuilt stores can use a generation again, but its intent then has another time. */

@@ -47,6 +47,18 @@ class DeletedShowsTest {
   }
 
   @Test
+  void anIntentThatARestoreBroughtBackCastsNoDoubtOnABackupThatHasItsDelete() {
+    Deletes stores = new Deletes();
+    List.of(DELETE.record(), EARLIER).forEach(stores::learn);
+    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(), null, null);
+    var shows = new DeletedShows(backup, Set.of(DELETE.record()), stores.all().stream());
+    assertThat(shows.judge(stores)).isEmpty();
+
+    stores.learn(DELETE.tombstone());
+    assertThat(shows.judge(stores)).as("if these stores made it").containsEntry(SHOW, DOUBTFUL);
+  }
+
+  @Test
   void anIntentAloneIsNoDelete() {
     assertThat(verdict(Set.of(), LATER)).isNull();
   }
