@@ -7,6 +7,7 @@ import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
 import com.lumendome.traces.disk.ProgressWitness;
+import com.lumendome.traces.store.StoreConfig;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import java.util.HashMap;
@@ -27,9 +28,8 @@ final class StoreProgram implements Program {
 
   @Override
   public PeerMachine start(Host host) {
-    TraceStore.Config config =
-        new TraceStore.Config(
-            host.name(), groups, host.random().nextLong(), Scenario.HISTORY_PREFIX);
+    StoreConfig config =
+        new StoreConfig(host.name(), groups, host.random().nextLong(), Scenario.HISTORY_PREFIX);
     return new TraceStore(config, disk, witness, host, Runnable::run);
   }
 

@@ -17,6 +17,7 @@ import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
+import com.lumendome.traces.store.StoreConfig;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
@@ -167,7 +168,7 @@ final class PeerTargets {
               network.add(() -> stores.get(to).receive(name, message, nowUs[0]));
             }
           };
-      TraceStore.Config config = new TraceStore.Config(name, GROUPS, stores.size() + 1, "");
+      StoreConfig config = new StoreConfig(name, GROUPS, stores.size() + 1, "");
       stores.put(
           name,
           new TraceStore(config, new MemoryStorage(), new MemoryWitness(), peers, Runnable::run));

@@ -21,8 +21,9 @@ import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.RocksStorage;
 import com.lumendome.traces.disk.SharedMemoryWitness;
+import com.lumendome.traces.store.StoreConfig;
+import com.lumendome.traces.store.StoreHealth;
 import com.lumendome.traces.store.TraceStore;
-import com.lumendome.traces.store.TraceStore.Health;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
@@ -86,7 +87,7 @@ public final class TraceServer implements PeerMachine {
   private final long boot = MeasuredTime.thisBoot();
   private long nextCommitUs = MachineLoop.nowUs();
   private long nextExpiryUs = MachineLoop.nowUs();
-  private volatile Health health;
+  private volatile StoreHealth health;
   private volatile long healthUs = MachineLoop.nowUs();
 
   private TraceServer(Node node) throws IOException {
@@ -101,7 +102,7 @@ public final class TraceServer implements PeerMachine {
                         .formatted(damage)));
     this.store =
         new TraceStore(
-            new TraceStore.Config(
+            new StoreConfig(
                 node.id(),
                 node.cluster().traceIds(),
                 new SecureRandom().nextLong(),
@@ -190,7 +191,7 @@ public final class TraceServer implements PeerMachine {
     }
   }
 
-  private void report(Health now) {
+  private void report(StoreHealth now) {
     health.silentPeers().stream()
         .filter(peer -> !now.silentPeers().contains(peer))
         .forEach(node.parts()::works);
@@ -382,26 +383,26 @@ public final class TraceServer implements PeerMachine {
     gauge("caught.up", h -> h.caughtUp() ? 1 : 0);
     gauge("has.room", h -> h.hasRoom() ? 1 : 0);
     gauge("voting", h -> h.votes() ? 1 : 0);
-    gauge("unpurged.deletes", Health::unpurgedDeletes);
-    gauge("linked.peers", Health::linkedPeers);
-    gauge("entries", Health::entries);
-    gauge("peers.behind", Health::peersBehind);
-    gauge("waiting", Health::waiting);
-    counter("saved", Health::saved);
-    counter("refused", Health::refused);
-    counter("turned.away", Health::turnedAway);
-    counter("failed.writes", Health::failedWrites);
-    counter("failed.purges", Health::failedPurges);
-    counter("dropped.map.queries", Health::droppedMapQueries);
-    counter("bad.messages", Health::badMessages);
+    gauge("unpurged.deletes", StoreHealth::unpurgedDeletes);
+    gauge("linked.peers", StoreHealth::linkedPeers);
+    gauge("entries", StoreHealth::entries);
+    gauge("peers.behind", StoreHealth::peersBehind);
+    gauge("waiting", StoreHealth::waiting);
+    counter("saved", StoreHealth::saved);
+    counter("refused", StoreHealth::refused);
+    counter("turned.away", StoreHealth::turnedAway);
+    counter("failed.writes", StoreHealth::failedWrites);
+    counter("failed.purges", StoreHealth::failedPurges);
+    counter("dropped.map.queries", StoreHealth::droppedMapQueries);
+    counter("bad.messages", StoreHealth::badMessages);
   }
 
-  private void gauge(String name, ToDoubleFunction<Health> value) {
+  private void gauge(String name, ToDoubleFunction<StoreHealth> value) {
     Gauge.builder("lumen.traces." + name, () -> value.applyAsDouble(health))
         .register(node.metrics());
   }
 
-  private void counter(String name, ToDoubleFunction<Health> value) {
+  private void counter(String name, ToDoubleFunction<StoreHealth> value) {
     FunctionCounter.builder("lumen.traces." + name, this, s -> value.applyAsDouble(s.health))
         .register(node.metrics());
   }

@@ -34,7 +34,7 @@ final class Enrolment {
    * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
    * or a delete, and they could go on saving by themselves.
    */
-  Enrolment(TraceStore.Config config, List<String> stores, Ledger ledger, ProgressWitness witness) {
+  Enrolment(StoreConfig config, List<String> stores, Ledger ledger, ProgressWitness witness) {
     this.store = config.name();
     this.diskId = ledger.diskId() == 0 ? config.incarnation() : ledger.diskId();
     // A copy of a folder has its id too.

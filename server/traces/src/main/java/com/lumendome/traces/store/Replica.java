@@ -47,7 +47,7 @@ final class Replica {
   }
 
   private final String name;
-  private final TraceStore.Config config;
+  private final StoreConfig config;
   private final long ownStream;
   private final long groupHash;
   private final long ownDisk;
@@ -66,7 +66,7 @@ final class Replica {
   /** What it had at some moment when it let no other disk vote under this store's id. */
   private @Nullable Map<Long, Long> takeOverTarget;
 
-  Replica(String name, TraceStore.Config config, Enrolment enrolment, Ledger ledger, Peers peers) {
+  Replica(String name, StoreConfig config, Enrolment enrolment, Ledger ledger, Peers peers) {
     this.name = name;
     this.config = config;
     this.ownStream = config.incarnation();

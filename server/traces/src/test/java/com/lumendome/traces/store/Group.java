@@ -109,7 +109,7 @@ final class Group {
     files.put(store, groups);
     String place = placeOf(store);
     var config =
-        new TraceStore.Config(
+        new StoreConfig(
             store,
             groups,
             random.nextLong(),
@@ -207,7 +207,7 @@ final class Group {
         .toList();
   }
 
-  TraceStore.Health health(String store) {
+  StoreHealth health(String store) {
     return stores.get(store).health(nowUs);
   }
 
