@@ -28,7 +28,7 @@ final class LastReports {
   }
 
   /** Returns the one before. An older one changes nothing. */
-  synchronized @Nullable Last take(Claim claim) {
+  synchronized @Nullable Last take(ReportClaim claim) {
     long id = idOf(claim.key());
     Last before = oldestFirst.get(id);
     if (before == null || before.number() < claim.number()) {

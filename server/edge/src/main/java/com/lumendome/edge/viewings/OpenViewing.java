@@ -50,13 +50,14 @@ final class OpenViewing {
   }
 
   /** Null if it has had this report, or a later one. */
-  @Nullable Claim report(ViewingTap from, Report report, Bid bid) {
+  @Nullable ReportClaim report(ViewingTap from, Report report, Bid bid) {
     if (report.number() <= number) {
       return null;
     }
     // The player may not know yet that this site has counted its last report, or another has since.
-    Claim claim =
-        new Claim(key, report.number(), report.confirmed(), report.total(), !started).after(total);
+    ReportClaim claim =
+        new ReportClaim(key, report.number(), report.confirmed(), report.total(), !started)
+            .after(total);
     started |= report.total().startupMs() > 0;
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;
     number = report.number();

@@ -89,14 +89,14 @@ public final class ViewingDesk implements AutoCloseable {
             "lumen.viewings.deletes.unheard.seconds",
             () -> (MachineLoop.nowUs() - informedUs) / 1e6)
         .register(node.metrics());
-    Arrivals arrivals = new Arrivals(viewings, this::askNeighbors);
+    HeldReports arrivals = new HeldReports(viewings, this::askNeighbors);
     settling.scheduleWithFixedDelay(
         arrivals::settle, ARRIVALS_MS, ARRIVALS_MS, TimeUnit.MILLISECONDS);
     node.routes()
         .post(
-            Arrivals.PATH,
+            HeldReports.PATH,
             Access.NODE,
-            request -> Response.json(arrivals.answer(request.json(Arrivals.Question.class))))
+            request -> Response.json(arrivals.answer(request.json(HeldReports.Question.class))))
         .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
         .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
     Retention retention =
@@ -138,7 +138,7 @@ public final class ViewingDesk implements AutoCloseable {
                     ? site.neighbors().stream()
                     : Stream.of(site.id()).filter(_ -> site.neighbors().contains(node.id())))
         .distinct()
-        .map(site -> node.client().post(site, Arrivals.PATH, question, STALL_MS))
+        .map(site -> node.client().post(site, HeldReports.PATH, question, STALL_MS))
         .toList();
   }
 

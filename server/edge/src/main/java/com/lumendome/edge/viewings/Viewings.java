@@ -37,7 +37,7 @@ public final class Viewings {
   private final Map<String, ReportAllowance> allowances = new ConcurrentHashMap<>();
 
   private final LastReports lastReports = new LastReports();
-  private volatile Predicate<Claim> arrivals = _ -> false;
+  private volatile Predicate<ReportClaim> arrivals = _ -> false;
   private volatile Consumer<Ending> endListener = _ -> {};
 
   /**
@@ -77,7 +77,7 @@ public final class Viewings {
     change(
         key,
         viewing -> {
-          Claim claim = viewing.report(from, report, bid);
+          ReportClaim claim = viewing.report(from, report, bid);
           if (claim != null) {
             take(claim);
           }
@@ -85,17 +85,17 @@ public final class Viewings {
   }
 
   /** A gap in the numbers means that a report went to another site. */
-  private void take(Claim claim) {
+  private void take(ReportClaim claim) {
     LastReports.Last last = lastReports.take(claim);
     int lastNumber = last == null ? 0 : last.number();
-    Claim rest = last == null ? claim : claim.after(last.total());
+    ReportClaim rest = last == null ? claim : claim.after(last.total());
     if (claim.number() > lastNumber && !(claim.number() > lastNumber + 1 && arrivals.test(rest))) {
       count(rest);
     }
   }
 
   /** The holder runs on a network thread, and says whether it will {@link #count} the claim. */
-  void holdArrivalsWith(Predicate<Claim> holder) {
+  void holdArrivalsWith(Predicate<ReportClaim> holder) {
     arrivals = holder;
   }
 
@@ -103,7 +103,7 @@ public final class Viewings {
     return lastReports;
   }
 
-  void count(Claim claim) {
+  void count(ReportClaim claim) {
     add(claim.key(), claim.stretch());
   }
 

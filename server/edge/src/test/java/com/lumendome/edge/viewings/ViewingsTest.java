@@ -376,17 +376,17 @@ class ViewingsTest {
 
   @Test
   void aReportWhoseConfirmationIsLostWithItsConnectionCountsOnce() {
-    Arrivals first = new Arrivals(site, _ -> List.of());
+    HeldReports first = new HeldReports(site, _ -> List.of());
     assertCountsOnceAfterAMove(
         question ->
             CompletableFuture.completedFuture(
-                Json.write(first.answer(Json.read(question, Arrivals.Question.class)))));
+                Json.write(first.answer(Json.read(question, HeldReports.Question.class)))));
   }
 
   private void assertCountsOnceAfterAMove(Function<byte[], CompletableFuture<byte[]>> firstSite) {
     reporter("ann").received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
     Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
-    Arrivals arrivals = new Arrivals(next, question -> List.of(firstSite.apply(question)));
+    HeldReports arrivals = new HeldReports(next, question -> List.of(firstSite.apply(question)));
     ViewingTap tap = next.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
     tap.received(bid(START));
     tap.received(report(2, false, experience(11_000, 0, 0), Experience.NONE));
@@ -401,16 +401,16 @@ class ViewingsTest {
   @Test
   void anArrivalIsCountedWholeIfNoNeighborHasTakenAnEarlierReport() {
     Viewings later = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
-    Arrivals arrivals =
-        new Arrivals(
+    HeldReports arrivals =
+        new HeldReports(
             site,
             question ->
                 List.of(
                     CompletableFuture.failedFuture(new IOException("it is cut off")),
                     CompletableFuture.completedFuture(
                         Json.write(
-                            new Arrivals(later, _ -> List.of())
-                                .answer(Json.read(question, Arrivals.Question.class))))));
+                            new HeldReports(later, _ -> List.of())
+                                .answer(Json.read(question, HeldReports.Question.class))))));
     Experience here = experience(11_000, 0, 0);
     reporter("ann").received(report(2, false, here, experience(1_000, 0, 0)));
     ViewingTap tap = later.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));

@@ -9,11 +9,12 @@ import com.lumendome.protocol.Experience;
  * @param counted the most that some site is known to have counted
  * @param mayStart false once this site has had the viewing's start-up time
  */
-record Claim(Viewings.Key key, int number, Experience counted, Experience total, boolean mayStart) {
+record ReportClaim(
+    Viewings.Key key, int number, Experience counted, Experience total, boolean mayStart) {
   /** Now that a site is known to have counted this total of an earlier report. */
-  Claim after(Experience earlier) {
+  ReportClaim after(Experience earlier) {
     return lengthMs(earlier) >= lengthMs(counted)
-        ? new Claim(key, number, earlier, total, mayStart)
+        ? new ReportClaim(key, number, earlier, total, mayStart)
         : this;
   }
 

@@ -18,7 +18,7 @@ import java.util.function.Function;
  * Holds back the first report of a viewer who comes from another site, until the neighbors have
  * said what they counted. The player may have lost its connection before it heard that.
  */
-final class Arrivals {
+final class HeldReports {
   static final String PATH = "/v1/viewings/counted";
 
   /** Twice a full site's viewers, and 140 kB in a question. Further ones are counted unasked. */
@@ -42,9 +42,9 @@ final class Arrivals {
 
   private final Viewings viewings;
   private final Function<byte[], List<CompletableFuture<byte[]>>> askNeighbors;
-  private final BlockingQueue<Claim> held = new ArrayBlockingQueue<>(MOST);
+  private final BlockingQueue<ReportClaim> held = new ArrayBlockingQueue<>(MOST);
 
-  Arrivals(Viewings viewings, Function<byte[], List<CompletableFuture<byte[]>>> askNeighbors) {
+  HeldReports(Viewings viewings, Function<byte[], List<CompletableFuture<byte[]>>> askNeighbors) {
     this.viewings = viewings;
     this.askNeighbors = askNeighbors;
     viewings.holdArrivalsWith(held::offer);
@@ -56,7 +56,7 @@ final class Arrivals {
 
   /** Counts those that are held. It waits for the neighbors, so it needs a thread of its own. */
   void settle() {
-    List<Claim> claims = new ArrayList<>();
+    List<ReportClaim> claims = new ArrayList<>();
     if (held.drainTo(claims) == 0) {
       return;
     }
