@@ -160,6 +160,23 @@ class FullAnswersTest {
     assertThat(lumen(3, "viewings")).contains("the site s2 has left");
   }
 
+  @Test
+  void nothingIsMissedOfASiteThatGoesOnInItsFolderUnderANewId() throws IOException {
+    start("origin1", "registrar1", "registrar2", "traces1", "traces2", "traces3", "s1", "s2");
+    stopSite(1);
+    String renamed =
+        Files.readString(file)
+            .replace("- id: s2\n", "- id: s9\n    data: data/s2\n")
+            .replace("[s2]", "[s9]");
+    AtomicFiles.write(file, renamed.getBytes(UTF_8));
+    lumen(0, "keys issue");
+    cluster = ClusterFile.read(file);
+
+    start("s9");
+
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
+  }
+
   /** Waits until the origin knows how often the site has been put to use. */
   private void stopSite(int times) {
     Path saved = folder.resolve("data/origin1/access.json");

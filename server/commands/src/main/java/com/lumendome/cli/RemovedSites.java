@@ -45,7 +45,7 @@ record RemovedSites(ClusterFile cluster) {
   private static String advice(String site) {
     return ("the site %s has left the cluster file, and its viewing records stay on its disk. Put"
             + " it back, or erase its data folder and run 'lumen viewings CLUSTER.yaml"
-            + " --forget-site %1$s'")
+            + " --forget-site %1$s'. If another site uses that folder now, run only that")
         .formatted(site);
   }
 }

@@ -120,12 +120,21 @@ public final class Node implements AutoCloseable {
     if (membership().self().role() == Role.ORIGIN) {
       return cluster().dataFolder(id());
     }
+    return claimedFolder().path();
+  }
+
+  /** See {@link DataFolder#formerOwner}. Not for an origin. */
+  public Optional<String> formerId() {
+    return claimedFolder().formerOwner();
+  }
+
+  private DataFolder claimedFolder() {
     synchronized (owned) {
       if (dataFolder == null) {
         dataFolder = DataFolder.claim(cluster(), id());
         owned.addLast(dataFolder);
       }
-      return dataFolder.path();
+      return dataFolder;
     }
   }
 

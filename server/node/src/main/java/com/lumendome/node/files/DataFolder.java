@@ -15,6 +15,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,7 @@ public final class DataFolder implements AutoCloseable {
 
   private final Path path;
   private final @Nullable FileChannel lock;
+  private volatile Optional<String> formerOwner = Optional.empty();
 
   private DataFolder(Path path, @Nullable FileChannel lock) {
     this.path = path;
@@ -80,6 +82,11 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
+  /** The id from which this process took the folder over, if it did. */
+  public Optional<String> formerOwner() {
+    return formerOwner;
+  }
+
   /** Has no links in it, so a link that is swapped later cannot split the node's files in two. */
   public Path path() {
     return path;
@@ -119,6 +126,7 @@ public final class DataFolder implements AutoCloseable {
       throw taken(path, owner, id);
     }
     if (!owner.equals(id)) {
+      formerOwner = Optional.of(owner).filter(name -> !name.isEmpty());
       file.truncate(0).write(US_ASCII.encode(id + "\n"), 0);
     }
   }

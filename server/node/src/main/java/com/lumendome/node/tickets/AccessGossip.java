@@ -95,6 +95,7 @@ final class AccessGossip {
   private final long startedMs = nowMs();
   private volatile long answeredAtMs = startedMs;
   private volatile long siteAskedAtMs = NEVER;
+  private volatile boolean notedFormerId;
   private volatile boolean closed;
   private volatile boolean startedIntact;
   private volatile Supplier<@Nullable String> signsWith = () -> null;
@@ -296,7 +297,7 @@ final class AccessGossip {
       for (long round = 0; ; round++) {
         long startMs = nowMs();
         if (node.membership().self().role() == Role.EDGE) {
-          access.adopt(SiteDisks.used(access.rules(), node.id()));
+          noteDisk();
         }
         List<Thread> asks =
             AccessPartners.of(node.cluster(), node.membership().self(), isInformed() ? round : 0)
@@ -318,6 +319,15 @@ final class AccessGossip {
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void noteDisk() {
+    access.adopt(SiteDisks.used(access.rules(), node.id()));
+    // Only once, since the former id may come back with another disk.
+    if (!notedFormerId && isInformed()) {
+      notedFormerId = true;
+      node.formerId().ifPresent(id -> access.adopt(SiteDisks.erased(access.rules(), id)));
     }
   }
 

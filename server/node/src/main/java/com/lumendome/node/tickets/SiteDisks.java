@@ -28,7 +28,10 @@ public final class SiteDisks {
     return SITE_USED.of(rules, site) > 0;
   }
 
-  /** The operator's word that the site's records are gone. It holds until that site runs again. */
+  /**
+   * The word that the site's records are gone, or are now another site's. It holds until that site
+   * runs again.
+   */
   public static AccessRules erased(AccessRules rules, String site) {
     return SITE_ERASED.raise(site, SITE_USED.of(rules, site));
   }
