@@ -12,6 +12,7 @@
 **Fix.** Origins and stores have no part in seats, and follow both settings at once. Empty registrars count only once all origins have answered too, unless the cluster is new.
 
 We found the same mistake in a group that is put second and later first again. Its files are old but whole. A registrar that starts outside the first group now marks its file as one that has not caught up.
+The tester also saw, by reading, that such a registrar answers 404 until it restarts, which a site took for the word of a cluster too old to have revocations. A registrar's 404 now counts for nothing.
 
 **Cost.** If the whole cluster stops and most registrars of the first group lose their disks, earlier tickets wait until every origin runs, or has left the cluster file.
 

@@ -358,8 +358,10 @@ class AccessTest {
     await().atMost(WAIT).until(() -> saved("registrar2").contains("\"partial\":false"));
   }
 
-  @Test
-  void aRegistrarThatWasOutOfTheFirstGroupForAWhileMakesNoMajority() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRegistrarThatWasOutOfTheFirstGroupForAWhileMakesNoMajority(boolean restarts)
+      throws Exception {
     startAllAndStop();
     await().atMost(WAIT).until(() -> isWarm("s1"));
     String ticket = ticket("ann", 600);
@@ -377,10 +379,13 @@ class AccessTest {
             cluster.sites())
         .write(folder.resolve("cluster.yaml"));
     start("registrar1", "registrar2");
-    stop("registrar1", "registrar2");
     cluster.write(folder.resolve("cluster.yaml"));
+    if (restarts) {
+      stop("registrar1", "registrar2");
+      start("registrar1", "registrar2");
+    }
 
-    start("registrar1", "registrar2", "s1");
+    start("s1");
 
     assertSentOn("s1", ticket, "up to date");
   }

@@ -384,8 +384,11 @@ final class AccessGossip {
       }
     } catch (CompletionException | BadInputException e) {
       unanswered.increment();
-      if (e.getCause() instanceof HttpError error && error.status() == 404) {
-        // A node of version 0.2 has no rules to tell.
+      // A node of version 0.2 has no rules to tell. Nor has a registrar that started outside the
+      // first group, though others have some.
+      if (e.getCause() instanceof HttpError error
+          && error.status() == 404
+          && !hasRole(partner, Role.REGISTRAR)) {
         answeredAtMs = nowMs();
         catchUp.heard(partner, true, true, Set.of(), node.cluster());
         if (hasRole(partner, Role.EDGE)) {
