@@ -8,6 +8,8 @@
 
 **Fix.** If the clock jumps at all, both runs decode both streams.
 
+**Failed attempt.** The picture's run forbade setting up any filter again. A second tester showed that it then refused sound which changes its channels.
+
 **Cost.** The picture of such a file is decoded twice.
 
-**Test.** `BroadcastFilesTest.theSoundDoesNotDriftAtJoins`.
+**Test.** `BroadcastFilesTest.theSoundDoesNotDriftAtJoins` and `theSoundMayChangeItsChannelsAtAJump`.

@@ -6,10 +6,10 @@
 
 **Cause.** All times were sorted together, so one recording's frames fell between the other's, and hid its dropouts. And ffmpeg closes a step back twice if it is shorter than its limit for gaps: the first recording's last packets come after the second's first, and are then a gap that it keeps.
 
-**Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if picture and sound do not go back equally often.
+**Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if a recording without sound lies between two with it.
 
-**Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file.
+**Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file. And it wanted sound in every recording, until a second tester joined silent credits to a concert.
 
 **Limit.** A step back of under 0.9 s is left to ffmpeg, and may leave a held frame as long. So is one of under 3 s if a dropout is longer: that is no reason to refuse a concert.
 
-**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError` and `aStepBackThatIsShorterThanADropoutIsRefused`.
+**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError`, `theFirstAndLastRecordingsMayHaveNoSoundButNotOneBetween` and `aStepBackThatIsShorterThanADropoutIsRefused`.

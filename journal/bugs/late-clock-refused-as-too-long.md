@@ -8,4 +8,6 @@
 
 **Fix.** The start is subtracted. So it is where two tracks of one channel are filled out, which would have added 25 hours of silence.
 
+**Failed attempt.** That start was first the earliest packet's. A second tester showed that a timecode track begins at zero all the same, and the show got a silent tail.
+
 **Test.** `WrongFilmsTest.aClockThatBeginsAfterADayMakesNoFilmTooLong`.

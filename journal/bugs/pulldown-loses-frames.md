@@ -6,6 +6,8 @@
 
 **Cause.** The usual interval was the mean of those within 30% of the median, which left out the short ones.
 
-**Fix.** If that leaves out over three in ten, intervals from 0.6 to 1.6 times the median count. A dropped frame still does not.
+**Fix.** If most frames last three and two by turns, intervals from 0.6 to 1.6 times the median count. A dropped frame still does not.
 
-**Test.** `WrongFilmsTest.pulldownLosesNoFrames`.
+**Failed attempt.** The first fix looked only at the mix of intervals. A second tester's phone slowed from 30 to 20 in low light, and gave a show of 25.
+
+**Test.** `WrongFilmsTest.pulldownLosesNoFrames` and `aCameraThatSlowsFrom30To20HasNoPulldown`.

@@ -52,10 +52,11 @@ record ClockJumps(
    *
    * @param picture the times at which its packets are decoded, in the file's order, as are those of
    *     {@code sound}
+   * @param framesBefore for each packet of sound, the picture's latest in the file
    */
-  static ClockJumps of(double[] picture, double[] sound) {
+  static ClockJumps of(double[] picture, double[] sound, int[] framesBefore) {
     return NOTICED_STEPS_S.stream()
-        .flatMap(noticedS -> of(picture, sound, noticedS).stream())
+        .flatMap(noticedS -> of(picture, sound, framesBefore, noticedS).stream())
         .findFirst()
         .orElseThrow(
             () ->
@@ -64,9 +65,14 @@ record ClockJumps(
                         + " sound from being put in step; export each part alone, and join those"));
   }
 
-  private static Optional<ClockJumps> of(double[] picture, double[] sound, double noticedS) {
+  private static Optional<ClockJumps> of(
+      double[] picture, double[] sound, int[] framesBefore, double noticedS) {
     StreamClock pictureClock = StreamClock.of(picture, noticedS);
-    StreamClock soundClock = StreamClock.of(sound, noticedS);
+    StreamClock soundClock =
+        StreamClock.of(sound, noticedS).alongside(pictureClock, framesBefore).orElse(null);
+    if (soundClock == null) {
+      return Optional.empty();
+    }
     double[] frames = Arrays.stream(pictureClock.apart(picture)).sorted().toArray();
     double[] samples = Arrays.stream(soundClock.apart(sound)).sorted().toArray();
     double stepS = Math.min(pictureClock.leastStepS(), soundClock.leastStepS());
@@ -78,7 +84,6 @@ record ClockJumps(
             .toList();
     double limit = aboveDropouts(gaps, least, margin);
     if (limit > stepS - margin
-        || (sound.length > 0 && soundClock.recordings() != pictureClock.recordings())
         || gaps.stream().anyMatch(it -> it.sharedSeconds > LONGEST_HELD_S && it.seconds < limit)) {
       return Optional.empty();
     }

@@ -32,12 +32,9 @@ record PacketTimes(
    *
    * @param heldSeconds the sum of its packets' lengths
    */
-  record Extent(double startSeconds, double endSeconds, double heldSeconds) {
+  record Extent(double endSeconds, double heldSeconds) {
     Extent plus(Extent other) {
-      return new Extent(
-          Math.min(startSeconds, other.startSeconds),
-          Math.max(endSeconds, other.endSeconds),
-          heldSeconds + other.heldSeconds);
+      return new Extent(Math.max(endSeconds, other.endSeconds), heldSeconds + other.heldSeconds);
     }
   }
 
@@ -68,7 +65,7 @@ record PacketTimes(
                 it ->
                     streams.merge(
                         it.stream(),
-                        new Extent(it.shownS(), it.shownS() + it.seconds(), it.seconds()),
+                        new Extent(it.shownS() + it.seconds(), it.seconds()),
                         Extent::plus)));
     return streams;
   }
@@ -84,7 +81,6 @@ record PacketTimes(
         IntStream.range(1, times.length)
             .mapToDouble(i -> times[i] - times[i - 1])
             .filter(interval -> interval > 0 && interval <= jumpSeconds)
-            .sorted()
             .toArray();
     double usual = usualInterval(intervals);
     double rate = 1 / usual;
@@ -100,27 +96,28 @@ record PacketTimes(
   }
 
   /** The median ignores dropped frames, and the mean around it undoes rounding to milliseconds. */
-  private static double usualInterval(double[] sorted) {
-    double median = sorted.length == 0 ? 0 : sorted[sorted.length / 2];
-    double[] near = between(sorted, 0.7 * median, 1.3 * median);
-    // With pulldown, frames last three and two fields by turns, so only half are near the median.
-    double[] usual =
-        near.length < 0.7 * sorted.length ? between(sorted, 0.6 * median, 1.6 * median) : near;
-    return Arrays.stream(usual).average().orElse(DEFAULT_INTERVAL_S);
+  private static double usualInterval(double[] intervals) {
+    double median =
+        Arrays.stream(intervals).sorted().skip(intervals.length / 2).findFirst().orElse(0);
+    boolean pulldown = isPulldown(intervals);
+    return Arrays.stream(intervals)
+        .filter(it -> it > (pulldown ? 0.6 : 0.7) * median && it < (pulldown ? 1.6 : 1.3) * median)
+        .average()
+        .orElse(DEFAULT_INTERVAL_S);
   }
 
-  private static double[] between(double[] values, double low, double high) {
-    return Arrays.stream(values).filter(value -> value > low && value < high).toArray();
+  /** Whether most frames last three fields and two by turns. */
+  private static boolean isPulldown(double[] intervals) {
+    long turns =
+        IntStream.range(1, intervals.length)
+            .mapToDouble(i -> intervals[i] / intervals[i - 1])
+            .filter(ratio -> Math.abs(Math.max(ratio, 1 / ratio) - 1.5) < 0.15)
+            .count();
+    return 2 * turns > intervals.length;
   }
 
   Extent extent(int stream) {
-    return streams.getOrDefault(stream, new Extent(0, 0, 0));
-  }
-
-  /** From the file's first packet to that stream's end. */
-  double secondsUntilEndOf(int stream) {
-    return extent(stream).endSeconds()
-        - streams.values().stream().mapToDouble(Extent::startSeconds).min().orElse(0);
+    return streams.getOrDefault(stream, new Extent(0, 0));
   }
 
   /** About how many segments the show will have. */

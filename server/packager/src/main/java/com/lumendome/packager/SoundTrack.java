@@ -70,7 +70,9 @@ record SoundTrack(Path file, String errors) {
     return video.keepInStep(
         video
             .openWith(Ffmpeg.ffmpeg().options("-t %d", maxSeconds + 1))
-            .options("-filter_complex %s[sound] -map [sound]", sound.graph(video.times()))
+            .options(
+                "-filter_complex %s[sound] -map [sound]",
+                sound.graph(video.times(), video.startSeconds()))
             .options("-c:a pcm_f32le -f nut pipe:1"),
         video.picture().stream());
   }

@@ -88,7 +88,7 @@ final class SourceDecoder implements AutoCloseable {
     SourcePicture picture = video.picture();
     // Setting the filters up again at a change of size would start their clock again.
     return video
-        .openWith(command.options("-filter_threads %d -reinit_filter 0", FILTER_THREADS))
+        .openWith(command.options("-filter_threads %d -reinit_filter:v 0", FILTER_THREADS))
         .options(
             "-map 0:%d -vf %s%s,%s,untile=1x%d",
             picture.stream(), picture.deinterlace(), rate, picture.filters(width), ROWS)

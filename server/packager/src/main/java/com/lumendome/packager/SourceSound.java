@@ -113,12 +113,14 @@ record SourceSound(List<Integer> streams, String downmix) {
   }
 
   /** The filters from the file's streams to stereo. */
-  String graph(PacketTimes times) {
+  String graph(PacketTimes times, double startSeconds) {
     if (streams.size() == 1) {
       return "[0:" + streams.getFirst() + "]" + downmix;
     }
     // Joining ignores timestamps and stops with the shorter track, so both are filled out first.
-    double endSeconds = streams.stream().mapToDouble(times::secondsUntilEndOf).max().orElseThrow();
+    double endSeconds =
+        streams.stream().mapToDouble(it -> times.extent(it).endSeconds()).max().orElseThrow()
+            - startSeconds;
     String filled =
         "aresample=%s,apad=whole_dur=%sms"
             .formatted(FILL_GAPS, Math.max(0, Math.round(1_000 * endSeconds)));

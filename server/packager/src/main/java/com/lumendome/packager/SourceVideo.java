@@ -19,6 +19,7 @@ import tools.jackson.databind.node.MissingNode;
 /**
  * A video file that is fit to publish.
  *
+ * @param startSeconds the time on the file's clock from which ffmpeg counts
  * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
  */
@@ -27,6 +28,7 @@ record SourceVideo(
     SourcePicture picture,
     Optional<SourceSound> sound,
     PacketTimes times,
+    double startSeconds,
     String retiming,
     String ffmpegVersion) {
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
@@ -107,7 +109,8 @@ record SourceVideo(
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
     double statedSeconds = transportStream ? 0 : facts.path("format").path("duration").asDouble(0);
     // Most files state the time at which they end.
-    checkLength(statedSeconds - startSeconds(facts.path("format")));
+    double startSeconds = startOf(facts.path("format"));
+    checkLength(statedSeconds - startSeconds);
     if (transportStream) {
       TransportHeaders.check(file, tracks);
       PictureChanges.check(file, stream, keyFrame);
@@ -129,7 +132,7 @@ record SourceVideo(
     checkLength((double) times.segments());
     requireNothingLeftOut(tracks, times);
     String retiming = retiming(facts, tracks, times);
-    return new SourceVideo(stamp, picture, sound, times, retiming, ffmpegVersion);
+    return new SourceVideo(stamp, picture, sound, times, startSeconds, retiming, ffmpegVersion);
   }
 
   /**
@@ -138,7 +141,7 @@ record SourceVideo(
   private static String retiming(JsonNode facts, Tracks tracks, PacketTimes times) {
     JsonNode stream = tracks.picture();
     if (tracks.container().equals("avi")) {
-      double start = startSeconds(stream) - startSeconds(facts.path("format"));
+      double start = startOf(stream) - startOf(facts.path("format"));
       return String.format(Locale.ROOT, "setpts=PTS-STARTPTS+%f/TB,", start);
     }
     // ffmpeg's own MXF lacks the order of H.264's frames. One is then dated late by the decoder's
@@ -151,7 +154,7 @@ record SourceVideo(
     return times.jumps().map(ClockJumps::dropStrays).orElse("");
   }
 
-  private static double startSeconds(JsonNode fileOrStream) {
+  private static double startOf(JsonNode fileOrStream) {
     return fileOrStream.path("start_time").asDouble(0);
   }
 

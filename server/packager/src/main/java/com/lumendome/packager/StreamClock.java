@@ -1,6 +1,7 @@
 package com.lumendome.packager;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +18,9 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
 
   /** One timestamp may date many packets of sound. */
   private static final int MOST_STRAYS = 32;
+
+  /** So many packets of sound, about 2 s, may be listed on the other side of a join. */
+  private static final int MOST_ASTRIDE = 64;
 
   /**
    * @param times at which packets are decoded, in the file's order
@@ -48,6 +52,32 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
         .mapToDouble(i -> times[i] + shifts[i])
         .filter(Double::isFinite)
         .toArray();
+  }
+
+  /**
+   * The sound's clock, with its recordings numbered as the picture's, of which the first and last
+   * may have no sound. Empty if they do not match.
+   *
+   * @param frames for each packet, the picture's latest in the file
+   */
+  Optional<StreamClock> alongside(StreamClock picture, int[] frames) {
+    if (shifts.length == 0 || recordings == picture.recordings) {
+      return Optional.of(this);
+    }
+    double[] behind =
+        IntStream.range(0, shifts.length)
+            .filter(i -> frames[i] >= 0)
+            .mapToDouble(i -> picture.shifts[frames[i]] - shifts[i])
+            .filter(Double::isFinite)
+            .sorted()
+            .toArray();
+    double usual = behind.length == 0 ? 0 : behind[behind.length / 2];
+    long others = Arrays.stream(behind).filter(it -> it != usual).count();
+    return recordings > picture.recordings || others > (long) MOST_ASTRIDE * recordings
+        ? Optional.empty()
+        : Optional.of(
+            new StreamClock(
+                Arrays.stream(shifts).map(it -> it + usual).toArray(), recordings, leastStepS));
   }
 
   /**

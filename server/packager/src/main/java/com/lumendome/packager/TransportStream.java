@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the packets of a transport stream, whose clock may jump and whose streams may change. */
@@ -16,6 +17,8 @@ final class TransportStream {
   private final DoubleStream.Builder framesDecoded = DoubleStream.builder();
   private final DoubleStream.Builder samples = DoubleStream.builder();
   private final Handovers soundHandovers = new Handovers();
+  private final IntStream.Builder framesBefore = IntStream.builder();
+  private int latestFrame = -1;
 
   private TransportStream(int picture, List<Integer> sound) {
     this.picture = picture;
@@ -28,17 +31,22 @@ final class TransportStream {
     Map<Integer, PacketTimes.Extent> streams = PacketTimes.extents(listing, file::take);
     file.soundHandovers.requireNone();
     ClockJumps jumps =
-        ClockJumps.of(file.framesDecoded.build().toArray(), file.samples.build().toArray());
+        ClockJumps.of(
+            file.framesDecoded.build().toArray(),
+            file.samples.build().toArray(),
+            file.framesBefore.build().toArray());
     return PacketTimes.of(
         jumps.picture().apart(file.framesShown.build().toArray()), Optional.of(jumps), streams);
   }
 
   private void take(Packet packet) {
     if (packet.stream() == picture) {
+      latestFrame++;
       framesShown.add(packet.shownS());
       framesDecoded.add(packet.decodedS());
     } else if (sound.contains(packet.stream())) {
       samples.add(packet.decodedS());
+      framesBefore.add(latestFrame);
       soundHandovers.used();
     } else if (packet.type().equals("audio")) {
       soundHandovers.other(packet.stream(), packet.decodedS());

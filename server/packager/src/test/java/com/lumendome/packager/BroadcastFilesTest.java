@@ -230,6 +230,29 @@ class BroadcastFilesTest {
   }
 
   @Test
+  void theSoundMayChangeItsChannelsAtAJump() throws IOException {
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture(2), sound(2, 99), AC3, "-ac 2"),
+                make("b.ts", picture(2), sound(2, 1), AC3, "-ac 6 -output_ts_offset 400")));
+    assertThat(decodedSeconds(video)).isBetween(4, 5);
+    assertThat(toneS(video)).isCloseTo(3, within(0.25));
+  }
+
+  @Test
+  void theFirstAndLastRecordingsMayHaveNoSoundButNotOneBetween() throws IOException {
+    Path silent = make("silent.ts", picture(5), H264);
+    Path concert = make("concert.ts", picture(8), sound(8, 1), AC3);
+    Path ending = TestFilms.join(folder.resolve("ending.ts"), concert, silent);
+    SourceVideo video = SourceVideo.probe(joined(silent, ending));
+    assertThat(decodedSeconds(video)).isBetween(18, 19);
+    assertThat(toneS(video)).isCloseTo(6, within(0.25));
+
+    assertRefused(TestFilms.join(folder.resolve("more.ts"), ending, concert), "its clock jumps");
+  }
+
+  @Test
   void aStepBackThatIsShorterThanADropoutIsRefused() throws IOException {
     assertRefused(
         joined(

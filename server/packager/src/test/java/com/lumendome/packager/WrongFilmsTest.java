@@ -73,7 +73,7 @@ class WrongFilmsTest {
   @ParameterizedTest
   @CsvSource({"film.mkv", "film.mov"})
   void aClockThatBeginsAfterADayMakesNoFilmTooLong(String name) throws IOException {
-    String late = "-map 0 -map 1 -map 1 -output_ts_offset 90000";
+    String late = "-map 0 -map 1 -map 1 -timecode 10:00:00:00 -output_ts_offset 90000";
     SourceVideo video =
         SourceVideo.probe(TestFilms.make(folder.resolve(name), PICTURE, SOUND, STREAMED, late));
 
@@ -101,6 +101,14 @@ class WrongFilmsTest {
     String fields = "-vf settb=1/60 -fps_mode passthrough -enc_time_base 1/60";
     Path film = TestFilms.make(folder.resolve("film.mkv"), picture, fields, H264);
     assertThat(SourceVideo.probe(film).frameRate()).isEqualTo(rate);
+  }
+
+  @Test
+  void aCameraThatSlowsFrom30To20HasNoPulldown() throws IOException {
+    String slowing =
+        "-vf settb=1/60,setpts='if(lt(N,108),2*N,3*N-108)' -fps_mode passthrough -enc_time_base 1/60";
+    Path film = TestFilms.make(folder.resolve("film.mp4"), PICTURE, slowing, H264);
+    assertThat(SourceVideo.probe(film).frameRate()).isEqualTo(30);
   }
 
   @Test
