@@ -89,6 +89,13 @@ final class OpenViewing {
     return goOn(from, stretch, bid);
   }
 
+  /** Makes it the piece that the bids have shown so far, of a connection that goes on. */
+  void sketch(ViewingTap from, Hello hello, Stretch seen, Bid bid) {
+    markAsPiece(hello);
+    unreported = seen;
+    goOn(from, seen, bid);
+  }
+
   /** Comes before an estimate for a player that would have reported, had it stayed. */
   void markAsPiece(Hello hello) {
     if (ending == Ending.REFUSED) {

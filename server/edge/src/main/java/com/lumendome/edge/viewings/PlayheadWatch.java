@@ -62,9 +62,13 @@ final class PlayheadWatch {
     return anchor;
   }
 
-  /** What has happened since the last call. */
+  /** What has happened since the last {@link #take}. */
+  Stretch peek() {
+    return Stretch.estimated(playedMs, stalls, stalledMs);
+  }
+
   Stretch take() {
-    Stretch since = Stretch.estimated(playedMs, stalls, stalledMs);
+    Stretch since = peek();
     playedMs = 0;
     stalls = 0;
     stalledMs = 0;

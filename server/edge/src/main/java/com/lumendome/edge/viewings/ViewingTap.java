@@ -25,6 +25,9 @@ public final class ViewingTap {
   /** As often as a player reports. */
   private static final long ESTIMATE_US = 10_000_000;
 
+  /** A first report takes under a second, but 30 s at a site that is short of CPU. */
+  private static final long SKETCH_US = 5_000_000;
+
   /** These end a connection that its player has no use for. */
   private static final Set<Reason> NO_REFUSALS = Set.of(Reason.SUPERSEDED, Reason.IDLE);
 
@@ -47,11 +50,13 @@ public final class ViewingTap {
     @Nullable Report report;
     boolean justReported;
     long estimateAtUs;
+    long sketchedUs;
 
     Stay(Hello hello, long nowUs) {
       this.hello = hello;
       helloUs = nowUs;
       estimateAtUs = nowUs;
+      sketchedUs = nowUs;
     }
 
     /** The hello stands for it until one has come. */
@@ -117,6 +122,14 @@ public final class ViewingTap {
       now.estimateAtUs = nowUs + ESTIMATE_US;
       estimate(now, bid);
     }
+    if (now.report == null
+        && now.hello.can(Ability.REPORT)
+        && nowUs - now.sketchedUs >= SKETCH_US) {
+      now.sketchedUs = nowUs;
+      Stretch seen = now.watch.peek();
+      viewings.sketch(
+          key(null), this, open -> open.sketch(this, now.hello, seen, bid), now.helloUs);
+    }
   }
 
   private void take(Stay now, Report report) {
@@ -125,6 +138,7 @@ public final class ViewingTap {
       now.report = report;
       now.justReported = true;
       viewings.report(key(viewing), this, report, now.lastBid());
+      viewings.dropSketch(this);
       if (report.leaving()) {
         end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
       }
@@ -154,6 +168,7 @@ public final class ViewingTap {
   private void end(Ending ending, @Nullable String cause) {
     Stay ended = stay;
     stay = null;
+    viewings.dropSketch(this);
     if (ended == null || (ended.bid == null && ended.report == null)) {
       return;
     }

@@ -36,6 +36,9 @@ public final class Viewings {
   private final Map<Key, OpenViewing> open = new ConcurrentHashMap<>();
   private final Map<String, ReportAllowance> allowances = new ConcurrentHashMap<>();
 
+  /** Stand-ins for connections whose first report is long in coming. Each is replaced whole. */
+  private final Map<ViewingTap, ViewingRecord> sketches = new ConcurrentHashMap<>();
+
   private final LastReports lastReports = new LastReports();
   private volatile Predicate<ReportClaim> arrivals = _ -> false;
   private volatile Consumer<Ending> endListener = _ -> {};
@@ -161,6 +164,19 @@ public final class Viewings {
     endListener = listener;
   }
 
+  /** Queries and saves have it until {@link #dropSketch}. */
+  void sketch(Key key, ViewingTap from, Consumer<OpenViewing> draw, long sinceUs) {
+    long nowUs = clockUs.getAsLong();
+    OpenViewing viewing = new OpenViewing(key, wall.millis() - (nowUs - sinceUs) / 1_000);
+    viewing.heard(wall.millis(), nowUs);
+    draw.accept(viewing);
+    sketches.put(from, viewing.record(site, titles.apply(key.show())));
+  }
+
+  void dropSketch(ViewingTap from) {
+    sketches.remove(from);
+  }
+
   /** Counts a record for which there was no room. */
   void dropped() {
     meters.doubted.increment();
@@ -178,7 +194,7 @@ public final class Viewings {
 
   /** As things stand. */
   List<ViewingRecord> records() {
-    List<ViewingRecord> records = new ArrayList<>();
+    List<ViewingRecord> records = new ArrayList<>(sketches.values());
     for (Key key : open.keySet()) {
       open.computeIfPresent(
           key,

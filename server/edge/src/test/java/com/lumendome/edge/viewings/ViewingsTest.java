@@ -487,6 +487,30 @@ class ViewingsTest {
         .containsExactly(1.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aViewingWhoseFirstReportIsLateIsListedAndOutlastsACrash(boolean reports) throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    ViewingTap tap = reporter("ann");
+    nowUs += 6_000_000;
+    tap.received(bid(new Playhead(0, 5_000, 0, 7)));
+    archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
+
+    assertThat(recordsIn(archive))
+        .extracting("playedMs", "end")
+        .containsExactly(tuple(5_000, "watching"));
+    assertThat(recordsIn(restarted()))
+        .extracting("playedMs", "end")
+        .containsExactly(tuple(5_000, "disconnected"));
+
+    if (reports) {
+      tap.received(report(1, false, experience(5_000, 0, 0), Experience.NONE));
+    } else {
+      tap.closed();
+    }
+    assertThat(recordsIn(archive)).extracting("playedMs").containsExactly(5_000);
+  }
+
   @Test
   void aShowsIdIsFoundInUpperCaseToo() throws IOException {
     ViewingArchive archive = archive(1 << 20);
