@@ -8,11 +8,13 @@
 
 **Fix.** The serial is again only what the origin knows. The date has claims of its own: the origin's wall clock, and how long its process has run.
 
-- Each site notes in the rules when that process began, by the site's clock. The earliest of those times is kept.
-- `SaleDates` takes the earlier of the origin's date and the sites'. A date of a process that no site has heard counts for nothing.
-- A revocation that misses an origin goes above the clock of every node that confirms it.
+- Each node that hears the origin from another machine notes in the rules when that process began, by its own clock. All sites count as one witness, whose earliest time is kept.
+- `SaleDates` takes the earlier of the origin's date and the witnesses'. Theirs is the earliest, or of three or more the second earliest. A date of a process that nobody has heard counts for nothing.
+- A revocation that misses an origin goes above the clocks of the nodes that confirm it, but for the fastest of three or more.
 
-So one clock that is ahead at a sale, or behind at a revocation, saves no ticket. That takes the origin's clock and that of every site that has heard it to be ahead of the operator's and of every node that confirms.
+So one clock that is ahead at a sale, or behind at a revocation, saves no ticket. That takes the origin's clock and nearly all its witnesses' to be ahead of the operator's and of nearly every node that confirms.
+
+**Failed attempt.** At first only sites were witnesses, the slowest of them dated a sale, and the fastest node dated a revocation. An independent model tester of that fix showed that a ticket which was sold after a revocation then died if its origin restarted before a site ran, or if any one clock was wrong.
 
 **Not chosen.**
 
@@ -20,7 +22,7 @@ So one clock that is ahead at a sale, or behind at a revocation, saves no ticket
 - To have the origin raise the revocation when it returns. It may never return, and the ticket would play until then.
 - To date nothing, which would bring back the dead ticket with every clock right.
 
-**Cost.** A ticket that was sold after a revocation which its origin had missed is refused until a site hears that process, and for good if none ever does. It is also refused at sites of earlier versions, and if any site's clock was far enough behind.
-The rules gain an entry for each start of an origin. `revoke` asks twice if it misses an origin while a node's clock is over 0.2 s ahead.
+**Cost.** A ticket that was sold with no receipt after a revocation which its origin had missed is refused until another node hears that process, and for good if none ever does. It is also refused at sites of earlier versions.
+The rules gain an entry for each witness of each start of an origin, five as a rule. `revoke` asks twice if it misses an origin while the nodes' clocks are over 0.2 s ahead.
 
-**Tests.** `SaleDatesTest`, and in `AccessTest`, `aDatedTicketEndsThoughTheRevocationMissesItsOriginAndComesFromASlowClock` and `soDoesOneWhoseOriginNobodyHeardWhateverItsClockSaid`.
+**Tests.** `SaleDatesTest`, and in `AccessTest`, `aDatedTicketWorksThoughItsOriginRestartedBeforeAnySiteHeardIt`, `aDatedTicketEndsThoughTheRevocationMissesItsOriginAndComesFromASlowClock` and `soDoesOneWhoseOriginNobodyHeardWhateverItsClockSaid`.

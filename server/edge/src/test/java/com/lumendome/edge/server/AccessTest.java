@@ -270,6 +270,21 @@ class AccessTest {
   }
 
   @Test
+  void aDatedTicketWorksThoughItsOriginRestartedBeforeAnySiteHeardIt() throws Exception {
+    start("origin1", "s1");
+    revoke("ann", System.currentTimeMillis());
+    stop("origin1", "s1");
+    start("origin2", "registrar3");
+    String ticket = ticket("ann", 600);
+    await().atMost(WAIT).until(() -> saved("registrar3").contains("run-start/"));
+    stop("origin2");
+
+    start("origin1", "origin2", "registrar1", "registrar2", "s1");
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
   void aDatedTicketEndsThoughTheRevocationMissesItsOriginAndComesFromASlowClock() throws Exception {
     start("origin2", "s1");
     await().atMost(WAIT).until(() -> saved("s1").contains("run-start/"));

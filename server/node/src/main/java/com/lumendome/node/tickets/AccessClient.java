@@ -19,13 +19,14 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -97,11 +98,12 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   public Delivery send(LongFunction<AccessRules> changeWithSerial, long firstSerial) {
     int ended = 0;
     long startNs = System.nanoTime();
-    LongAccumulator nodesStartMs = new LongAccumulator(Math::max, 0);
+    // Each node's clock as the command began.
+    Collection<Long> clocksMs = new ConcurrentLinkedQueue<>();
     Consumer<Confirmation> readClock =
         each -> {
           if (each.wallMs() != null) {
-            nodesStartMs.accumulate(each.wallMs() - (System.nanoTime() - startNs) / 1_000_000);
+            clocksMs.add(each.wallMs() - (System.nanoTime() - startNs) / 1_000_000);
           }
         };
     for (long serial = firstSerial; ; ) {
@@ -127,11 +129,12 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
           highest =
               Math.max(highest, 1_000 * each.held().keyUse(AccessRules.DATED_SALES).lastExpiryS());
         }
-        // An origin that did not answer may have dated tickets too, which go by the sites' clocks.
+        // An origin that did not answer may have dated tickets too, which go by the nodes' clocks.
+        long nodesMs = SaleDates.highestButOne(clocksMs).orElse(0);
         if (!change.viewers().isEmpty()
             && missesAnOrigin(answers)
-            && nodesStartMs.get() - CLOCK_SLACK_MS > serial) {
-          highest = Math.max(highest, nodesStartMs.get());
+            && nodesMs - CLOCK_SLACK_MS > serial) {
+          highest = Math.max(highest, nodesMs);
         }
       }
       if (highest <= serial) {

@@ -459,9 +459,13 @@ final class AccessGossip {
         .clocks()
         .forEach((origin, at) -> clocks.hear(origin, at, answer.askedMs(), answer.arrivedMs()));
     clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
-    if (state.uptime() != null && hasRole(node.id(), Role.EDGE)) {
+    SaleDates.Uptime uptime = state.uptime();
+    if (uptime != null) {
       Instant arrived = node.tickets().now().minusMillis(nowMs() - answer.arrivedMs());
-      access.merge(SaleDates.heard(access.rules(), state.uptime(), arrived));
+      node.membership()
+          .find(partner)
+          .flatMap(origin -> SaleDates.witness(node.cluster(), node.membership().self(), origin))
+          .ifPresent(name -> access.merge(SaleDates.heard(access.rules(), name, uptime, arrived)));
     }
     if (hasRole(partner, Role.REGISTRAR)) {
       recalled.hear(

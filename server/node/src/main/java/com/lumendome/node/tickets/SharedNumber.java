@@ -21,8 +21,8 @@ public enum SharedNumber {
   COPY_UNPUBLISHED("unpublished/", true),
 
   /**
-   * By an origin's run, when it began, in milliseconds since 1970. It is negated so that the
-   * earliest is kept; see {@link SaleDates}.
+   * By an origin's run, a slash and a witness, when that run began, in milliseconds since 1970. It
+   * is negated so that the earliest is kept; see {@link SaleDates}.
    */
   RUN_START_NEGATED_MS("run-start/", false),
 

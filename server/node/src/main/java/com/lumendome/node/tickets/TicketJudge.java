@@ -51,10 +51,12 @@ public record TicketJudge(
 
     /** Whether the viewer is revoked, or the show unpublished, by these rules. */
     public Optional<Denial> deniedBy(AccessRules rules) {
-      long serial = SaleDates.serialOf(ticket, rules);
-      if (serial < rules.viewerSerial(viewerKey, showId)
-          || (ticket.lookalikesCount()
-              && serial < rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId))) {
+      long serial = rules.viewerSerial(viewerKey, showId);
+      if (ticket.lookalikesCount()) {
+        serial =
+            Math.max(serial, rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId));
+      }
+      if (!SaleDates.follows(ticket, serial, rules)) {
         return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
       }
       // A ticket that was sold after the show's return may come before the word of it.

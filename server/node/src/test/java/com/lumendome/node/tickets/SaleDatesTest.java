@@ -3,8 +3,16 @@ package com.lumendome.node.tickets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.config.Address;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.config.Settings;
 import com.lumendome.node.keys.Ticket;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,42 +26,72 @@ class SaleDatesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 0, 0, 0",
-    "600000, 0, 0, 0",
-    "600000, 600000, 0, 0",
-    "600000, 0, 600000, 0",
-    "0, 600000, 600000, 0",
-    "-600000, 0, 0, -600000",
-    "0, 0, -600000, -600000"
+    "0, 0, 0",
+    "600000, 0, 0",
+    "600000, 600000 0, 0",
+    "600000, 0 600000 0, 0",
+    "600000, 600000 600000 0 0, 0",
+    "0, 600000 600000, 0",
+    "0, 0 -600000 0, 0",
+    "0, 0 -600000, -600000",
+    "0, 0 -600000 -600000 0, -600000",
+    "-600000, 0 0 0, -600000"
   })
-  void aSaleIsAsOldAsTheSlowestClockMakesIt(
-      long originAheadMs, long s1AheadMs, long s2AheadMs, long dateAheadMs) {
-    AccessRules rules = heard(heard(AccessRules.NONE, s1AheadMs), s2AheadMs);
+  void aSaleIsNoLaterThanItsOriginAndAllWitnessesButOneOfThreeMakeIt(
+      long originAheadMs, String witnessesAheadMs, long dateAheadMs) {
+    AccessRules rules = AccessRules.NONE;
+    for (String aheadMs : witnessesAheadMs.split(" ", -1)) {
+      rules = heard(rules, "w" + rules.size(), Long.parseLong(aheadMs));
+    }
+    Ticket ticket = ticket("run", sold(originAheadMs));
 
-    assertThat(SaleDates.serialOf(ticket("run", sold(originAheadMs)), rules))
-        .isEqualTo(SALE_MS + dateAheadMs);
+    assertThat(SaleDates.follows(ticket, SALE_MS + dateAheadMs, rules)).isTrue();
+    assertThat(SaleDates.follows(ticket, SALE_MS + dateAheadMs + 1, rules)).isFalse();
   }
 
   @Test
-  void aDateCountsForNothingUnlessASiteHasHeardThatRun() {
-    AccessRules rules = heard(AccessRules.NONE, 0);
+  void aDateCountsForNothingUnlessSomebodyHasHeardThatRun() {
+    AccessRules rules = heard(AccessRules.NONE, "w", 0);
 
-    assertThat(SaleDates.serialOf(ticket("other", sold(0)), rules)).isEqualTo(KNOWN_SERIAL);
-    assertThat(SaleDates.serialOf(ticket("run", null), rules)).isEqualTo(KNOWN_SERIAL);
+    for (Ticket ticket : List.of(ticket("ru", sold(0)), ticket("run", null))) {
+      assertThat(SaleDates.follows(ticket, KNOWN_SERIAL, rules)).isTrue();
+      assertThat(SaleDates.follows(ticket, KNOWN_SERIAL + 1, rules)).isFalse();
+    }
   }
 
   @Test
   void clocksThatNearlyAgreeChangeTheRulesOnce() {
-    AccessRules rules = heard(AccessRules.NONE, 0);
+    AccessRules rules = heard(AccessRules.NONE, "w", 0);
 
-    assertThat(heard(rules, -100)).isEqualTo(rules);
-    assertThat(heard(rules, -101)).isNotEqualTo(rules);
+    assertThat(heard(rules, "w", -100)).isEqualTo(rules);
+    assertThat(heard(rules, "w", -101)).isNotEqualTo(rules);
   }
 
-  /** By a site, a minute after the origin's start. */
-  private static AccessRules heard(AccessRules rules, long siteAheadMs) {
-    Instant wallClock = Instant.ofEpochMilli(START_MS + 60_000 + siteAheadMs);
-    return rules.merge(SaleDates.heard(rules, new SaleDates.Uptime("run", 60_000), wallClock));
+  @Test
+  void aNodeOnTheOriginsMachineIsNoWitnessUnlessAllAre() {
+    ClusterFile local = LocalCluster.of(Settings.defaults(Path.of("/")), 2, 7_100);
+    Member origin = local.member("origin1");
+    Member far = new Member("origin2", Role.ORIGIN, new Address("192.0.2.1", 7_100));
+    ClusterFile apart =
+        new ClusterFile(
+            local.settings(),
+            List.of(origin, far),
+            local.registrarGroups(),
+            local.traceGroups(),
+            local.sites());
+
+    assertThat(SaleDates.witness(local, local.member("registrar1"), origin)).contains("registrar1");
+    assertThat(SaleDates.witness(apart, local.member("registrar1"), origin)).isEmpty();
+    assertThat(SaleDates.witness(apart, local.member("s1"), far))
+        .isPresent()
+        .isEqualTo(SaleDates.witness(apart, local.member("s2"), far));
+  }
+
+  /** A minute after the origin's start. */
+  private static AccessRules heard(AccessRules rules, String witness, long aheadMs) {
+    Instant wallClock = Instant.ofEpochMilli(START_MS + 60_000 + aheadMs);
+    return rules.merge(
+        SaleDates.heard(rules, witness, new SaleDates.Uptime("run", 60_000), wallClock));
   }
 
   private static Ticket.SaleDate sold(long originAheadMs) {
