@@ -15,6 +15,7 @@
 So one clock that is ahead at a sale, or behind at a revocation, saves no ticket. That takes the origin's clock and nearly all its witnesses' to be ahead of the operator's and of nearly every node that confirms.
 
 **Failed attempt.** At first only sites were witnesses, the slowest of them dated a sale, and the fastest node dated a revocation. An independent model tester of that fix showed that a ticket which was sold after a revocation then died if its origin restarted before a site ran, or if any one clock was wrong.
+A site on the origin's own machine also bore out its fast clock. Machines are now told apart by their hosts in the cluster file. If all nodes have one host, each is a witness.
 
 **Not chosen.**
 

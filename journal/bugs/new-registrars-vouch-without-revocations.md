@@ -11,8 +11,10 @@
 
 **Fix.** Origins and stores have no part in seats, and follow both settings at once. Empty registrars count only once all origins have answered too, unless the cluster is new.
 
-We found the same mistake in a group that is put second and later first again. Its files are old but whole. A registrar that starts outside the first group now marks its file as one that has not caught up.
-The tester also saw, by reading, that such a registrar answers 404 until it restarts, which a site took for the word of a cluster too old to have revocations. A registrar's 404 now counts for nothing.
+We found the same mistake in a group that is put first again after another. Its files are old but whole. `keys first-registrars` now gives each change a random name, and a registrar whose file has another name has not caught up.
+Our first attempt had a registrar mark its file as it started in a later group. An independent model tester of that fix showed that it missed those which had left the cluster file.
+
+The first tester also saw, by reading, that a registrar which started in a later group answers 404 until it restarts, which a site took for the word of a cluster too old to have revocations. A registrar's 404 now counts for nothing.
 
 **Cost.** If the whole cluster stops and most registrars of the first group lose their disks, earlier tickets wait until every origin runs, or has left the cluster file.
 

@@ -23,6 +23,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketIssuer;
@@ -375,7 +376,7 @@ class AccessTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRegistrarThatWasOutOfTheFirstGroupForAWhileMakesNoMajority(boolean restarts)
+  void aRegistrarThatWasOutOfTheFirstGroupForAWhileMakesNoMajority(boolean runsMeanwhile)
       throws Exception {
     startAllAndStop();
     await().atMost(WAIT).until(() -> isWarm("s1"));
@@ -393,10 +394,13 @@ class AccessTest {
             cluster.traceGroups(),
             cluster.sites())
         .write(folder.resolve("cluster.yaml"));
-    start("registrar1", "registrar2");
+    FirstRegistrars.adopt(ClusterFile.read(folder.resolve("cluster.yaml")));
+    if (runsMeanwhile) {
+      start("registrar1", "registrar2");
+    }
     cluster.write(folder.resolve("cluster.yaml"));
-    if (restarts) {
-      stop("registrar1", "registrar2");
+    FirstRegistrars.adopt(cluster);
+    if (!runsMeanwhile) {
       start("registrar1", "registrar2");
     }
 

@@ -8,8 +8,10 @@ import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,16 @@ public final class FirstRegistrars {
 
   /** Makes the cluster file's first group the one in force. The former one must have stopped. */
   public static void adopt(ClusterFile cluster) throws IOException {
+    if (Files.exists(inKeys(cluster)) && !read(inKeys(cluster)).equals(idsIn(cluster))) {
+      AtomicFiles.write(changeFile(cluster), (UUID.randomUUID() + "\n").getBytes(UTF_8));
+    }
     write(inKeys(cluster), cluster);
+  }
+
+  /** Names the latest change of the group, if the keys tell of one. */
+  public static Optional<String> lastChange(ClusterFile cluster) {
+    Path file = changeFile(cluster);
+    return Files.exists(file) ? Optional.of(Keys.read(file, String::strip)) : Optional.empty();
   }
 
   /** Throws {@link BadInputException} if the keys name another first group. */
@@ -65,11 +76,20 @@ public final class FirstRegistrars {
   }
 
   private static void compare(Path file, ClusterFile cluster) throws IOException {
-    Set<String> known = new TreeSet<>(Files.readString(file).lines().map(String::strip).toList());
-    known.remove("");
+    Set<String> known = read(file);
     if (!known.equals(idsIn(cluster))) {
       throw changed(cluster, String.join(", ", known) + ", as " + file + " says");
     }
+  }
+
+  private static Set<String> read(Path file) throws IOException {
+    Set<String> ids = new TreeSet<>(Files.readString(file).lines().map(String::strip).toList());
+    ids.remove("");
+    return ids;
+  }
+
+  private static Path changeFile(ClusterFile cluster) {
+    return cluster.settings().keys().resolve(Keys.FIRST_REGISTRARS_CHANGE);
   }
 
   private static BadInputException changed(ClusterFile cluster, String expected) {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * <pre>
  * public/ca.pem, ticket-keys.json, *.sha256          every machine
  * public/first-registrars                            every site
+ * public/first-registrars-change                     every registrar, once that group has changed
  * public/trace-groups                                every trace store
  * nodes/ID.pem                                       that node
  * viewers/ID.pem                                     a site, if viewers get another certificate
@@ -41,6 +42,7 @@ public record Keys(Path folder) {
   static final String TICKET_KEYS = "public/ticket-keys.json";
 
   static final String FIRST_REGISTRARS = "public/first-registrars";
+  static final String FIRST_REGISTRARS_CHANGE = "public/first-registrars-change";
   static final String TRACE_GROUPS = "public/trace-groups";
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
   static final String RETIRED_TICKET_KEYS = "origin/retired-ticket-keys.json";
@@ -86,6 +88,9 @@ public record Keys(Path folder) {
     files.add(folder.resolve(TICKET_KEYS));
     Stream.of(Privilege.values()).forEach(privilege -> files.add(digestsFile(privilege)));
     files.add(folder.resolve(FIRST_REGISTRARS));
+    if (member.role() == Role.REGISTRAR) {
+      files.add(folder.resolve(FIRST_REGISTRARS_CHANGE));
+    }
     if (member.role() == Role.TRACES) {
       files.add(folder.resolve(TRACE_GROUPS));
     }

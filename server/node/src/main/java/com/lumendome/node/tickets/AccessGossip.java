@@ -11,6 +11,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.OriginClocks.Reading;
 import io.micrometer.core.instrument.Counter;
@@ -73,6 +74,7 @@ final class AccessGossip {
 
   private final Node node;
   private final SharedAccess access;
+  private final @Nullable String groupChange;
   private final OriginClocks clocks = new OriginClocks();
   private final Map<String, String> mergedTags = new ConcurrentHashMap<>();
 
@@ -103,11 +105,17 @@ final class AccessGossip {
   AccessGossip(Node node, SharedAccess access) {
     this.node = node;
     this.access = access;
+    groupChange =
+        hasRole(node.id(), Role.REGISTRAR)
+            ? FirstRegistrars.lastChange(node.cluster()).orElse(null)
+            : null;
     unanswered = node.metrics().counter("lumen.access.unanswered");
   }
 
   void restore(SavedAccess saved) {
-    startedIntact = saved.isIntact();
+    // A registrar that comes back to the first group has missed what another group confirmed.
+    startedIntact =
+        saved.isIntact() && (groupChange == null || groupChange.equals(saved.groupChange()));
     recalled.restore(
         Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
         Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()),
@@ -118,7 +126,7 @@ final class AccessGossip {
     // Before the rules, which are then at least as new as this says.
     boolean partial = !isIntact();
     return SavedAccess.of(
-        access.rules(), partial, recalled.offsetsMs(), recalled.passedMs(nowMs()));
+        access.rules(), partial, recalled.offsetsMs(), recalled.passedMs(nowMs()), groupChange);
   }
 
   void start() {

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,27 +40,8 @@ final class AccessRulesFile implements AutoCloseable {
     this.current = current;
   }
 
-  /**
-   * Leaves the rules in the file, if there is one, but no longer as those of a node that has all.
-   */
-  static void markPartial(Path path, FailingParts parts) {
-    SavedAccess saved = read(path);
-    if (saved.isIntact()) {
-      SavedAccess partial = SavedAccess.of(saved.rules(), true, Map.of(), Map.of());
-      try {
-        AtomicFiles.writePrivate(path, partial.toJson());
-      } catch (IOException e) {
-        parts.fails(partName(path), Causes.describe(e));
-      }
-    }
-  }
-
-  private static String partName(Path path) {
-    return "the writing of " + path;
-  }
-
   /** A file that is missing or damaged counts as empty: other nodes have the rules too. */
-  static SavedAccess read(Path path) {
+  SavedAccess read() {
     try {
       return SavedAccess.parse(Files.readAllBytes(path));
     } catch (NoSuchFileException e) {
@@ -91,7 +71,7 @@ final class AccessRulesFile implements AutoCloseable {
     if (rules.equals(SavedAccess.NONE) || (rules.equals(written) && Files.exists(path))) {
       return;
     }
-    String part = partName(path);
+    String part = "the writing of " + path;
     try {
       AtomicFiles.writePrivate(path, rules.toJson());
       written = rules;

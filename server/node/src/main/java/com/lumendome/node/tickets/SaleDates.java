@@ -85,7 +85,6 @@ final class SaleDates {
   }
 
   private static boolean sharesHost(Member one, Member other) {
-    return (one.address().isLoopback() && other.address().isLoopback())
-        || one.address().canonical().host().equals(other.address().canonical().host());
+    return one.address().canonical().host().equals(other.address().canonical().host());
   }
 }

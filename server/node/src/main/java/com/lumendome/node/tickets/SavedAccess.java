@@ -3,6 +3,7 @@ package com.lumendome.node.tickets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.AccessRules.KeyUse;
 import com.lumendome.node.tickets.AccessRules.Listing;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param partial true if the node has not caught up since its disk was empty
  * @param clockOffsetsMs how far each origin's clock was ahead of this machine's
  * @param clocksPassedMs a time that each origin's clock had passed
+ * @param groupChange a registrar's; see {@link FirstRegistrars#lastChange}
  * @param checksum of the rules and {@code partial}; only in the file. A rule that a disk has raised
  *     would otherwise spread to every node, and stay for good
  */
@@ -27,14 +29,16 @@ record SavedAccess(
     @Nullable Boolean partial,
     @Nullable Map<String, Long> clockOffsetsMs,
     @Nullable Map<String, Long> clocksPassedMs,
+    @Nullable String groupChange,
     @Nullable String checksum) {
-  static final SavedAccess NONE = of(AccessRules.NONE, true, Map.of(), Map.of());
+  static final SavedAccess NONE = of(AccessRules.NONE, true, Map.of(), Map.of(), null);
 
   static SavedAccess of(
       AccessRules rules,
       boolean partial,
       Map<String, Long> clockOffsetsMs,
-      Map<String, Long> clocksPassedMs) {
+      Map<String, Long> clocksPassedMs,
+      @Nullable String groupChange) {
     return new SavedAccess(
         rules.viewers(),
         rules.shows(),
@@ -42,6 +46,7 @@ record SavedAccess(
         partial,
         clockOffsetsMs,
         clocksPassedMs,
+        groupChange,
         null);
   }
 
@@ -55,13 +60,21 @@ record SavedAccess(
         saved.rules(),
         !saved.isIntact(),
         Objects.requireNonNullElse(saved.clockOffsetsMs, Map.of()),
-        Objects.requireNonNullElse(saved.clocksPassedMs, Map.of()));
+        Objects.requireNonNullElse(saved.clocksPassedMs, Map.of()),
+        saved.groupChange);
   }
 
   byte[] toJson() {
     return Json.write(
         new SavedAccess(
-            viewers, shows, keys, partial, clockOffsetsMs, clocksPassedMs, rightChecksum()));
+            viewers,
+            shows,
+            keys,
+            partial,
+            clockOffsetsMs,
+            clocksPassedMs,
+            groupChange,
+            rightChecksum()));
   }
 
   private String rightChecksum() {
@@ -72,7 +85,14 @@ record SavedAccess(
   boolean isAsGoodAs(SavedAccess other) {
     return other.equals(
         new SavedAccess(
-            viewers, shows, keys, partial, clockOffsetsMs, other.clocksPassedMs, checksum));
+            viewers,
+            shows,
+            keys,
+            partial,
+            clockOffsetsMs,
+            other.clocksPassedMs,
+            groupChange,
+            checksum));
   }
 
   AccessRules rules() {

@@ -96,7 +96,7 @@ public final class SharedAccess implements AutoCloseable {
   private SharedAccess(Node node) {
     gossip = new AccessGossip(node, this);
     file = new AccessRulesFile(fileOf(node), gossip::toSave, node.parts());
-    SavedAccess saved = AccessRulesFile.read(fileOf(node));
+    SavedAccess saved = file.read();
     current = new Tagged(saved.rules());
     gossip.restore(saved);
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
@@ -141,9 +141,6 @@ public final class SharedAccess implements AutoCloseable {
   public static void installIfSpare(Node node) {
     if (AccessPartners.spares(node.cluster()).contains(node.membership().self())) {
       install(node);
-    } else {
-      // If its group is ever put first again, it will have missed what the others confirmed.
-      AccessRulesFile.markPartial(fileOf(node), node.parts());
     }
   }
 

@@ -17,7 +17,8 @@ class SavedAccessTest {
               .merge(AccessRules.ofKeys(Map.of("1-0123abcd", new KeyUse("02".repeat(32), 4)))),
           true,
           Map.of(),
-          Map.of());
+          Map.of(),
+          null);
 
   @Test
   void noFlippedBitChangesARuleOrMakesTheFileWhole() {
