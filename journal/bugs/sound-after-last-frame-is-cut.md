@@ -8,4 +8,6 @@
 
 **Fix.** The last frame is held until the sound's end, rounded to a second, so that a packet or two more add no segment.
 
-**Test.** `WrongFilmsTest.soundThatOutlastsThePictureIsKept`.
+**Failed attempt.** A second tester spoiled the last timestamp of a TS's sound, and the error became a frozen tail. In a TS, over a second of sound must now follow the last frame.
+
+**Test.** `BroadcastFilesTest.theLastFrameIsHeldOnlyForRealSound` and `WrongFilmsTest.soundThatOutlastsThePictureIsKept`.

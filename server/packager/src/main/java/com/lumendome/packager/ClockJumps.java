@@ -19,9 +19,14 @@ import java.util.stream.Stream;
  * @param limitSeconds a longer gap is a jump, and takes no time
  * @param longestFrameSeconds until the next frame is decoded, once the jumps are closed
  * @param any whether ffmpeg will move the file at all
+ * @param soundGoesOn whether more of it follows the last frame than one wrong timestamp can date
  */
 record ClockJumps(
-    double limitSeconds, double longestFrameSeconds, boolean any, StreamClock picture) {
+    double limitSeconds,
+    double longestFrameSeconds,
+    boolean any,
+    boolean soundGoesOn,
+    StreamClock picture) {
   /** ffmpeg's own limit. */
   private static final double USUAL_LIMIT_S = 10;
 
@@ -92,6 +97,7 @@ record ClockJumps(
             limit,
             steps(frames).filter(seconds -> seconds <= limit).max().orElse(0),
             DoubleStream.concat(steps(picture), steps(sound)).anyMatch(it -> it < 0 || it > limit),
+            secondsAfter(frames, samples) > MARGIN_S,
             pictureClock));
   }
 
@@ -116,6 +122,13 @@ record ClockJumps(
       }
     }
     return limit;
+  }
+
+  /** Without its gaps. */
+  private static double secondsAfter(double[] frames, double[] samples) {
+    double lastFrame = Arrays.stream(frames).max().orElse(0);
+    double[] later = Arrays.stream(samples).filter(time -> time > lastFrame).toArray();
+    return steps(later).filter(seconds -> seconds < MARGIN_S).sum();
   }
 
   private static DoubleStream steps(double[] times) {

@@ -72,7 +72,7 @@ record VideoEncoding(
             : Optional.empty();
     int segments = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, width(), work)) {
-      if (sound.isPresent()) {
+      if (sound.isPresent() && video.times().jumps().map(ClockJumps::soundGoesOn).orElse(true)) {
         // Rounded, since sound often runs on for a packet or two.
         decoder.holdUntil(Math.round(sound.get().seconds()));
       }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.origin.Publisher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
@@ -277,6 +278,20 @@ class BroadcastFilesTest {
 
     assertThat(decodedSeconds(video)).isBetween(4, 5);
     assertThat(toneS(video)).isCloseTo(3, within(0.25));
+  }
+
+  /** An error adds 5.8 s to the last timestamp of the sound, or the sound does go on. */
+  @ParameterizedTest
+  @CsvSource({"1, 0x20, 1", "3, 0, 3"})
+  void theLastFrameIsHeldOnlyForRealSound(int soundSeconds, int error, int segments)
+      throws IOException {
+    Path film = make("film.ts", picture(1), sound(soundSeconds, 0), AC3);
+    byte[] bytes = Files.readAllBytes(film);
+    bytes[new String(bytes, ISO_8859_1).lastIndexOf("\0\0\1\275") + 11] |= (byte) error;
+    VideoShow show = new VideoShow("encore", Files.write(film, bytes), _ -> {});
+
+    assertThat(new Publisher(folder.resolve("shows")).publish(show, _ -> {}).segments())
+        .isEqualTo(segments);
   }
 
   /** The last swaps the streams of picture and sound. */
