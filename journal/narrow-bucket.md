@@ -126,6 +126,7 @@ The simulated `far-origin-showing` and `far-origin-on-demand` give the same qual
 
 ## What is left
 
+- In the model, 120 cold sites [miss deadlines](bugs/narrow-bucket-late-base-layers.md) at a rate of 0.25, and none from 0.3 up.
 - Each site still asks an origin for an urgent base layer after 200 ms, which is less than nginx's lock takes. At 120 sites that can be one more copy of the show while they join, and three at byte scale 0.05, where
   the index is not scaled. It is the likely cause of the poor runs at rates 3 and 1.5. It guards promise 3, and was left alone.
 - Neither the fleet nor `second-blows` has run again. The second had caches and a bucket that were short of CPU, which was not reproduced.

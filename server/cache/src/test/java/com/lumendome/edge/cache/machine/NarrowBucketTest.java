@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.TileSource.Show;
 import com.lumendome.media.Grid;
+import com.lumendome.testing.KnownBug;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All sources share one bucket, so a slow one must not make more work for it. */
 class NarrowBucketTest {
@@ -36,6 +38,25 @@ class NarrowBucketTest {
 
     assertThat(showing.play(30)).isGreaterThan(level);
     assertThat(showing.lateBases).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 0.5})
+  void aFleetOfColdSitesHasItsBaseLayersInTime(double rate) {
+    assertThat(lateBasesOfAFleet(rate)).isZero();
+  }
+
+  /** The groups' base layers take a seventh of this rate. */
+  @Test
+  @KnownBug(journal = "narrow-bucket-late-base-layers", failsWith = "late base layers")
+  void soItHasBehindAQuarterOfOneCopy() {
+    assertThat(lateBasesOfAFleet(0.25)).as("late base layers").isZero();
+  }
+
+  private static int lateBasesOfAFleet(double rate) {
+    Showing showing = new Showing(120, 120, rate);
+    showing.play(12);
+    return showing.lateBases;
   }
 
   @Test

@@ -56,7 +56,7 @@ final class SharedBucket {
     requests.add(new Request(needs, pollMs, nowMs, CACHE_STALL_MS, came));
   }
 
-  /** An origin reads only what it is asked for, and keeps nothing. */
+  /** An origin reads only what it is asked for, while the site waits, and keeps nothing. */
   void askOrigin(Wanted wanted, Consumer<Boolean> came) {
     Transfer own = transfer(Arrays.stream(pieces(wanted)).map(SharedBucket::bytes).sum());
     requests.add(new Request(List.of(own), STEP_MS, nowMs, ORIGIN_STALL_MS, came));
@@ -80,6 +80,9 @@ final class SharedBucket {
             && request.needs().stream().allMatch(transfer -> transfer.leftBytes <= 0);
     boolean ends = came || waitedMs >= request.stallMs();
     if (ends) {
+      if (request.stallMs() == ORIGIN_STALL_MS) {
+        transfers.removeAll(request.needs());
+      }
       request.came().accept(came);
     }
     return ends;

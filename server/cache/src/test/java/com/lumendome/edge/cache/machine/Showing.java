@@ -7,14 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Twelve cold sites play one show together, through sixteen caches and from one bucket. */
+/** Cold sites play one show together, through sixteen caches and from one bucket. */
 final class Showing {
   /** The sites split into so many groups, each of which takes a copy from the bucket. */
   static final int GROUPS = 4;
 
   static final List<String> CACHES = IntStream.range(10, 26).mapToObj(n -> "store:" + n).toList();
 
-  private static final int SITES = 12;
   private static final long JOIN_LEAD_MS = 2_000;
   private static final long SALE_LEAD_MS = 300;
   private static final int TILES_IN_VIEW = 6;
@@ -23,15 +22,22 @@ final class Showing {
   final List<CacheRig> rigs = new ArrayList<>();
   int lateBases;
 
-  private final int[][] levels = new int[SITES][CacheRig.SHOW.indexes.size()];
+  private final int sites;
+  private final int[][] levels;
   private final int crowds;
   private long nowMs;
 
-  /** So many of the sites have a crowd. The others have one viewer. */
+  /** So many of twelve sites have a crowd. The others have one viewer. */
   Showing(int crowds, double bucketRate) {
+    this(12, crowds, bucketRate);
+  }
+
+  Showing(int sites, int crowds, double bucketRate) {
+    this.sites = sites;
+    levels = new int[sites][CacheRig.SHOW.indexes.size()];
     this.crowds = crowds;
     bucket.rate = bucketRate;
-    for (int site = 0; site < SITES; site++) {
+    for (int site = 0; site < sites; site++) {
       CacheRig rig = new CacheRig(false, 0);
       for (String name : CACHES) {
         CacheRig.Far cache = new CacheRig.Far();
@@ -67,9 +73,9 @@ final class Showing {
     int first = (int) Math.max(0, (nowMs - JOIN_LEAD_MS) / Grid.SEGMENT_MS);
     long endMs = JOIN_LEAD_MS + (long) (first + seconds) * Grid.SEGMENT_MS;
     for (; nowMs < endMs; nowMs += SharedBucket.STEP_MS) {
-      for (int site = 0; site < SITES; site++) {
-        // Each site is a little later than the last.
-        long mediaMs = nowMs - JOIN_LEAD_MS - 25L * site;
+      for (int site = 0; site < sites; site++) {
+        // Each of twelve sites is a little later than the last.
+        long mediaMs = nowMs - JOIN_LEAD_MS - 25L * (site % 12);
         if (nowMs % 25 == 0) {
           tick(site, mediaMs);
         }
@@ -77,7 +83,7 @@ final class Showing {
       }
       bucket.step();
     }
-    return IntStream.range(0, SITES)
+    return IntStream.range(0, sites)
         .flatMap(site -> IntStream.range(first, first + seconds).map(n -> levels[site][n]))
         .average()
         .orElseThrow();
@@ -88,6 +94,7 @@ final class Showing {
     Show show = cache.show(CacheRig.ID);
     if (show == null) {
       cache.prepare(CacheRig.ID, 0);
+      lateBases += mediaMs >= 0 && mediaMs % Grid.SEGMENT_MS == 0 ? 1 : 0;
       return;
     }
     int playing = (int) Math.max(0, mediaMs / Grid.SEGMENT_MS);
@@ -100,7 +107,9 @@ final class Showing {
     long leadMs = (long) segment * Grid.SEGMENT_MS - mediaMs;
     int level = show.maxLevel(segment, leadMs * 1_000);
     boolean sent = leadMs < SALE_LEAD_MS;
-    for (int tile = site; tile < site + TILES_IN_VIEW && level > levels[site][segment]; tile++) {
+    for (int tile = site % 12;
+        tile < site % 12 + TILES_IN_VIEW && level > levels[site][segment];
+        tile++) {
       if (leadMs * 1_000 < show.expectLeadUs()) {
         show.expect(segment, tile, level);
       }
