@@ -70,6 +70,9 @@ With the storms whole again, 12 of the 3,100 schedules from seed 71,000,000 miss
 
 Tracing these and others found two bugs, which are mended: [a needless wait for the second segment](wait-for-second-segment-makes-start-late.md) and [callers that were turned away](few-callers-are-turned-away.md).
 
+With those mends, **26 of the 10,000 from seed 74,000,000 miss a deadline**. Only the 5,000 tame ones were played, since no other is judged on it. The first miss in each is within 2.5 s of a join, and 22 have cores that are at least 59 times slower.
+The other four, less 74,000,000, are 226, 2626, 3328 and 4084. Three have dropouts. In 226 a flapping home kept a ready standby from being asked, which said that it was short of CPU.
+
 Options were compared on the first 4.5 s of tame schedules from seed 73,000,000. *Slow* has those with a core over 55 times slower, among 16,000 seeds (4,473 joins) or 32,000 (8,996 joins). *Wi-Fi* has 3,774 joins on cores that are at most 30 times slower, with a dropout every 2 s on every link.
 The figures are schedules that failed, in one run each, and a difference of five is noise. The harness was not kept.
 
