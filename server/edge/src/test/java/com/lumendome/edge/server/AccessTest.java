@@ -318,6 +318,24 @@ class AccessTest {
   }
 
   @Test
+  @KnownBug(journal = "fast-origin-ticket-outlives-revoke", failsWith = "the revoked ticket")
+  void andOneWhoseWitnessesWereAllAheadOfTheRevocationsClocks() throws Exception {
+    start("origin2", "s1");
+    await().atMost(WAIT).until(() -> isWarm("s1") && saved("s1").contains("run-start/"));
+    String ticket = ticket("ann", 600);
+    stop("origin2");
+
+    // The site's clock and the operator's have been set back an hour since.
+    long serial = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
+    operator.post(
+        "s1", SharedAccess.OPERATOR_PATH, AccessRules.ofViewer("ann", serial), Object.class);
+
+    assertThat(answer("s1", ticket))
+        .as("the answer to the revoked ticket")
+        .isNotInstanceOf(Welcome.class);
+  }
+
+  @Test
   void anOriginAndASiteThatHaveBothLostTheirDisksAdmitNoRevokedTicket() throws Exception {
     start("origin1", "registrar1", "registrar2", "s1");
     String ticket = ticket("ann", 600);

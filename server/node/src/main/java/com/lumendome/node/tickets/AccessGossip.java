@@ -318,6 +318,8 @@ final class AccessGossip {
         caughtUp.complete(null);
         hearOwnClock();
         noteClocks();
+        access.merge(
+            SaleDates.doubts(access.rules(), node.membership().self(), node.tickets().now()));
         // Puts the file back if its folder has been emptied, or could not be written before.
         access.save();
         tellOperator();

@@ -7,8 +7,10 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.keys.Ticket;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +25,9 @@ import java.util.OptionalLong;
 final class SaleDates {
   /** A start is noted anew only if it is this much earlier, since each change goes to all nodes. */
   private static final long STEP_MS = 100;
+
+  /** More than clocks that are kept right differ by. */
+  private static final long FUTURE_MS = 2_000;
 
   /** All sites are one witness, so that a fleet adds one entry for a run. No id has this name. */
   private static final String SITES = "*";
@@ -41,7 +46,7 @@ final class SaleDates {
         && !cluster.members().stream().allMatch(node -> sharesHost(node, origin))) {
       return Optional.empty();
     }
-    return Optional.of(self.role() == Role.EDGE ? SITES : self.id());
+    return Optional.of(nameOf(self));
   }
 
   /** What a witness adds to the rules when it hears an origin. */
@@ -63,13 +68,38 @@ final class SaleDates {
     if (sold == null || sold.wallMs() < serial) {
       return false;
     }
-    List<Long> negatedStartsMs =
-        RUN_START_NEGATED_MS.all(rules).entrySet().stream()
-            .filter(entry -> entry.getKey().startsWith(ticket.run() + "/"))
-            .map(Map.Entry::getValue)
-            .toList();
-    return highestButOne(negatedStartsMs).stream()
-        .anyMatch(negatedStartMs -> sold.uptimeMs() - negatedStartMs >= serial);
+    Long startMs = startsMs(rules).get(ticket.run());
+    return startMs != null && startMs + sold.uptimeMs() >= serial;
+  }
+
+  /**
+   * A run that has yet to begin, by this node's clock, was witnessed by clocks that were ahead.
+   * This node then bears witness that nobody knows how old it is.
+   */
+  static AccessRules doubts(AccessRules rules, Member self, Instant wallClock) {
+    return startsMs(rules).entrySet().stream()
+        .filter(start -> start.getValue() > wallClock.toEpochMilli() + FUTURE_MS)
+        .map(start -> RUN_START_NEGATED_MS.raise(start.getKey() + "/" + nameOf(self), 0))
+        .reduce(AccessRules.NONE, AccessRules::merge);
+  }
+
+  /** By run, when its witnesses say that it began. */
+  private static Map<String, Long> startsMs(AccessRules rules) {
+    Map<String, List<Long>> negatedMs = new HashMap<>();
+    RUN_START_NEGATED_MS
+        .all(rules)
+        .forEach(
+            (name, timeMs) ->
+                negatedMs
+                    .computeIfAbsent(name.split("/", -1)[0], _ -> new ArrayList<>())
+                    .add(timeMs));
+    Map<String, Long> startsMs = new HashMap<>();
+    negatedMs.forEach((run, times) -> startsMs.put(run, -highestButOne(times).orElseThrow()));
+    return startsMs;
+  }
+
+  private static String nameOf(Member witness) {
+    return witness.role() == Role.EDGE ? SITES : witness.id();
   }
 
   /**

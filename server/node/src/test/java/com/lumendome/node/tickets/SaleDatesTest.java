@@ -59,6 +59,26 @@ class SaleDatesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, true", "2001, false"})
+  void norIfAnotherNodeHasSeenItsStartLieInTheFuture(long aheadMs, boolean counts) {
+    AccessRules rules = heard(AccessRules.NONE, "w", aheadMs);
+    Member other = new Member("registrar1", Role.REGISTRAR, Address.loopback(7_100));
+
+    rules = rules.merge(SaleDates.doubts(rules, other, Instant.ofEpochMilli(START_MS)));
+
+    assertThat(SaleDates.follows(ticket("run", sold(aheadMs)), START_MS, rules)).isEqualTo(counts);
+  }
+
+  @Test
+  void oneFastWitnessOfThreeRaisesNoDoubt() {
+    AccessRules rules = heard(heard(heard(AccessRules.NONE, "a", 600_000), "b", 0), "c", 0);
+    Member other = new Member("registrar1", Role.REGISTRAR, Address.loopback(7_100));
+
+    assertThat(SaleDates.doubts(rules, other, Instant.ofEpochMilli(START_MS)))
+        .isEqualTo(AccessRules.NONE);
+  }
+
   @Test
   void clocksThatNearlyAgreeChangeTheRulesOnce() {
     AccessRules rules = heard(AccessRules.NONE, "w", 0);
