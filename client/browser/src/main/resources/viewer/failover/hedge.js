@@ -59,8 +59,11 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
   const mayAsk = asked < (lastChance ? 2 : 1);
   const mayDial = feeding === 0 && awaited < mostAwaited(slow, lastChance, lateMs);
   const anyWillDo = awaited === 0 || slackMs - LATE_TURNS * lateMs <= lastChanceMs;
+  // A site that has neither room nor CPU is no better than one that is only slow, and each refusal costs it CPU.
+  const fedSlowly = !moving && slow.some(it => it.stage === 'FEEDING' && it.says === 'SHORT_OF_CPU');
+  const mightHelp = (/** @type {Source} */ it) => it.says !== 'NO_SOURCE' && !(fedSlowly && it.poor && it.says === 'SHORT_OF_CPU');
   for (const poor of [false, true]) {
-    const ready = sources.findIndex(it => it.stage === 'READY' && it.poor === poor && it.says !== 'NO_SOURCE');
+    const ready = sources.findIndex(it => it.stage === 'READY' && it.poor === poor && mightHelp(it));
     const closed = sources.findIndex(it => it.stage === 'CLOSED' && it.poor === poor);
     if (ready >= 0 && mayAsk && (!poor || anyWillDo)) return { action: 'ASK', source: ready, lastResort: poor || lastChance };
     if (closed >= 0 && mayDial) return { action: 'DIAL', source: closed, lastResort: poor || lastChance };

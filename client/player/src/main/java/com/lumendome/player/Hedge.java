@@ -123,7 +123,7 @@ final class Hedge {
     boolean anyWillDo =
         awaited == 0 || outlook.slackUs - LATE_TURNS * outlook.lateUs <= lastChanceUs();
     for (boolean poor : new boolean[] {false, true}) {
-      int ready = first(it -> it.stage == Stage.READY && it.poor == poor && hasSource(it));
+      int ready = first(it -> it.stage == Stage.READY && it.poor == poor && mightHelp(it));
       int closed = first(it -> it.stage == Stage.CLOSED && it.poor == poor);
       if (ready >= 0 && mayAsk && (!poor || anyWillDo)) {
         return new Step(Action.ASK, ready, poor || lastChance);
@@ -164,6 +164,17 @@ final class Hedge {
   private long awaited(Stage stage) {
     long expectedUs = expectedUs(stage, outlook.roundTripUs, outlook.lateUs);
     return count(it -> it.stage == stage && it.waitedUs < expectedUs && hasSource(it));
+  }
+
+  /**
+   * A site that has neither room nor CPU is no better than one that is only slow. Its refusals to
+   * that one's whole audience would take the CPU that its own viewers wait for.
+   */
+  private boolean mightHelp(Source other) {
+    boolean fedSlowly =
+        !outlook.moving
+            && count(it -> it.stage == Stage.FEEDING && it.says == Slowness.SHORT_OF_CPU) > 0;
+    return hasSource(other) && !(fedSlowly && other.poor && other.says == Slowness.SHORT_OF_CPU);
   }
 
   private static boolean hasSource(Source source) {
