@@ -12,6 +12,7 @@
 
 **Cost.** A small rush on mobile links may be taken for a full network by chance, which costs sharp tiles for a few seconds. That was not measured.
 
-**What is left.** The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
+**Open.** If the same crowd joins over 5 s behind a queue of 200 ms, which overflows, 34 of 60 seeds miss a deadline. In the seed that was looked at, the network delivered 28 and 35 segments in two seconds in which 40 were played, and two of the last newcomers waited. Most others held 3 s.
+Seeing [standing queues](standing-queue-goes-unseen.md) sooner did not help: 37 seeds missed. The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
 
-**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds.
+**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds. `soIsOneOfFiveSecondsBehindAQueueThatOverflows` is marked as a known bug.

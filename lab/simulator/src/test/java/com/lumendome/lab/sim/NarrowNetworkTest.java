@@ -7,6 +7,7 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +72,16 @@ class NarrowNetworkTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 7, 11, 16})
   void aRushWhoseBaseLayersJustFitIsOnTime(int seed) throws IOException {
+    assertRushIsOnTime(seed, "queue_ms: 1000, join_over_s: 1");
+  }
+
+  @Test
+  @KnownBug(journal = "narrow-network-misses", failsWith = "base_deadline: broken")
+  void soIsOneOfFiveSecondsBehindAQueueThatOverflows() throws IOException {
+    assertRushIsOnTime(4, "queue_ms: 200, join_over_s: 5");
+  }
+
+  private void assertRushIsOnTime(int seed, String keys) throws IOException {
     Path file =
         Files.writeString(
             folder.resolve("rush.yaml"),
@@ -78,9 +89,9 @@ class NarrowNetworkTest {
             name: t
             seed: %d
             duration_s: 10
-            generate: {viewers: 40, history: 0, rtt_ms: [20, 80], network_share: 0.30, queue_ms: 1000, join_over_s: 1}
+            generate: {viewers: 40, history: 0, rtt_ms: [20, 80], network_share: 0.30, %s}
             """
-                .formatted(seed));
+                .formatted(seed, keys));
     Simulation.Checked result = play(ScenarioReader.read(file));
 
     assertThat(result.verdict().held()).as(result.verdict().summary()).isTrue();

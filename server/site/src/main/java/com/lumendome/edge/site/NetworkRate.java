@@ -2,6 +2,7 @@ package com.lumendome.edge.site;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -61,6 +62,7 @@ final class NetworkRate {
       new TcpState(0, 0, 0, 1, 1, false, Double.POSITIVE_INFINITY, 0, 0);
 
   private final double[] recentBytesPerSecond = new double[MEMORY_ROUNDS];
+  private final PathQueues pathQueues = new PathQueues();
   private int round;
   private int viewers;
   private boolean full;
@@ -80,6 +82,7 @@ final class NetworkRate {
 
   /** One connection's counts at the last round. */
   static final class Flow {
+    private final PathQueues.Baseline baseline = new PathQueues.Baseline();
     private long deliveredBytes;
     private long resentBytes;
     private double recentDeliveredBytes;
@@ -88,6 +91,7 @@ final class NetworkRate {
 
   /** What one round found on all paths. */
   private static final class Tally {
+    final List<PathQueues.Reading> readings = new ArrayList<>();
     long deliveredBytes;
     long resentBytes;
     int paths;
@@ -106,7 +110,9 @@ final class NetworkRate {
         deliveredBytes += delivered;
         resentBytes += resent;
         paths++;
-        queued += tcp.roundTripUs() - tcp.leastRoundTripUs() > LONG_QUEUE_US ? 1 : 0;
+        if (!tcp.equals(CLEAR)) {
+          readings.add(new PathQueues.Reading(flow.baseline, tcp));
+        }
         lossy += flow.recentResentBytes > HEAVY_LOSS / 2 * flow.recentDeliveredBytes ? 1 : 0;
       }
     }
@@ -137,6 +143,7 @@ final class NetworkRate {
       tally.add(
           path.flow, requireNonNullElse(path.lastReading(), CLEAR), path.sentBytesAtReading());
     }
+    tally.queued = pathQueues.countOver(LONG_QUEUE_US, tally.readings);
     round = (round + 1) % MEMORY_ROUNDS;
     long sinceUs = nowUs - roundAtUs;
     recentBytesPerSecond[round] = tally.deliveredBytes * 1e6 / sinceUs;
@@ -162,6 +169,8 @@ final class NetworkRate {
     carriedBytesPerSecond = Math.max(recent, recentBytesPerSecond[round] * (1 - BACK_OFF));
     // Nothing but the base layer is sent, all of it arrives, and no queue is draining.
     if (nowUs - firstFullAtUs > RELIEF_US && recent < (1 + BACK_OFF) * baseBytesPerSecond) {
+      tally.readings.forEach(path -> path.baseline().disregardOthers(path.tcp()));
+      tally.queued = pathQueues.countOver(LONG_QUEUE_US, tally.readings);
       usualQueuedShare = tally.queuedShare();
       usualLoss = Math.min(MOST_USUAL_LOSS, tally.loss());
       carriedBytesPerSecond = Double.POSITIVE_INFINITY;
