@@ -6,7 +6,11 @@
 
 **Cause.** A store asks whether its group was forgotten only [when it starts](forgotten-group-confirms-deleted-viewer.md).
 
-**Why no fix is possible.** The other groups no longer answer it. To this group and its site, that is the same as if they were down or cut off, and then its stores must go on saving, since only their own group's faults may stop them. `forget` cannot wait for the group's consent, since it is meant for machines that are gone.
+**Not tried.** The other groups could tell it that it was forgotten, and it would then stop. They take no connection from a node that their cluster file lacks, so that needs a new exception in `server/node`. Or `forget` could tell the group, if it were given the former addresses.
+
+**What no fix can cover.** A forgotten group that is also cut off sees the same as one whose fellow groups are down, and must then go on saving.
+
+**A wrong argument** first claimed that for every forgotten group. A model that reviewed it pointed out that the others' silence is a choice.
 
 **Rejected.** A lease from another group: the loss of one of two groups would stop all saving.
 
