@@ -8,7 +8,9 @@ This is open for a sale that names no receipt, at an origin that still hears a s
 
 **Fix.** It also dates them while no site has answered in the last 2.5 s. A sale that names the revocation's [receipt](ticket-after-revoke-is-dead.md), as `lumen ticket` does, works in any split.
 
-**Cost.** An origin asks one site at random in each round, so it dates its tickets for a round whenever that site is down. Each second of such sales changes the rules on every node.
+**Failed attempt.** An origin asked only one site, at random, in each round. An independent model tester of that fix stopped one of two sites, and a third of the tickets were dated. With 90,000 revocations the other site then used six times the CPU. An origin now also asks the site that answered last.
+
+**Cost.** That is one more request in each round. While no site answers, each second of sales changes the rules on the other nodes.
 
 **What is left.** The origin hears most registrars and some site, the operator reaches only other sites, and the sale names no receipt. Nothing then passes from the command to the origin, so only clocks can order the two, and one of these must give way:
 
@@ -18,4 +20,4 @@ This is open for a sale that names no receipt, at an origin that still hears a s
 
 We keep the refusal, which another ticket mends. After status 3 the operator is told to repeat the command, and that ends this ticket in any case.
 
-**Tests.** In `AccessTest`, `soDoesOneFromAnOriginThatHearsEveryRegistrarAndNoSite` and `aSaleWithAReceiptFollowsThatRevocationAndNoLaterOneOnAnyClock`. `aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation` is marked as a known bug.
+**Tests.** `AccessPartnersTest`, and in `AccessTest`, `soDoesOneFromAnOriginThatHearsEveryRegistrarAndNoSite` and `aSaleWithAReceiptFollowsThatRevocationAndNoLaterOneOnAnyClock`. `aTicketFromAnOriginThatIsCutOffWithMostRegistrarsFollowsARevocation` is marked as a known bug.

@@ -929,7 +929,7 @@ class AccessTest {
   /** For ann, from an origin that hears most registrars and a site. */
   private String undatedTicket() {
     Tickets reader = new Tickets(keys, InstantSource.system());
-    // In each round it asks one site at random, which may be down.
+    // Until a site has answered, it asks one at random in each round, which may be down.
     return await()
         .atMost(WAIT.multipliedBy(3))
         .until(() -> ticket("ann", 600), sold -> reader.verify(sold).sold() == null);

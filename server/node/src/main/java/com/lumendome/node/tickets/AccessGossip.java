@@ -97,6 +97,7 @@ final class AccessGossip {
   private final long startedMs = nowMs();
   private volatile long answeredAtMs = startedMs;
   private volatile long siteAskedAtMs = NEVER;
+  private volatile String lastSite = "";
   private volatile boolean notedFormerId;
   private volatile boolean closed;
   private volatile boolean startedIntact;
@@ -308,7 +309,8 @@ final class AccessGossip {
           noteDisk();
         }
         List<Thread> asks =
-            AccessPartners.of(node.cluster(), node.membership().self(), isInformed() ? round : 0)
+            AccessPartners.of(
+                    node.cluster(), node.membership().self(), isInformed() ? round : 0, lastSite)
                 .stream()
                 .map(this::ask)
                 .toList();
@@ -437,6 +439,7 @@ final class AccessGossip {
     answeredAtMs = nowMs();
     if (hasRole(partner, Role.EDGE)) {
       siteAskedAtMs = askedMs;
+      lastSite = partner;
     }
     boolean intact = Objects.requireNonNullElse(state.intact(), state.informed());
     if (intact && !state.informed()) {

@@ -22,7 +22,8 @@ final class AccessPartners {
     return cluster.registrarGroups().stream().limit(1).flatMap(List::stream).toList();
   }
 
-  static Set<String> of(ClusterFile cluster, Member self, long round) {
+  /** An origin keeps asking {@code lastSite}, which answered last, as another may be down. */
+  static Set<String> of(ClusterFile cluster, Member self, long round, String lastSite) {
     Set<String> ids = new LinkedHashSet<>();
     cluster.origins().forEach(origin -> ids.add(origin.id()));
     List<Member> spares = spares(cluster);
@@ -40,6 +41,7 @@ final class AccessPartners {
       }
       case ORIGIN -> {
         List<SiteSpec> sites = new ArrayList<>(cluster.sites());
+        sites.stream().map(SiteSpec::id).filter(lastSite::equals).forEach(ids::add);
         Collections.shuffle(sites);
         sites.stream().limit(round == 0 ? SITES_AT_START : 1).forEach(site -> ids.add(site.id()));
       }
