@@ -8,8 +8,8 @@
 
 **Fix.** `StreamClock` sets the recordings apart before anything is sorted. `ClockJumps` puts the limit below the shortest step back, and refuses the file if a dropout needs it higher, or if a recording without sound lies between two with it.
 
-**Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file. And it wanted sound in every recording, until a second tester joined silent credits to a concert.
+**Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file. And it wanted sound in every recording, until a second tester joined silent credits to a concert. The mend for that took an intro with 1 s of sound for a silent one, and put all later sound 4 s early; such a file is refused.
 
 **Limit.** A step back of under 0.9 s is left to ffmpeg, and may leave a held frame as long. So is one of under 3 s if a dropout is longer: that is no reason to refuse a concert.
 
-**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError`, `theFirstAndLastRecordingsMayHaveNoSoundButNotOneBetween` and `aStepBackThatIsShorterThanADropoutIsRefused`.
+**Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError`, `theFirstAndLastRecordingsMayHaveNoSoundButNotOneBetween`, `aJingleDoesNotPassForNoSound` and `aStepBackThatIsShorterThanADropoutIsRefused`.

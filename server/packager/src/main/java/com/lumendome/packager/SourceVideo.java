@@ -20,6 +20,7 @@ import tools.jackson.databind.node.MissingNode;
  * A video file that is fit to publish.
  *
  * @param startSeconds the time on the file's clock from which ffmpeg counts
+ * @param byIndex whether it is an AVI of which frames would be missed if it were read straight on
  * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
  */
@@ -29,10 +30,13 @@ record SourceVideo(
     Optional<SourceSound> sound,
     PacketTimes times,
     double startSeconds,
+    boolean byIndex,
     String retiming,
     String ffmpegVersion) {
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
   private static final double END_TOLERANCE_S = 1.5;
+
+  private static final double AVI_ROUNDING_S = 0.005;
 
   /** A message on frame packing comes with each key frame. */
   private static final String FIRST_KEY_FRAMES =
@@ -45,7 +49,11 @@ record SourceVideo(
   /** Makes it the input of a run of ffmpeg. */
   Ffmpeg.Command openWith(Ffmpeg.Command ffmpeg) {
     times.jumps().ifPresent(it -> ffmpeg.options("-dts_delta_threshold %.3f", it.limitSeconds()));
-    return ffmpeg.input(file());
+    return input(ffmpeg, file(), byIndex);
+  }
+
+  private static Ffmpeg.Command input(Ffmpeg.Command command, Path file, boolean byIndex) {
+    return (byIndex ? command.options("-fflags +sortdts") : command).input(file);
   }
 
   /**
@@ -116,8 +124,10 @@ record SourceVideo(
       PictureChanges.check(file, stream, keyFrame);
     }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
+    boolean byIndex = container.equals("avi") && missesFrames(file, stream);
     PacketTimes times;
-    try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
+    try (Ffmpeg probe =
+        input(Ffmpeg.ffprobe().options(Packet.LISTING), file, byIndex).start(Path.of("."))) {
       times =
           transportStream
               ? TransportStream.times(probe.lines(), picture.stream(), soundStreams)
@@ -132,7 +142,8 @@ record SourceVideo(
     checkLength((double) times.segments());
     requireNothingLeftOut(tracks, times);
     String retiming = retiming(facts, tracks, times);
-    return new SourceVideo(stamp, picture, sound, times, startSeconds, retiming, ffmpegVersion);
+    return new SourceVideo(
+        stamp, picture, sound, times, startSeconds, byIndex, retiming, ffmpegVersion);
   }
 
   /**
@@ -152,6 +163,28 @@ record SourceVideo(
           .formatted(delay);
     }
     return times.jumps().map(ClockJumps::dropStrays).orElse("");
+  }
+
+  /**
+   * An AVI has no timestamps, so a damaged stretch would just vanish. Its index is not used
+   * otherwise, since that of a recording that was broken off lacks the end.
+   */
+  private static boolean missesFrames(Path file, JsonNode stream) throws IOException {
+    try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
+      int index = Tracks.index(stream);
+      double endSeconds = PacketTimes.read(probe.lines(), index).extent(index).endSeconds();
+      probe.finish();
+      return endSeconds < countedSeconds(stream) - AVI_ROUNDING_S;
+    }
+  }
+
+  /** ffprobe scales an AVI's length to the bytes that are left, but not its count of frames. */
+  private static double countedSeconds(JsonNode aviPicture) {
+    String[] tick = aviPicture.path("time_base").asString("0/1").split("/", -1);
+    double frameSeconds = Double.parseDouble(tick[0]) / Double.parseDouble(tick[1]);
+    double counted = aviPicture.path("nb_frames").asDouble(0) * frameSeconds;
+    // A writer that cannot go back to the header leaves a huge count in it.
+    return counted > Manifest.MAX_SEGMENTS ? 0 : counted;
   }
 
   private static double startOf(JsonNode fileOrStream) {
@@ -182,12 +215,7 @@ record SourceVideo(
     ToDoubleFunction<JsonNode> end = stream -> times.extent(Tracks.index(stream)).endSeconds();
     double lastEnd = used.stream().mapToDouble(end).max().orElseThrow();
     if (tracks.container().equals("avi")) {
-      // ffprobe scales an AVI's length to the bytes that are left, but not its count of frames.
-      String[] tick = tracks.picture().path("time_base").asString("0/1").split("/", -1);
-      double frameSeconds = Double.parseDouble(tick[0]) / Double.parseDouble(tick[1]);
-      double counted = tracks.picture().path("nb_frames").asDouble(0) * frameSeconds;
-      // A writer that cannot go back to the header leaves a huge count in it.
-      requireLength(counted > Manifest.MAX_SEGMENTS ? 0 : counted, lastEnd);
+      requireLength(countedSeconds(tracks.picture()), lastEnd);
     } else if (mayBeCut || tracks.container().equals("mxf")) {
       requireLength(statedSeconds, lastEnd);
       if (tracks.container().equals("mov")) {

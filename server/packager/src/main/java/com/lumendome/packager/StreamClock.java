@@ -22,6 +22,9 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
   /** So many packets of sound, about 2 s, may be listed on the other side of a join. */
   private static final int MOST_ASTRIDE = 64;
 
+  /** A recording's first sound may be listed this far before its first frame. */
+  private static final int FRAMES_LISTED_LATE = 4;
+
   /**
    * @param times at which packets are decoded, in the file's order
    * @param noticedS any shorter step is passed over
@@ -73,7 +76,11 @@ record StreamClock(double[] shifts, int recordings, double leastStepS) {
             .toArray();
     double usual = behind.length == 0 ? 0 : behind[behind.length / 2];
     long others = Arrays.stream(behind).filter(it -> it != usual).count();
-    return recordings > picture.recordings || others > (long) MOST_ASTRIDE * recordings
+    int firstFrame = Math.min(frames[0] + FRAMES_LISTED_LATE, picture.shifts.length - 1);
+    boolean beginsEarlier = firstFrame >= 0 && picture.shifts[firstFrame] < usual;
+    return beginsEarlier
+            || recordings > picture.recordings
+            || others > (long) MOST_ASTRIDE * recordings
         ? Optional.empty()
         : Optional.of(
             new StreamClock(

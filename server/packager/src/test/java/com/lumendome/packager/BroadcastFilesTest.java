@@ -254,6 +254,14 @@ class BroadcastFilesTest {
   }
 
   @Test
+  void aJingleDoesNotPassForNoSound() throws IOException {
+    assertRefused(
+        joined(
+            make("a.ts", picture(5), sound(1, 0), AC3), make("b.ts", picture(8), sound(8, 1), AC3)),
+        "its clock jumps");
+  }
+
+  @Test
   void aStepBackThatIsShorterThanADropoutIsRefused() throws IOException {
     assertRefused(
         joined(

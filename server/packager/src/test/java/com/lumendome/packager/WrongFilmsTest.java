@@ -112,6 +112,25 @@ class WrongFilmsTest {
   }
 
   @Test
+  void aDamagedStretchOfAnAviKeepsItsLength() throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.avi"), PICTURE, SOUND, "-c:v mjpeg -q:v 5 -c:a pcm_s16le");
+    byte[] bytes = Files.readAllBytes(film);
+    Arrays.fill(bytes, bytes.length * 3 / 10, bytes.length / 2, (byte) 0);
+    SourceVideo video = SourceVideo.probe(Files.write(film, bytes));
+
+    int seconds = 0;
+    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+      while (decoder.skip()) {
+        seconds++;
+      }
+      assertThat(seconds).isEqualTo(6);
+      assertThat(decoder.errors()).isNotEmpty();
+    }
+  }
+
+  @Test
   void aPictureThatCannotBeReadToItsEndIsNoShorterShow() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
     try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
