@@ -12,11 +12,13 @@ This is open for a sale that names no receipt, at an origin that still hears a s
 
 **Cost.** That is one more request in each round. While no site answers, each second of sales changes the rules on the other nodes.
 
-**What is left.** The origin hears most registrars and some site, the operator reaches only other sites, and the sale names no receipt. Nothing then passes from the command to the origin, so only clocks can order the two, and one of these must give way:
+**What is left.** The origin hears most registrars and some site, the operator reaches only other sites, and the sale names no receipt. Nothing then passes from the command to the origin, so only clocks can order the two, and we turned these down:
 
 - To date every ticket would order them by clocks. Every revocation that misses an origin, as one does after any crash, would then rest on clocks too. If those of the operator and the nodes had been set back, as one machine's can be, it would end no ticket of that lost time. Today no clock can save a ticket that a healthy origin has sold.
 - To let a revocation wait for most registrars would leave the viewer playing at sites that the operator can reach.
 - To sell nothing unless every site answers would stop all sales while any is down.
+
+An independent model reviewer proposed a way that needs no wall clock, which we have not tried. Every ticket carries its origin's uptime, and a node that takes a revocation notes that uptime with it, carried forward on its own monotonic clock. A machine that is suspended meanwhile would note too little, and save a ticket.
 
 We keep the refusal, which another ticket mends. After status 3 the operator is told to repeat the command, and that ends this ticket in any case.
 

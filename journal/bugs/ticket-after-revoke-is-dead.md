@@ -1,6 +1,6 @@
 # A ticket that was sold after a revocation did not work
 
-This is open for a sale that names no receipt, and no fix exists for that.
+This is open for a sale that names no receipt. No fix exists if the process that sold it ends before another node has heard it.
 
 **Found by** an independent model tester of tickets and access.
 
@@ -21,6 +21,8 @@ This is open for a sale that names no receipt, and no fix exists for that.
 2. The origin sells a ticket, and stops. A minute later `revoke` runs, and cannot reach it. Every clock is right.
 
 The command reads the same time and gets the same answers in both. The origin gets the same request, reads the same time and signs the same bytes. No message passes between the two until the clocks agree, so every node ends in the same state. The ticket must work in the first history, and must not in the second. We refuse it, since another can be issued.
+
+That argument needs the process to end unheard. An independent model reviewer pointed out that one which lives on, and whose clock is slow, could be outvoted by three or more [witnesses](fast-origin-ticket-outlives-revoke.md). We have not tried that. A revocation that the origin confirms would then have to go above the witnesses' dates too.
 
 **Other ways.**
 
