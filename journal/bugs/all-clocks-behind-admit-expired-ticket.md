@@ -1,6 +1,6 @@
 # A site admits an expired ticket if it and the registrars all lose time
 
-This is open for clocks that lose no more time than the stop lasted, and no fix exists for those. It was found by the model that fixed the bugs of tickets and keys, by reading.
+This is open for clocks that lose no more time than the stop lasted, and no fix exists for those if the machines have rebooted. It was found by the model that fixed the bugs of tickets and keys, by reading.
 
 **How it showed.** The whole cluster stopped for a few seconds. The clocks of a site and of every registrar that it heard lost an hour, and they started with the origins still down. The site admitted a ticket that had expired before the stop.
 
@@ -12,12 +12,14 @@ This is open for clocks that lose no more time than the stop lasted, and no fix 
 
 **Cost.** `access.json` gains a field, and is rewritten once a minute. A failure of that write alone is ignored.
 
-**What is left, and why no fix exists.** Take a ticket that expires half an hour after the cluster stops, and two histories.
+**What is left, and why no fix exists after a reboot.** Take a ticket that expires half an hour after the cluster stops, and two histories.
 
 1. The site and the registrars start a minute later, with right clocks.
 2. They start an hour and a minute later, with clocks that have lost an hour, as those of machines with no battery do when they go on from their last saved time.
 
 The disks are the same, since they were written before the stop. Every wall clock reads the same, monotonic clocks begin anew, and no origin answers. So the site gives one answer in both. The ticket must play in the first, since sites check tickets with every origin down, and must not in the second.
 To refuse it in both was the earlier behavior, which kept everybody out after every power cut. Saving once a minute adds up to a minute to the loss that goes unseen.
+
+An independent model reviewer pointed out that a process which restarts on the same boot could carry the time across its stop by the machine's uptime, and that a save at a clean stop would remove the minute. We have tried neither.
 
 **Tests.** `AccessTest.norThoughAllClocksDid` and `RecalledClocksTest`. `AccessTest.norThoughAllClocksStoodStillThroughAStopOfAnHour` is marked as a known bug.
