@@ -35,7 +35,8 @@ Three runs are too few to prove the gain, since two of the old ones missed nothi
 
 **Wrong guess.** The first reading of the checker's lines was that early viewers stalled in mid-play. A viewer's number is not its order of arrival, and those were first segments. Two other suspects, the players' borrowed dials and faster refills in a failover, were not tested: the misses began before any crash.
 
-**Still open on the kernel network.** At `b4f901fa`, on 32 idle cores, one run of `region-collapse` missed 2,249 deadlines with 197 late resumes, and one of `cold-join` 1,481. Viewers were ready after 2.1 and 3.6 s at the median. On another machine's loopback network, three pairs of `region-collapse` missed 311, 0 and 0 in version 0.4.0, and none in this one. Whether the network or the machine makes the difference is not known.
+**On the kernel network.** At `b4f901fa`, on 32 idle cores, one run of `region-collapse` missed 2,249 deadlines with 197 late resumes, and one of `cold-join` 1,481. Viewers were ready after 2.1 and 3.6 s at the median. On another machine's loopback network, three pairs of `region-collapse` missed 311, 0 and 0 in version 0.4.0, and none in this one. So the network was suspected.
+It was the machine: on the other one's kernel network, three runs each of `cold-join` and `region-collapse` at `856af2d2` missed nothing, and viewers were ready after 1.0 and 0.2 s. Why the first was slower is not known. These scenarios leave their edges no CPU to spare, so they still fail on slower cores.
 
 **What is left.** A cold handshake took over 2 ms of a busy machine's core. Where more callers come than that allows, they start late. With 1,000 in 2 s on one such core, 605 had begun after 9 s, and none of those stalled.
 

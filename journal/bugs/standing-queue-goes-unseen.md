@@ -17,6 +17,9 @@ What is inferred counts only once the shared queue has stood for a second. If ba
 | The first version | 0 | 0 | 366 | 359 |
 | The first version | 0 | 0 | 464 | 0 |
 
+The version that was kept then ran in turn with `856af2d2`, three times on 16 idle cores. It missed 0, 0 and 3 deadlines with no late resume, against 1,064, 344 and 5 with 15, 16 and 0. The three were not traced.
+Viewers were ready after 0.8 to 0.9 s at the median, hardly sooner than before.
+
 **Wrong guess.** The slow viewers' estimated rate sat at its floor, which looked like an estimate that kept itself low. TCP really allowed no more.
 
 **Rejected.** If only paths that had seen a clear network counted, fewer than the eight that are needed were left. If every path were measured against the nearest viewer's round trip, a far audience with one near viewer would look queued.
