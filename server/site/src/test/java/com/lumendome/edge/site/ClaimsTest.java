@@ -92,6 +92,16 @@ class ClaimsTest {
   }
 
   @Test
+  void twoHalfEmptyNeighborsBearOutNoMoreClaimsThanTheyHaveRoomFor() {
+    admitted("v", 20, NEWCOMER);
+    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 10));
+    report("s3", Condition.WELL, Room.NEWCOMERS, names("near", 10));
+    run(601_000);
+
+    assertThat(admitted("liar", 50, LAST_RESORT)).hasSize(20);
+  }
+
+  @Test
   @KnownBug(journal = "false-claims-take-sharp-tiles", failsWith = "share of sharp bytes kept")
   void falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles() {
     report("s3", Condition.WELL, Room.NEWCOMERS, List.of());
