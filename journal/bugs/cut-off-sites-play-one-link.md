@@ -12,6 +12,6 @@ It is what is left of [one link at two sites](two-sites-play-one-link.md) and of
 
 One of the two promises has to give, and stopping every viewer whenever the registrars are down is the worse.
 
-The argument needs every path to be cut. A path through two or more other sites is not used, and a player is not told of sites beyond its sites' neighbors. Either would have every viewer's claim, or dials, go to the whole fleet throughout an outage.
+The argument needs every path to be cut. A path through two or more other sites is not used, and a player is not told of sites beyond its sites' neighbors. Either would have every viewer's claim, or dials, go to the whole fleet throughout an outage. Neither was tried, nor was a relay through an origin or store that both sites reach.
 
 **Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther`.

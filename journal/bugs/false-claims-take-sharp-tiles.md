@@ -4,7 +4,7 @@
 
 **How it shows.** False claims get as many base layers as the neighbors have room for, or have just lost. At a byte scale of 0.01, where heads and beats weigh as much as base layer, 29 false claims left 45 viewers 3% of their sharp bytes in two runs. Before the promise won, 13 got in and left 42 and 43%. No deadline was missed.
 
-**Reconnections seemed to cost 30%, and mostly do not.** Beside 21 viewers that reconnect without end, 180 others kept 67 to 73% of their sharp bytes. Selling no sharp tiles to those who restart left 69, 69 and 71%, and was not kept.
+**Reconnections seemed to cost 30%, and cost about half of that.** Beside 21 viewers that reconnect without end, 180 others kept 67 to 73% of their sharp bytes. Selling no sharp tiles to those who restart left 69, 69 and 71%, and was not kept.
 The measurement began 14 s after the crowd came. Until then the price is above its moving average, so the auction reads nothing ahead. It then fills the crowd's buffers from 4 to about 85%, within the time that was measured.
 With nobody reconnecting, the crowd kept 81 and 88%. With the reconnections beginning 42 s after the crowd came, it kept 94 and 101%. These are two real runs each.
 
@@ -15,6 +15,6 @@ With nobody reconnecting, the crowd kept 81 and 88%. With the reconnections begi
 3. In the first case promise 3 owes them their base layers for as long as they watch. So they get them in the second.
 4. The link carries 76.7 base layers. The site's own viewers take 20, which leaves 56.7 for sharp tiles. Twenty more leave 36.7, or 65%. To keep over 70%, at least three of the twenty would have to be refused.
 
-So no design keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
+This takes it that the site's own viewers cannot be moved to the empty neighbor, which was not tried, and it does not explain the light show's 3%. Otherwise no design keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
 
 **Tests.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles` and two more, with a neighbor of one viewer, are expected to fail. `falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers` holds the loss to that bound.

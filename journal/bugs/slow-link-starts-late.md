@@ -24,6 +24,6 @@ The link was fast for only 250 to 300 ms. The checker counts three quarters of i
 Two of the viewers also took the fade for a dead connection and dialed again, which gives up what was queued for them. What that cost them was not measured, and no fix for either has been tried.
 
 `FadingLinkTest` cannot pass on one connection with Linux's first window of 10 packets. The request reaches the site at 100 ms, and flights of 10, 20 and 40 packets leave at 100, 140 and 180 ms at the soonest.
-The next would meet the fade at 230 ms. So at most 101 of 150 kB have come, and the rest takes 3.9 s at 0.1 Mbps. It would take a larger first window, which is a setting of the host's route, or a second connection for every join.
+The next would meet the fade at 230 ms. So at most 101 of 150 kB have come, and the rest takes 3.9 s at 0.1 Mbps. It would take a larger first window, which is a setting of the host's route, a second connection for every join, or bytes sent with the handshake to grow the window sooner. None was tried.
 
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.
