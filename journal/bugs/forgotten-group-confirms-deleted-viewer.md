@@ -8,7 +8,7 @@
 
 **Fix.** After a start, a store votes only once a peer does, or once it has copied the deletes of two stores of another group, if it knows one. If it learns that it was forgotten, it enrols anew.
 
-**A first version** took the word of a new group, which may have no deletes yet, and did not wait if every group that it knew had been replaced. Now a group gives no such answer until it has joined, and any other group will do. A group that [was never stopped](running-forgotten-group-says-saved.md) is not covered.
+**A first version** took the word of a new group, which may have no deletes yet, and did not wait if every group that it knew had been replaced. Now a group gives no such answer until it has joined, and any other group will do. A group that [was never stopped](running-forgotten-group-says-saved.md) is a bug of its own.
 
 **Rejected.** Waiting only after a long stop: a group can be removed and put back within five minutes.
 

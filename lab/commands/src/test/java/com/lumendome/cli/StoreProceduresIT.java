@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
@@ -127,6 +128,48 @@ class StoreProceduresIT {
   }
 
   @Test
+  void aGroupThatIsForgottenWhileItRunsStopsSavingUntilItIsAddedAgain() throws IOException {
+    List<Member> kept = List.of(store(1), store(2), store(3));
+    List<List<Member>> both = List.of(kept, List.of(store(4), store(5), store(6)));
+    String[] left = {"traces4", "traces5", "traces6"};
+    edit(both);
+    lumen(0, "keys issue");
+    start("traces1", "traces2", "traces3");
+    Path current = file;
+    Path old = Files.copy(file, folder.resolve("old.yaml"));
+    file = old;
+    start(left);
+    awaitReady(left);
+
+    file = current;
+    edit(List.of(kept));
+    restartTogether("traces1", "traces2", "traces3");
+    file = old;
+    assertThat(save("traces4", "early")).as("it is not forgotten yet").isOne();
+    file = current;
+    lumen(0, "traces forget", "--group", "traces4,traces5,traces6");
+    lumen(0, "traces delete", "--viewer", "gone");
+
+    file = old;
+    try (OperatorClient client = new OperatorClient(ClusterFile.read(old), WAIT)) {
+      await().atMost(WAIT).until(() -> Stream.of(left).noneMatch(client::isReady));
+      assertThatThrownBy(() -> client.call("traces1", "GET", "/v1/traces/forgotten", new byte[0]))
+          .as("a caller with no store's certificate")
+          .hasMessageContaining("only nodes of this cluster");
+    }
+    assertThatThrownBy(() -> save("traces4", "gone")).hasMessageContaining("forgotten");
+
+    Stream.of(left).forEach(this::stop);
+    file = current;
+    edit(both);
+    start(left);
+    restartTogether("traces1", "traces2", "traces3");
+    awaitReady(left);
+    assertThat(save("traces4", "gone")).isZero();
+    assertThat(save("traces4", "back")).isOne();
+  }
+
+  @Test
   void aGroupThatNeverRanGetsOtherIdsOnceItIsForgotten() throws IOException {
     edit(List.of(List.of(store(4), store(5), store(6))));
     assertThat(lumen(2, "keys issue")).contains("--group traces1,traces2,traces3");
@@ -180,6 +223,12 @@ class StoreProceduresIT {
 
   private synchronized void stop(String store) {
     processes.remove(store).destroyForcibly().onExit().join();
+  }
+
+  private void restartTogether(String... stores) {
+    Stream.of(stores).forEach(this::stop);
+    start(stores);
+    awaitReady(stores);
   }
 
   private void awaitReady(String... stores) {

@@ -43,7 +43,19 @@ public final class KnownGroups {
   }
 
   public boolean has(String group) {
-    return lastChange.getOrDefault(group, 0) % 2 == 1;
+    return change(group) % 2 == 1;
+  }
+
+  /** The number of the group's last change, or 0. */
+  public int change(String group) {
+    return lastChange.getOrDefault(group, 0);
+  }
+
+  /** Each group whose last change removed it, with the number of that change. */
+  public Map<String, Integer> removed() {
+    Map<String, Integer> removed = new TreeMap<>(lastChange);
+    removed.keySet().removeIf(this::has);
+    return removed;
   }
 
   public boolean everHad(String group) {
@@ -52,7 +64,7 @@ public final class KnownGroups {
 
   /** The note that adds the group or removes it, or the one that already has. */
   public Tombstone note(String group, boolean present) {
-    int change = lastChange.getOrDefault(group, 0) + (has(group) == present ? 0 : 1);
+    int change = change(group) + (has(group) == present ? 0 : 1);
     return new Tombstone(NOTES, group + " " + change);
   }
 

@@ -13,6 +13,8 @@ public enum Access {
   METRICS(false, Privilege.METRICS),
   TICKETS(false, Privilege.TICKETS),
   NODE(true, null),
+  /** Any node, and also a trace store that has left the cluster file but has its certificate. */
+  NODE_OR_FORMER_STORE(true, null),
   NODE_OR_OPERATOR(true, Privilege.OPERATOR),
   NODE_OR_METRICS(true, Privilege.METRICS),
   NODE_OR_TICKETS(true, Privilege.TICKETS);

@@ -2,6 +2,7 @@ package com.lumendome.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.node.config.Role;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.net.Membership;
 import io.netty.channel.Channel;
@@ -17,6 +18,7 @@ final class Callers {
     Privilege needed = access.needed;
     return access == Access.PUBLIC
         || (access.forNodes && known.isNode(channel))
+        || (access == Access.NODE_OR_FORMER_STORE && known.isCertifiedAs(channel, Role.TRACES))
         || (needed != null
             && privilege(known, headers).filter(held -> held.allows(needed)).isPresent());
   }

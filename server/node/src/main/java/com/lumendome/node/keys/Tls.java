@@ -2,6 +2,7 @@ package com.lumendome.node.keys;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
@@ -106,7 +107,12 @@ public final class Tls {
 
   /** What a node's certificate says: its id and its role. */
   public static String subject(Member member) {
-    return "CN=" + member.id() + ",OU=" + member.role().command();
+    return "CN=" + member.id() + unit(member.role());
+  }
+
+  /** How the {@link #subject} of each node with this role ends. */
+  public static String unit(Role role) {
+    return ",OU=" + role.command();
   }
 
   private static SslContextBuilder server(Identity identity) {

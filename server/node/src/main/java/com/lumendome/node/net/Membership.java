@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.config.RunningCluster;
 import com.lumendome.node.keys.CertificateEnd;
 import com.lumendome.node.keys.NodeTls;
@@ -85,6 +86,11 @@ public final class Membership {
     return !cluster.settings().tls() || certified(channel).isPresent();
   }
 
+  /** Whether the other end has a certificate for this role, whatever the cluster file says. */
+  public boolean isCertifiedAs(Channel channel, Role role) {
+    return subject(channel).filter(subject -> subject.endsWith(Tls.unit(role))).isPresent();
+  }
+
   /** Whether this very node is at the other end. Without TLS, its word is taken. */
   boolean isNode(Channel channel, String id) {
     Optional<Member> proven = cluster.settings().tls() ? certified(channel) : find(id);
@@ -100,8 +106,11 @@ public final class Membership {
   }
 
   private Optional<Member> certified(Channel channel) {
+    return subject(channel).map(bySubject::get);
+  }
+
+  private static Optional<String> subject(Channel channel) {
     return Optional.ofNullable(channel.pipeline().get(SslHandler.class))
-        .flatMap(tls -> Tls.peerSubject(tls.engine().getSession()))
-        .map(bySubject::get);
+        .flatMap(tls -> Tls.peerSubject(tls.engine().getSession()));
   }
 }

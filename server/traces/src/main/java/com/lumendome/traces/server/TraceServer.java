@@ -83,6 +83,7 @@ public final class TraceServer implements PeerMachine {
   private final RocksStorage storage;
   private final TraceStore store;
   private final AgesFeed ages;
+  private final ForgottenFeed forgotten;
   private final Timer commits;
   private final long boot = MeasuredTime.thisBoot();
   private long nextCommitUs = MachineLoop.nowUs();
@@ -118,6 +119,7 @@ public final class TraceServer implements PeerMachine {
                 Executors.newSingleThreadExecutor(
                     Thread.ofPlatform().name("crowd-maps").daemon().factory())));
     this.ages = new AgesFeed(node, store);
+    this.forgotten = new ForgottenFeed(node, store);
     this.commits = node.metrics().timer("lumen.traces.commit");
     this.health = store.health(MachineLoop.nowUs());
   }
@@ -158,6 +160,7 @@ public final class TraceServer implements PeerMachine {
     if (nowUs >= nextExpiryUs) {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
+      forgotten.ask();
       if (store.isInTheWay()) {
         // Peers answer on the newest connection, so the store that they expect would hear nothing.
         node.hangUpOnPeers();
@@ -166,6 +169,7 @@ public final class TraceServer implements PeerMachine {
     if (nowUs >= nextCommitUs) {
       store.expire(readClocks());
       store.tick(nowUs);
+      forgotten.update();
       report(store.health(nowUs));
       long tookUs = MachineLoop.nowUs() - nowUs;
       nextCommitUs = nowUs + tookUs + Math.min(tookUs, MAX_GATHER_US);

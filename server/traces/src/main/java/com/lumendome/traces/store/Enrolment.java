@@ -29,6 +29,7 @@ final class Enrolment {
   private final ProgressWitness witness;
   private boolean done;
   private boolean vouchedFor;
+  private int forgottenAt;
 
   /**
    * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
@@ -86,7 +87,15 @@ final class Enrolment {
 
   /** Whether the store may vote. It stops if it learns that its group was replaced or forgotten. */
   boolean stands() {
-    return vouchedFor && isIntact();
+    return vouchedFor && isIntact() && ledger.knownGroups().change(group) > forgottenAt;
+  }
+
+  /**
+   * Kept off the disk: a store that restarted with the note would enrol anew on the word of a peer
+   * that has not heard yet, without the deletes that it has missed.
+   */
+  void hearForgotten(int change) {
+    forgottenAt = Math.max(forgottenAt, change);
   }
 
   /** Whether it has all that it ever confirmed. */

@@ -32,6 +32,7 @@ import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -65,6 +66,7 @@ public final class TraceStore implements PeerMachine {
   private final Replica left;
   private final Replica right;
   private final List<String> stores;
+  private final List<String> listedGroups;
   private final MapServer maps;
   private final Enrolment enrolment;
   private final DeleteExchange exchange;
@@ -102,6 +104,7 @@ public final class TraceStore implements PeerMachine {
     this.left = new Replica(others.getFirst(), config, enrolment, ledger, peers);
     this.right = new Replica(others.getLast(), config, enrolment, ledger, peers);
     this.stores = config.groups().stream().flatMap(List::stream).toList();
+    this.listedGroups = config.groups().stream().map(KnownGroups::name).toList();
     List<List<String>> otherGroups =
         config.groups().stream().filter(other -> !other.equals(group)).toList();
     this.maps = new MapServer(otherGroups, ledger, peers, mapBuilder);
@@ -288,6 +291,21 @@ public final class TraceStore implements PeerMachine {
 
   public KnownGroups knownGroups() {
     return ledger.knownGroups();
+  }
+
+  /** The removed groups that its cluster file lacks too, each with the change that removed it. */
+  public Map<String, Integer> forgottenGroups() {
+    Map<String, Integer> forgotten = ledger.knownGroups().removed();
+    listedGroups.forEach(forgotten::remove);
+    return forgotten;
+  }
+
+  /**
+   * Takes what another group's {@link #forgottenGroups} has for this one, or 0. The store then
+   * votes only if a later change has added its group again, so an old answer does no harm.
+   */
+  public void hearForgotten(int change) {
+    enrolment.hearForgotten(change);
   }
 
   public StoreHealth health(long nowUs) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Layout;
@@ -244,7 +246,24 @@ final class Group {
             }
           });
       relay.tick(nowUs);
+      if (nowUs % 1_000_000 == 0) {
+        stores.keySet().forEach(this::askWhetherForgotten);
+      }
     }
+  }
+
+  /** Stands in for the server's HTTP request. */
+  private void askWhetherForgotten(String asker) {
+    List<String> own = new StoreGroups(files.get(asker)).groupOf(asker);
+    files.get(asker).stream()
+        .flatMap(List::stream)
+        .filter(other -> !own.contains(other) && reaches(asker, other) && reaches(other, asker))
+        .map(other -> stores.get(other).forgottenGroups().getOrDefault(KnownGroups.name(own), 0))
+        .forEach(stores.get(asker)::hearForgotten);
+  }
+
+  private boolean reaches(String from, String to) {
+    return stores.containsKey(to) && !paused.contains(to) && !cut.contains(from + ">" + to);
   }
 
   Peers peersOf(String from) {

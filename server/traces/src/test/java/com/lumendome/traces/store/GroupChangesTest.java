@@ -140,7 +140,6 @@ class GroupChangesTest {
   }
 
   @Test
-  @KnownBug(journal = "running-forgotten-group-says-saved", failsWith = "a deleted viewer's upload")
   void aGroupThatIsForgottenWhileItRunsDoesNotSaveADeletedViewer() {
     group.regroup(Group.TWO);
     forgetDefAtAbcAndDeleteAnn();
@@ -148,6 +147,50 @@ class GroupChangesTest {
     assertThat(group.await(group.saveAt("d", ANN)))
         .as("a deleted viewer's upload")
         .isNotEqualTo(SAVED);
+  }
+
+  @Test
+  @KnownBug(journal = "running-forgotten-group-says-saved", failsWith = "a deleted viewer's upload")
+  void aGroupThatIsForgottenWhileItIsCutOffDoesNotSaveADeletedViewer() {
+    group.regroup(Group.TWO);
+    DEF.forEach(from -> ABC.forEach(to -> group.cut.add(from + ">" + to)));
+    forgetDefAtAbcAndDeleteAnn();
+    group.run(5);
+    assertThat(group.await(group.saveAt("d", ANN)))
+        .as("a deleted viewer's upload")
+        .isNotEqualTo(SAVED);
+  }
+
+  @Test
+  void aGroupThatOnlyTheOthersFileLacksGoesOnSaving() {
+    group.regroup(Group.TWO);
+    restart(Group.ONE, "a", "b", "c");
+    group.run(5);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGroupThatWasToldSavesOnceItIsAddedAgainWhateverOldAnswersCome(boolean emptied) {
+    group.regroup(Group.TWO);
+    forgetDefAtAbcAndDeleteAnn();
+    group.run(5);
+    int oldAnswer = group.stores.get("a").forgottenGroups().getOrDefault("d,e,f", 0);
+    assertThat(group.health("d").obstacle()).contains("forgotten");
+    for (String store : DEF) {
+      restart(Group.TWO, store);
+      assertThat(group.await(group.saveAt(store, ANN))).isEqualTo(RETRY);
+    }
+
+    DEF.forEach(group::crash);
+    DEF.forEach(
+        store -> group.restartWith(store, emptied ? new MemoryStorage() : group.disks.get(store)));
+    group.run(2);
+    restart(Group.TWO, "a", "b", "c");
+    group.run(2);
+    DEF.forEach(store -> group.stores.get(store).hearForgotten(oldAnswer));
+    assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
+    assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
   }
 
   private void forgetDefAndDeleteAnn() {
