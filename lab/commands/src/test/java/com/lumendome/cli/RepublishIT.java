@@ -9,7 +9,9 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.Access;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.SharedAccess;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +134,36 @@ class RepublishIT {
         .doesNotContain("origin1,origin2  " + id);
     publish();
     assertThat(lumen(0, "shows")).contains("origin1,origin2  " + id).doesNotContain("off sale");
+  }
+
+  /** This site asks no node for news. A publish may be repeated, as it waits only briefly. */
+  @Test
+  void publishingTellsTheSitesOfAReturn() throws IOException {
+    startOrigins();
+    lumen(0, "unpublish", id);
+    AtomicReference<AccessRules> told = new AtomicReference<>(AccessRules.NONE);
+    Node site = new Node(file, cluster.sites().getFirst().id(), Role.EDGE);
+    nodes.add(site);
+    site.routes()
+        .post(
+            SharedAccess.OPERATOR_PATH,
+            Access.OPERATOR,
+            request -> {
+              told.set(request.json(AccessRules.class));
+              return Response.json(Map.of());
+            });
+    site.start();
+
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () -> {
+              publish();
+              assertThat(told.get().shows()).containsKey(id);
+            });
+
+    assertThat(told.get().listing(id).unpublished()).isFalse();
+    assertThat(told.get().listing(id).serial()).isPositive();
   }
 
   private void stampAhead() throws IOException {

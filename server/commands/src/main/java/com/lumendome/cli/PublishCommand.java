@@ -129,11 +129,14 @@ final class PublishCommand implements Callable<Integer> {
    */
   private void announce(OriginClient origins, Digest id) {
     try {
+      AccessClient access = new AccessClient(origins.cluster(), origins.client());
       CompletableFuture<AccessClient.Survey> survey =
-          CompletableFuture.supplyAsync(
-              new AccessClient(origins.cluster(), origins.client())::survey,
-              Thread::startVirtualThread);
+          CompletableFuture.supplyAsync(access::survey, Thread::startVirtualThread);
       OriginClient.Holdings holdings = origins.holdings();
+      if (survey.join().rules().listing(id.toString()).serial() > 0) {
+        // Until their next round of news, sites would refuse its earlier tickets.
+        access.tellSitesOfReturn(id.toString());
+      }
       SoldVersion.among(holdings.shows(), survey.join()).stream()
           .filter(sold -> sold.title().equals(title))
           .forEach(sold -> spec.commandLine().getErr().println(sold.notice()));

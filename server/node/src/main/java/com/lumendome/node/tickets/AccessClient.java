@@ -175,6 +175,20 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         rules, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing);
   }
 
+  /**
+   * If the origins know that this show has been published again, tells the sites. One that does not
+   * answer learns of it from other nodes.
+   */
+  public void tellSitesOfReturn(String showId) {
+    AccessRules.Listing listing = survey().rules().listing(showId);
+    if (!listing.unpublished()) {
+      AccessRules news = AccessRules.ofShows(Map.of(showId, listing));
+      NodePoll.ask(
+          cluster.sites().stream().map(SiteSpec::member).toList(),
+          site -> client.post(site, SharedAccess.OPERATOR_PATH, news, Confirmation.class));
+    }
+  }
+
   /** As {@link Survey#rules}, and what the sites know too. */
   public AccessRules rulesOfAll() {
     return states(holders()).stream()
