@@ -19,6 +19,7 @@ import com.lumendome.store.Minio;
 import com.lumendome.store.OddGateway;
 import com.lumendome.store.OddGateway.S3Refusal;
 import com.lumendome.store.S3Storage;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -283,6 +284,28 @@ class OddBucketIT {
             () ->
                 operator.call("origin1", "GET", "/v1/shows/" + id + "/manifest", new byte[0])
                     != null);
+  }
+
+  /** The origins' next looks for news and new shows are held, so that the request comes first. */
+  @Test
+  @KnownBug(journal = "unannounced-return-is-late", failsWith = "the show has been unpublished")
+  void originsServeSuchAShowAtOnce() throws IOException {
+    String id = publishUnseen("prompt");
+    OddGateway.Hold news = gateway.hold(request -> request.matches("GET .*/news"));
+    OddGateway.Hold listings = null;
+    try {
+      lumen(0, "unpublish", id);
+      listings = gateway.hold(request -> request.matches(".*prefix=shows%2F(&.*)?"));
+      publishUnseen("prompt");
+
+      assertThat(operator.call("origin1", "GET", "/v1/shows/" + id + "/manifest", new byte[0]))
+          .isNotNull();
+    } finally {
+      news.goOn.countDown();
+      if (listings != null) {
+        listings.goOn.countDown();
+      }
+    }
   }
 
   /** Straight to the store, from a machine that reaches no node. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.Publisher;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
@@ -286,6 +287,38 @@ class BroadcastFilesTest {
 
     assertThat(decodedSeconds(video)).isBetween(4, 5);
     assertThat(toneS(video)).isCloseTo(3, within(0.25));
+  }
+
+  /** The second recording's clock begins 0.6 s before the first's ends. It turns white at 1 s. */
+  @Test
+  @KnownBug(journal = "ts-short-step-back-holds-frame", failsWith = "the first white frame")
+  void aShortStepBackHoldsNoFrame() throws IOException {
+    String picture = "-f lavfi -i color=s=384x192:r=25:d=2";
+    SourceVideo video =
+        SourceVideo.probe(
+            joined(
+                make("a.ts", picture, sound(2, 99), AC3, "-output_ts_offset 1"),
+                make(
+                    "b.ts",
+                    picture + ",negate=enable='gte(t,1)'",
+                    sound(2, 1),
+                    AC3,
+                    "-output_ts_offset 2.4")));
+
+    assertThat(whiteS(video)).as("the first white frame").isCloseTo(3, within(0.25));
+  }
+
+  /** One packet's header claims a time of decoding that it does not have. */
+  @Test
+  @KnownBug(journal = "ts-wrong-dts-flag-loses-sound", failsWith = "the tone after the damage")
+  void aWrongFlagInOnePacketDoesNotCostTheLaterSound() throws IOException {
+    Path film = make("film.ts", picture(4), sound(4, 3), H264, "-c:a mp2 -output_ts_offset 5");
+    byte[] bytes = Files.readAllBytes(film);
+    assertThat(toneS(SourceVideo.probe(film))).isCloseTo(3, within(0.25));
+    bytes[new String(bytes, ISO_8859_1).indexOf("\0\0\1\300", bytes.length / 3) + 7] |= 0x40;
+    SourceVideo video = SourceVideo.probe(Files.write(film, bytes));
+
+    assertThat(toneS(video)).as("the tone after the damage").isCloseTo(3, within(0.25));
   }
 
   /** An error adds 5.8 s to the last timestamp of the sound, or the sound does go on. */
