@@ -49,7 +49,8 @@ public class TicketBenchmark {
     Tickets tickets = new Tickets(keys, InstantSource.system());
     Folders.delete(AtomicFiles.folderOf(keys.folder()));
     judge =
-        new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
+        new TicketJudge(
+            tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of(), _ -> false);
     admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
     pass = judge.pass(admitted).orElseThrow();
   }

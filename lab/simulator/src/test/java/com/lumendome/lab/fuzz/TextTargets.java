@@ -137,7 +137,8 @@ final class TextTargets {
             .merge(
                 AccessRules.ofShows(Map.of("1".repeat(64), new AccessRules.Listing(3, true, "a"))));
     TicketJudge judge =
-        new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
+        new TicketJudge(
+            tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of(), _ -> false);
     String pass = judge.pass(judge.admit(jwt)).orElseThrow();
     String[] passParts = pass.split("\\.", -1);
     Consumer<String> admit =

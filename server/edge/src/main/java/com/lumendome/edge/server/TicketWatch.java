@@ -28,6 +28,9 @@ final class TicketWatch {
   /** Viewers who joined together renew over this share of a life, and not all at once. */
   private static final double SPREAD = 0.1;
 
+  /** A viewing that the site cannot judge goes on for two rounds of gossip, which may tell. */
+  private static final long DOUBT_US = 5_000_000;
+
   private static final long MIN_RETRY_US = 200_000;
   private static final long MAX_RETRY_US = 10_000_000;
 
@@ -43,6 +46,7 @@ final class TicketWatch {
   private long passAtUs;
   private long renewAtUs;
   private long endAtUs;
+  private long doubtedSinceUs = Long.MAX_VALUE;
   private @Nullable CompletableFuture<Admitted> renewal;
 
   /** {@code origins} turns a ticket or a pass into a fresh ticket. */
@@ -80,7 +84,9 @@ final class TicketWatch {
   /** Returns whether the viewing goes on. */
   boolean review(TicketJudge judge, boolean oldSites, long nowUs) {
     Optional<Denial> objection = judge.objection(held);
-    if (objection.isPresent()) {
+    boolean inDoubt = objection.filter(it -> it.kind() == Denial.Kind.SITE).isPresent();
+    doubtedSinceUs = inDoubt ? Math.min(doubtedSinceUs, nowUs) : Long.MAX_VALUE;
+    if (objection.isPresent() && (!inDoubt || nowUs - doubtedSinceUs >= DOUBT_US)) {
       ended.accept(goodbye(objection.get()));
       return false;
     }

@@ -14,6 +14,7 @@ import com.lumendome.node.tickets.AccessRules;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
 import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +85,32 @@ class TicketWatchTest {
     assertThat(handed).containsExactly(admitted.signed());
   }
 
+  @Test
+  void aViewingThatTheSiteCannotJudgeIsSentOnAfterFiveSeconds() {
+    Ticket.SaleDate sold = new Ticket.SaleDate(NOW.toEpochMilli(), 0);
+    Ticket dated =
+        new Ticket(
+            "ann",
+            Digest.ZERO,
+            admitted.ticket().keyId(),
+            "",
+            Ticket.OPEN,
+            NOW.plus(LIFE),
+            0,
+            0,
+            false,
+            "run",
+            sold);
+    watch =
+        new TicketWatch(
+            new Admitted(dated, "", false, LIFE), "", _ -> renew(), handed::add, goodbyes::add, 0);
+    rules = rules.merge(AccessRules.ofViewer("ann", 1));
+
+    assertThat(play(5, false)).isTrue();
+    assertThat(play(1, false)).isFalse();
+    assertThat(goodbyes).singleElement().extracting(Goodbye::reason).isEqualTo(Reason.FULL);
+  }
+
   private boolean play(long seconds, boolean oldSites) {
     boolean goesOn = true;
     for (long left = seconds; left > 0 && goesOn; left--) {
@@ -99,6 +126,7 @@ class TicketWatchTest {
   }
 
   private TicketJudge judge() {
-    return new TicketJudge(tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of());
+    return new TicketJudge(
+        tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of(), _ -> true);
   }
 }

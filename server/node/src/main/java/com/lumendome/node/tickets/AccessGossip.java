@@ -72,11 +72,16 @@ final class AccessGossip {
     }
   }
 
+  private record HeardRun(String run, long atMs) {}
+
   private final Node node;
   private final SharedAccess access;
   private final @Nullable String groupChange;
   private final OriginClocks clocks = new OriginClocks();
   private final Map<String, String> mergedTags = new ConcurrentHashMap<>();
+
+  /** By origin, the latest run of each for which this node may bear no witness. */
+  private final Map<String, HeardRun> unwitnessed = new ConcurrentHashMap<>();
 
   /** When each registrar was last asked, if it answered. */
   private final Map<String, Long> registrarAskedAtMs = new ConcurrentHashMap<>();
@@ -172,6 +177,11 @@ final class AccessGossip {
   /** Whether a site has answered in the last round. */
   boolean hearsASite() {
     return siteAskedAtMs > nowMs() - FRESH_MS;
+  }
+
+  boolean livesUnwitnessed(String originsRun) {
+    return unwitnessed.values().stream()
+        .anyMatch(heard -> heard.run().equals(originsRun) && nowMs() - heard.atMs() <= CUT_OFF_MS);
   }
 
   private boolean isCutOff() {
@@ -478,7 +488,9 @@ final class AccessGossip {
       node.membership()
           .find(partner)
           .flatMap(origin -> SaleDates.witness(node.cluster(), node.membership().self(), origin))
-          .ifPresent(name -> access.merge(SaleDates.heard(access.rules(), name, uptime, arrived)));
+          .ifPresentOrElse(
+              name -> access.merge(SaleDates.heard(access.rules(), name, uptime, arrived)),
+              () -> unwitnessed.put(partner, new HeardRun(uptime.run(), answer.arrivedMs())));
     }
     if (hasRole(partner, Role.REGISTRAR)) {
       recalled.hear(

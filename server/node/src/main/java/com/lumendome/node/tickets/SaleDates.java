@@ -38,12 +38,13 @@ final class SaleDates {
   private SaleDates() {}
 
   /**
-   * The name under which a node notes an origin's runs. Empty if it has the same clock, unless the
-   * whole cluster has.
+   * The name under which a node notes an origin's runs. Empty if it has the same clock, unless all
+   * that could bear witness have. Trace stores hold no rules.
    */
   static Optional<String> witness(ClusterFile cluster, Member self, Member origin) {
     if (sharesHost(self, origin)
-        && !cluster.members().stream().allMatch(node -> sharesHost(node, origin))) {
+        && cluster.members().stream()
+            .anyMatch(node -> node.role() != Role.TRACES && !sharesHost(node, origin))) {
       return Optional.empty();
     }
     return Optional.of(nameOf(self));
@@ -70,6 +71,12 @@ final class SaleDates {
     }
     Long startMs = startsMs(rules).get(ticket.run());
     return startMs != null && startMs + sold.uptimeMs() >= serial;
+  }
+
+  /** Whether the ticket is dated after that revocation, but nobody has dated its run. */
+  static boolean lacksWitness(Ticket ticket, long serial, AccessRules rules) {
+    Ticket.SaleDate sold = ticket.sold();
+    return sold != null && sold.wallMs() >= serial && !startsMs(rules).containsKey(ticket.run());
   }
 
   /**

@@ -174,6 +174,13 @@ public final class SharedAccess implements AutoCloseable {
     return !gossip.isInformed() || !gossip.hearsMostRegistrars() || !gossip.hearsASite();
   }
 
+  /**
+   * Whether this run of an origin has lately answered, from a machine whose clock is this one's.
+   */
+  boolean livesUnwitnessed(String run) {
+    return gossip.livesUnwitnessed(run);
+  }
+
   /** As {@link #mayBeBehind}, but a few slow answers do not make it so. */
   public boolean isOutOfTouch() {
     return gossip.isOutOfTouch();

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Decides who may watch, from what a node knows at one moment. It asks no other node.
@@ -18,13 +19,15 @@ import java.util.function.Function;
  * @param timeAt an origin's wall clock, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
  * @param recalledTimeAt the bounds of an origin's time, if enough nodes recall its clock
+ * @param mayGetWitness whether a run of an origin lives, so that a witness may yet date it
  */
 public record TicketJudge(
     Tickets tickets,
     AccessRules rules,
     Function<String, Optional<Instant>> timeAt,
     Optional<Instant> slowestTime,
-    Function<String, List<Instant>> recalledTimeAt) {
+    Function<String, List<Instant>> recalledTimeAt,
+    Predicate<String> mayGetWitness) {
   /**
    * A ticket that was let in.
    *
@@ -51,13 +54,21 @@ public record TicketJudge(
 
     /** Whether the viewer is revoked, or the show unpublished, by these rules. */
     public Optional<Denial> deniedBy(AccessRules rules) {
+      return deniedBy(rules, _ -> false);
+    }
+
+    private Optional<Denial> deniedBy(AccessRules rules, Predicate<String> mayGetWitness) {
       long serial = rules.viewerSerial(viewerKey, showId);
       if (ticket.lookalikesCount()) {
         serial =
             Math.max(serial, rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId));
       }
       if (!SaleDates.follows(ticket, serial, rules)) {
-        return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
+        return Optional.of(
+            mayGetWitness.test(ticket.run()) && SaleDates.lacksWitness(ticket, serial, rules)
+                ? new Denial(
+                    Kind.SITE, "this site cannot tell yet if the ticket is revoked", ticket)
+                : new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
       }
       // A ticket that was sold after the show's return may come before the word of it.
       AccessRules.Listing listing = rules.listing(showId);
@@ -75,7 +86,8 @@ public record TicketJudge(
         access.caughtUpRules(),
         access::timeAt,
         access.slowestOriginTime(),
-        access::recalledTimeAt);
+        access::recalledTimeAt,
+        access::livesUnwitnessed);
   }
 
   /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
@@ -110,7 +122,7 @@ public record TicketJudge(
   /** Why a viewing must end, other than its time. */
   public Optional<Denial> objection(Admitted admitted) {
     return tickets.hasKey(admitted.ticket.keyId())
-        ? admitted.deniedBy(rules)
+        ? admitted.deniedBy(rules, mayGetWitness)
         : Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", admitted.ticket));
   }
 
@@ -154,7 +166,7 @@ public record TicketJudge(
       if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
         // A revocation holds on any clock.
         throw new Admitted(ticket, signed, pass.isPresent(), Duration.ZERO)
-            .deniedBy(rules)
+            .deniedBy(rules, mayGetWitness)
             .orElse(
                 new Denial(
                     Kind.SITE,

@@ -107,6 +107,22 @@ class SaleDatesTest {
         .isEqualTo(SaleDates.witness(apart, local.member("s2"), far));
   }
 
+  @Test
+  void aTraceStoreElsewhereLeavesTheOriginItsWitnesses() {
+    ClusterFile local = LocalCluster.of(Settings.defaults(Path.of("/")), 2, 7_100);
+    Member store = new Member("traces3", Role.TRACES, new Address("192.0.2.1", 7_100));
+    ClusterFile apart =
+        new ClusterFile(
+            local.settings(),
+            local.origins(),
+            local.registrarGroups(),
+            List.of(List.of(local.member("traces1"), local.member("traces2"), store)),
+            local.sites());
+
+    assertThat(SaleDates.witness(apart, local.member("registrar1"), local.member("origin1")))
+        .contains("registrar1");
+  }
+
   /** A minute after the origin's start. */
   private static AccessRules heard(AccessRules rules, String witness, long aheadMs) {
     Instant wallClock = Instant.ofEpochMilli(START_MS + 60_000 + aheadMs);

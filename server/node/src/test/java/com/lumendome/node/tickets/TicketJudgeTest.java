@@ -37,6 +37,7 @@ class TicketJudgeTest {
   private Instant atOrigin;
   private Duration siteAhead = Duration.ZERO;
   private boolean originHeard = true;
+  private boolean runLives;
   private AccessRules rules = AccessRules.NONE;
 
   @BeforeEach
@@ -228,6 +229,38 @@ class TicketJudgeTest {
     assertThat(b.merge(a).listing(SHOW.toString()).unpublished()).isTrue();
   }
 
+  @Test
+  void aSaleThatIsDatedAfterARevocationIsNotCalledRevokedWhileItMayGetAWitness() {
+    long soldMs = atOrigin.toEpochMilli();
+    Ticket.SaleDate sold = new Ticket.SaleDate(soldMs, 5_000);
+    String ticket =
+        issuer()
+            .sign(
+                new Ticket(
+                    "ann",
+                    SHOW,
+                    issuer().keyId(),
+                    "origin1",
+                    Ticket.OPEN,
+                    atOrigin.plus(HOUR),
+                    0,
+                    0,
+                    false,
+                    "run",
+                    sold));
+    rules = rules.merge(AccessRules.ofViewer("ann", soldMs));
+    assertDenied(ticket, Kind.TICKET, "has been revoked");
+
+    runLives = true;
+    assertDenied(ticket, Kind.SITE, "cannot tell yet");
+    AccessRules unwitnessed = rules;
+    rules = rules.merge(SaleDates.heard(rules, "w", new SaleDates.Uptime("run", 5_000), atOrigin));
+    assertThat(judge().admit(ticket).ticket().viewer()).isEqualTo("ann");
+
+    rules = unwitnessed.merge(AccessRules.ofViewer("ann", soldMs + 1));
+    assertDenied(ticket, Kind.TICKET, "has been revoked");
+  }
+
   private static AccessRules listing(long serial, boolean unpublished) {
     return AccessRules.ofShows(Map.of(SHOW.toString(), new Listing(serial, unpublished, "encore")));
   }
@@ -279,7 +312,8 @@ class TicketJudgeTest {
         rules,
         origin -> Optional.ofNullable(heard.get(origin)),
         heard.values().stream().min(Instant::compareTo),
-        _ -> List.of());
+        _ -> List.of(),
+        _ -> runLives);
   }
 
   private void assertDenied(String text, Kind kind, String cause) {
