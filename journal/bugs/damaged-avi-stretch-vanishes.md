@@ -10,6 +10,8 @@
 
 **Not chosen.** To read every AVI by its index would drop the end of a recording that was broken off after its last index.
 
-**Cost and limit.** An AVI is read once more. One that has lost its index too can still lose up to 1.5 s.
+**Cost.** An AVI is read once more.
 
-**Test.** `WrongFilmsTest.aDamagedStretchOfAnAviKeepsItsLength`.
+**Open.** One that has lost its index too can still lose up to 1.5 s, as a second tester saw with two codecs. No fix has been tried.
+
+**Test.** `WrongFilmsTest.aDamagedStretchOfAnAviKeepsItsLength`. `soDoesOneOfAnAviThatHasLostItsIndex` is marked as a known bug.

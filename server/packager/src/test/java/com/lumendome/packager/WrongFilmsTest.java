@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.Publisher;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
@@ -113,19 +114,30 @@ class WrongFilmsTest {
 
   @Test
   void aDamagedStretchOfAnAviKeepsItsLength() throws IOException {
+    assertDamagedAviKeepsItsLength(true);
+  }
+
+  @Test
+  @KnownBug(journal = "damaged-avi-stretch-vanishes", failsWith = "seconds of picture")
+  void soDoesOneOfAnAviThatHasLostItsIndex() throws IOException {
+    assertDamagedAviKeepsItsLength(false);
+  }
+
+  private void assertDamagedAviKeepsItsLength(boolean indexed) throws IOException {
     Path film =
         TestFilms.make(
             folder.resolve("film.avi"), PICTURE, SOUND, "-c:v mjpeg -q:v 5 -c:a pcm_s16le");
     byte[] bytes = Files.readAllBytes(film);
     Arrays.fill(bytes, bytes.length * 3 / 10, bytes.length / 2, (byte) 0);
-    SourceVideo video = SourceVideo.probe(Files.write(film, bytes));
+    int end = indexed ? bytes.length : new String(bytes, ISO_8859_1).lastIndexOf("idx1");
+    SourceVideo video = SourceVideo.probe(Files.write(film, Arrays.copyOf(bytes, end)));
 
     int seconds = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
       while (decoder.skip()) {
         seconds++;
       }
-      assertThat(seconds).isEqualTo(6);
+      assertThat(seconds).as("seconds of picture").isEqualTo(6);
       assertThat(decoder.errors()).isNotEmpty();
     }
   }
