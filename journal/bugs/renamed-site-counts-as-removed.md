@@ -6,6 +6,6 @@
 
 **Cause.** [`SiteDisks`](removed-site-takes-viewings.md) knew only that the old id had run, and had left the cluster file.
 
-**Fix.** A site that takes a folder over says so for the old id, once it has caught up. If it stops before that, the operator says it with `--forget-site`, and the message now warns against erasing a folder that is in use.
+**Fix.** A site that takes a folder over says so for the old id, once it has caught up. If it stops before that, or cannot tell the folder [from a copy](copied-folder-hides-removed-site.md), the operator says it with `--forget-site`, and the message now warns against erasing a folder that is in use.
 
 **Test.** `FullAnswersTest.nothingIsMissedOfASiteThatGoesOnInItsFolderUnderANewId`.

@@ -1,11 +1,8 @@
 package com.lumendome.traces;
 
+import com.lumendome.node.files.Boot;
 import com.lumendome.traces.wire.ClockReading;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,11 +63,7 @@ public final class MeasuredTime {
 
   /** Stands for this boot of this machine. */
   public static long thisBoot() {
-    try {
-      return StoreGroups.hash(Files.readString(Path.of("/proc/sys/kernel/random/boot_id")));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return StoreGroups.hash(Boot.id());
   }
 
   public void advance(ClockReading reading) {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -14,7 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataFolder implements AutoCloseable {
   static final String OWNER_FILE = ".owner";
+
+  /** Tells a site's folder from a copy of it. Earlier releases read all of {@link #OWNER_FILE}. */
+  private static final String PLACE_FILE = ".place";
 
   private static final int MAX_ID_BYTES = 64;
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
@@ -82,7 +88,10 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** The id from which this process took the folder over, if it did. */
+  /**
+   * The site that last ran in this very folder under another id. It is empty for a copy, whose
+   * original may remain, and after a reboot, when a folder cannot be told from a copy of its disk.
+   */
   public Optional<String> formerOwner() {
     return formerOwner;
   }
@@ -126,9 +135,23 @@ public final class DataFolder implements AutoCloseable {
       throw taken(path, owner, id);
     }
     if (!owner.equals(id)) {
-      formerOwner = Optional.of(owner).filter(name -> !name.isEmpty());
       file.truncate(0).write(US_ASCII.encode(id + "\n"), 0);
     }
+    if (cluster.member(id).role() == Role.EDGE) {
+      Path place = path.resolve(PLACE_FILE);
+      if (!owner.equals(id)
+          && Files.exists(place)
+          && Arrays.equals(Files.readAllBytes(place), placeOf(owner))) {
+        formerOwner = Optional.of(owner);
+      }
+      Files.write(place, placeOf(id));
+    }
+  }
+
+  /** A folder keeps its device and inode when it is renamed, and a copy gets others. */
+  private byte[] placeOf(String site) throws IOException {
+    Object inode = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    return (site + " " + inode + " " + Boot.id()).getBytes(US_ASCII);
   }
 
   private static String owner(FileChannel file) throws IOException {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,30 @@ class DataFolderTest {
     try (DataFolder inherited = DataFolder.claim(withoutS2, "s1")) {
       assertThat(inherited.path()).isEqualTo(cluster.dataFolder("s2").toRealPath());
       assertThat(inherited.path().resolve(DataFolder.OWNER_FILE)).hasContent("s1");
+    }
+  }
+
+  @Test
+  void aSiteSucceedsAnotherInItsFolderButNotInACopy() throws IOException {
+    DataFolder.claim(cluster, "s2").close();
+    ClusterFile withoutS2 = LocalCluster.of(cluster.settings(), 1, 7100);
+    Path next = Files.createDirectory(cluster.dataFolder("s1"));
+    try (Stream<Path> files = Files.list(cluster.dataFolder("s2"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, next.resolve(file.getFileName()));
+      }
+    }
+    try (DataFolder copy = DataFolder.claim(withoutS2, "s1")) {
+      assertThat(copy.formerOwner()).isEmpty();
+    }
+
+    Files.move(next, folder.resolve("copy"));
+    Files.move(cluster.dataFolder("s2"), next);
+    try (DataFolder moved = DataFolder.claim(withoutS2, "s1")) {
+      assertThat(moved.formerOwner()).contains("s2");
+    }
+    try (DataFolder restarted = DataFolder.claim(withoutS2, "s1")) {
+      assertThat(restarted.formerOwner()).isEmpty();
     }
   }
 
