@@ -10,7 +10,7 @@
 
 **Rejected.** Telling the neighbors when a connection ends: the player has moved by the time that its site notices. Telling them of every report would cost 200 messages a second for each.
 
-**Limit.** A site asks only those that it lists or that list it, and waits 2 s. A report that the first site reads only after it has answered still counts twice.
+**Limit.** A site waits 2 s for an answer. [Rapid hops, far moves and late reads](hops-count-report-twice.md) were mended later.
 
 **Cost.** While viewers arrive, a site sends each neighbor up to two requests a second. An arrival's first report reaches the metrics up to 0.5 s later, and seconds later beside a silent neighbor. The memory takes about 9 MB when full, by estimate.
 

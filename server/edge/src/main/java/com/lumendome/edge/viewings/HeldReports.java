@@ -5,18 +5,22 @@ import com.lumendome.node.http.Json;
 import com.lumendome.protocol.Experience;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the first report of a viewer who comes from another site, until the neighbors have
- * said what they counted. The player may have lost its connection before it heard that.
+ * Holds back the first report of a viewer who comes from another site, until other sites have said
+ * what they counted. The player may have lost its connection before it heard that.
  */
 final class HeldReports {
   static final String PATH = "/v1/viewings/counted";
@@ -32,51 +36,100 @@ final class HeldReports {
     }
   }
 
-  /** As {@link LastReports#before} gives them. */
-  record Answer(Map<Long, Experience> totals) {
+  /**
+   * By the viewing's id, as {@link LastReports#handOver} gives them.
+   *
+   * @param adjacent those whose total is of the very last report before; null from earlier releases
+   */
+  record Answer(Map<Long, Experience> totals, @Nullable Set<Long> adjacent) {
     Answer {
       Json.requirePresent(totals);
       totals.values().forEach(Json::requirePresent);
     }
   }
 
+  /** Makes a request of each site in a ring. */
+  interface Sites {
+    List<CompletableFuture<byte[]>> ask(SiteRing ring, byte[] question);
+  }
+
   private final Viewings viewings;
-  private final Function<byte[], List<CompletableFuture<byte[]>>> askNeighbors;
+  private final Sites sites;
   private final BlockingQueue<ReportClaim> held = new ArrayBlockingQueue<>(MOST);
 
-  HeldReports(Viewings viewings, Function<byte[], List<CompletableFuture<byte[]>>> askNeighbors) {
+  HeldReports(Viewings viewings, Sites sites) {
     this.viewings = viewings;
-    this.askNeighbors = askNeighbors;
+    this.sites = sites;
     viewings.holdArrivalsWith(held::offer);
   }
 
   Answer answer(Question question) {
-    return new Answer(viewings.lastReports().before(question.numbers()));
+    Map<Long, Experience> totals = new HashMap<>();
+    Set<Long> adjacent = new HashSet<>();
+    for (Map.Entry<Long, Integer> asked : question.numbers().entrySet()) {
+      LastReports.Last last = viewings.lastReports().handOver(asked.getKey(), asked.getValue());
+      if (last != null) {
+        totals.put(asked.getKey(), last.total());
+        if (last.number() + 1 == asked.getValue()) {
+          adjacent.add(asked.getKey());
+        }
+      }
+    }
+    return new Answer(totals, adjacent);
   }
 
-  /** Counts those that are held. It waits for the neighbors, so it needs a thread of its own. */
+  /** Counts those that are held. It waits for other sites, so it needs a thread of its own. */
   void settle() {
     List<ReportClaim> claims = new ArrayList<>();
-    if (held.drainTo(claims) == 0) {
-      return;
+    held.drainTo(claims);
+    List<Inquiry> inquiries = Stream.generate(Inquiry::new).limit(LastReports.MOST_STAYS).toList();
+    for (ReportClaim claim : claims) {
+      long id = LastReports.idOf(claim.key());
+      inquiries.stream()
+          .filter(inquiry -> !inquiry.claims.containsKey(id))
+          .findFirst()
+          .ifPresentOrElse(inquiry -> inquiry.add(id, claim), () -> viewings.count(claim));
     }
-    Map<Long, Integer> numbers = new HashMap<>();
-    // Of two that a viewing has here, the later already knows of all before the earlier.
-    claims.forEach(it -> numbers.merge(LastReports.idOf(it.key()), it.number(), Math::min));
-    for (CompletableFuture<byte[]> answer : askNeighbors.apply(Json.write(new Question(numbers)))) {
-      Map<Long, Experience> totals = totalsIn(answer);
-      claims.replaceAll(
-          it -> it.after(totals.getOrDefault(LastReports.idOf(it.key()), it.counted())));
+    for (SiteRing ring : SiteRing.values()) {
+      inquiries.forEach(inquiry -> inquiry.ask(ring));
+      inquiries.forEach(Inquiry::hear);
     }
-    claims.forEach(viewings::count);
+    inquiries.forEach(inquiry -> inquiry.claims.values().forEach(viewings::count));
   }
 
-  /** None from a site that is down, cut off, or of an earlier version. */
-  private static Map<Long, Experience> totalsIn(CompletableFuture<byte[]> answer) {
-    try {
-      return Json.read(answer.join(), Answer.class).totals();
-    } catch (CompletionException | CancellationException | BadInputException silent) {
-      return Map.of();
+  /** Has one report of a viewing at most, as a question does. */
+  private final class Inquiry {
+    final Map<Long, ReportClaim> claims = new HashMap<>();
+
+    /** The numbers of those whose last report before has not been found. */
+    private final Map<Long, Integer> open = new HashMap<>();
+
+    private List<CompletableFuture<byte[]>> answers = List.of();
+    private boolean metSilence;
+
+    void add(long id, ReportClaim claim) {
+      open.put(id, claim.number());
+      claims.put(id, claim);
+    }
+
+    /** A failover, which silence points to, is no time to dial the whole fleet. */
+    void ask(SiteRing ring) {
+      answers =
+          open.isEmpty() || (metSilence && ring == SiteRing.REST)
+              ? List.of()
+              : sites.ask(ring, Json.write(new Question(open)));
+    }
+
+    void hear() {
+      for (CompletableFuture<byte[]> body : answers) {
+        try {
+          Answer answer = Json.read(body.join(), Answer.class);
+          claims.replaceAll((id, it) -> it.after(answer.totals().getOrDefault(id, it.counted())));
+          open.keySet().removeAll(Objects.requireNonNullElse(answer.adjacent(), Set.of()));
+        } catch (CompletionException | CancellationException | BadInputException downOrOld) {
+          metSilence = true;
+        }
+      }
     }
   }
 }

@@ -4,22 +4,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Experience;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last report that this site has taken of each recent viewing, of which the player may never
+ * The last reports that this site has taken of each recent viewing, of which the player may never
  * have heard. It holds no names. Any thread may call it.
  */
 final class LastReports {
-  /** As many as there can be open viewings, and about 9 MB. The oldest goes first. */
+  /** A player reports at most twice a second, so it begins no more while a question is due. */
+  static final int MOST_STAYS = 4;
+
+  /** As many as there can be open viewings: 12 MB, or 30 MB if all hop. The oldest goes first. */
   private static final int MOST = Viewings.MAX_OPEN;
 
-  record Last(int number, Experience total) {}
+  record Last(int number, Experience total) {
+    static final Last NONE = new Last(0, Experience.NONE);
+  }
 
-  private final LinkedHashMap<Long, Last> oldestFirst = new LinkedHashMap<>();
+  private static final class Taken {
+    /** The last report of each run of numbers, the oldest first. */
+    final List<Last> stays = new ArrayList<>(1);
+
+    /** The highest report that another site has asked about. It counts all that was not here. */
+    int asked;
+  }
+
+  private final LinkedHashMap<Long, Taken> oldestFirst = new LinkedHashMap<>();
 
   /** The same at every site. */
   static long idOf(Viewings.Key key) {
@@ -27,29 +41,41 @@ final class LastReports {
         .word0();
   }
 
-  /** Returns the one before. An older one changes nothing. */
+  /** Returns the one before, or null if a later report, here or elsewhere, covers this one. */
   synchronized @Nullable Last take(ReportClaim claim) {
-    long id = idOf(claim.key());
-    Last before = oldestFirst.get(id);
-    if (before == null || before.number() < claim.number()) {
-      oldestFirst.putLast(id, new Last(claim.number(), claim.total()));
+    Taken taken = touch(idOf(claim.key()));
+    Last before = taken.stays.isEmpty() ? Last.NONE : taken.stays.getLast();
+    if (claim.number() <= Math.max(before.number(), taken.asked)) {
+      return null;
     }
-    if (oldestFirst.size() > MOST) {
-      oldestFirst.pollFirstEntry();
+    if (claim.number() == before.number() + 1) {
+      taken.stays.remove(before);
+    } else if (taken.stays.size() == MOST_STAYS) {
+      taken.stays.removeFirst();
     }
+    taken.stays.add(new Last(claim.number(), claim.total()));
     return before;
   }
 
-  /** For each viewing's id, the total of the last report, if it came before that number. */
-  synchronized Map<Long, Experience> before(Map<Long, Integer> numbers) {
-    Map<Long, Experience> totals = new HashMap<>();
-    numbers.forEach(
-        (id, number) -> {
-          Last last = oldestFirst.get(id);
-          if (last != null && last.number() < number) {
-            totals.put(id, last.total());
-          }
-        });
-    return totals;
+  /**
+   * The last report before that number, for the site that has it. An earlier one that is read here
+   * from now on is left to that site.
+   */
+  synchronized @Nullable Last handOver(long id, int number) {
+    Taken taken = touch(id);
+    taken.asked = Math.max(taken.asked, number);
+    return taken.stays.reversed().stream()
+        .filter(last -> last.number() < number)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Taken touch(long id) {
+    Taken taken = Objects.requireNonNullElseGet(oldestFirst.get(id), Taken::new);
+    oldestFirst.putLast(id, taken);
+    if (oldestFirst.size() > MOST) {
+      oldestFirst.pollFirstEntry();
+    }
+    return taken;
   }
 }

@@ -13,7 +13,7 @@ record ReportClaim(
     Viewings.Key key, int number, Experience counted, Experience total, boolean mayStart) {
   /** Now that a site is known to have counted this total of an earlier report. */
   ReportClaim after(Experience earlier) {
-    return lengthMs(earlier) >= lengthMs(counted)
+    return progress(earlier) >= progress(counted)
         ? new ReportClaim(key, number, earlier, total, mayStart)
         : this;
   }
@@ -22,7 +22,8 @@ record ReportClaim(
     return Stretch.between(counted, total, mayStart);
   }
 
-  private static long lengthMs(Experience experience) {
-    return (long) experience.playedMs() + experience.stalledMs();
+  /** No field falls, and a paused player's may differ only in their events. */
+  private static long progress(Experience it) {
+    return (long) it.playedMs() + it.stalledMs() + it.startupMs() + it.stalls() + it.moves();
   }
 }

@@ -23,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +38,7 @@ public final class ViewingDesk implements AutoCloseable {
 
   private static final int STALL_MS = 2_000;
 
-  /** An arrival's report reaches the metrics after this, and the wait for a silent neighbor. */
+  /** An arrival's report reaches the metrics after this, and the wait for silent sites. */
   private static final int ARRIVALS_MS = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(ViewingDesk.class);
@@ -89,7 +88,7 @@ public final class ViewingDesk implements AutoCloseable {
             "lumen.viewings.deletes.unheard.seconds",
             () -> (MachineLoop.nowUs() - informedUs) / 1e6)
         .register(node.metrics());
-    HeldReports arrivals = new HeldReports(viewings, this::askNeighbors);
+    HeldReports arrivals = new HeldReports(viewings, this::askSites);
     settling.scheduleWithFixedDelay(
         arrivals::settle, ARRIVALS_MS, ARRIVALS_MS, TimeUnit.MILLISECONDS);
     node.routes()
@@ -129,15 +128,8 @@ public final class ViewingDesk implements AutoCloseable {
     retention.save();
   }
 
-  /** Viewers come from the sites that list this one, and return from those that it lists. */
-  private List<CompletableFuture<byte[]>> askNeighbors(byte[] question) {
-    return node.cluster().sites().stream()
-        .flatMap(
-            site ->
-                site.id().equals(node.id())
-                    ? site.neighbors().stream()
-                    : Stream.of(site.id()).filter(_ -> site.neighbors().contains(node.id())))
-        .distinct()
+  private List<CompletableFuture<byte[]>> askSites(SiteRing ring, byte[] question) {
+    return ring.around(node.id(), node.cluster().sites()).stream()
         .map(site -> node.client().post(site, HeldReports.PATH, question, STALL_MS))
         .toList();
   }

@@ -90,9 +90,11 @@ public final class Viewings {
   /** A gap in the numbers means that a report went to another site. */
   private void take(ReportClaim claim) {
     LastReports.Last last = lastReports.take(claim);
-    int lastNumber = last == null ? 0 : last.number();
-    ReportClaim rest = last == null ? claim : claim.after(last.total());
-    if (claim.number() > lastNumber && !(claim.number() > lastNumber + 1 && arrivals.test(rest))) {
+    if (last == null) {
+      return;
+    }
+    ReportClaim rest = claim.after(last.total());
+    if (claim.number() == last.number() + 1 || !arrivals.test(rest)) {
       count(rest);
     }
   }

@@ -376,7 +376,7 @@ class ViewingsTest {
 
   @Test
   void aReportWhoseConfirmationIsLostWithItsConnectionCountsOnce() {
-    HeldReports first = new HeldReports(site, _ -> List.of());
+    HeldReports first = new HeldReports(site, (_, _) -> List.of());
     assertCountsOnceAfterAMove(
         question ->
             CompletableFuture.completedFuture(
@@ -386,7 +386,8 @@ class ViewingsTest {
   private void assertCountsOnceAfterAMove(Function<byte[], CompletableFuture<byte[]>> firstSite) {
     reporter("ann").received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
     Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
-    HeldReports arrivals = new HeldReports(next, question -> List.of(firstSite.apply(question)));
+    HeldReports arrivals =
+        new HeldReports(next, (_, question) -> List.of(firstSite.apply(question)));
     ViewingTap tap = next.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
     tap.received(bid(START));
     tap.received(report(2, false, experience(11_000, 0, 0), Experience.NONE));
@@ -404,12 +405,12 @@ class ViewingsTest {
     HeldReports arrivals =
         new HeldReports(
             site,
-            question ->
+            (_, question) ->
                 List.of(
                     CompletableFuture.failedFuture(new IOException("it is cut off")),
                     CompletableFuture.completedFuture(
                         Json.write(
-                            new HeldReports(later, _ -> List.of())
+                            new HeldReports(later, (_, _) -> List.of())
                                 .answer(Json.read(question, HeldReports.Question.class))))));
     Experience here = experience(11_000, 0, 0);
     reporter("ann").received(report(2, false, here, experience(1_000, 0, 0)));
