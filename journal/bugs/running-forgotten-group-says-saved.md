@@ -10,17 +10,22 @@
 
 **Cost.** One small request a second from each store, if there are several groups.
 
-**What stays.** The group says saved until two of its stores have had the answer. That takes a second or two, longer if some of the stores asked are down or old, and for ever if it is cut off. A store whose certificate the others no longer accept is cut off too.
+**A second fix.** The group says saved until two of its stores have had the answer, which takes a second or two, and for ever if it is cut off. But players reach it only through a site. So `traces forget` first asks every site which stores it uses, and forgets nothing while one uses the group. That needs no word with the group. On real processes, three of eight deleted viewers had heard saved from a group that was cut off.
 
-A group that is cut off sees the same as one whose fellow groups are down, and must then go on saving. Nor can `forget` wait for it, since that command is also for a group that is lost. The second or two could be closed for a group that can be reached, if `forget` were given the former addresses and waited for an answer. That is not tried.
+**What stays.** A site that `forget` did not hear, since it was down, cut off or of an earlier version, or one that is started later with the old file, can still use the group.
 
-**A wrong argument** first claimed that no fix could cover any forgotten group. A model that reviewed it pointed out that the others' silence was a choice.
+If that site and the group are both cut off from the rest, no fix is possible. They see the same as when the rest is down, and must then go on saving. Nor can `forget` wait for them, since that command is also for a group that is lost, perhaps with a site.
+
+If the site hears another group, it learns of the delete within 10 s, for its viewing records, and could refuse the viewer itself. That would shorten the fault and not end it, and was not tried.
+
+**A wrong argument** first claimed that no fix could cover any forgotten group. A model that reviewed it pointed out that the others' silence was a choice. A second one claimed it for every group that is cut off, and overlooked the sites.
 
 **Rejected.**
 
+- Failing `forget` while a site is silent: a site that starts later with the old file would still get past it, and a lost region could not be given up.
 - A lease from another group: the loss of one of two groups would stop all saving.
 - A reply in `TraceStore.receive`: it would pass on the stores' logic alone, but a real node closes a stranger's peer link first.
 - A public route: a caller without a credential may read only `/health` and `/ready`.
 - Writing the note to disk: a store that restarted with it could enrol anew on the word of a peer that had not heard yet.
 
-**Tests.** `StoreProceduresIT.aGroupThatIsForgottenWhileItRunsStopsSavingUntilItIsAddedAgain` on real processes, and in `GroupChangesTest`, `aGroupThatIsForgottenWhileItRunsDoesNotSaveADeletedViewer` and `aGroupThatWasToldSavesOnceItIsAddedAgainWhateverOldAnswersCome`. `aGroupThatIsForgottenWhileItIsCutOffDoesNotSaveADeletedViewer` is expected to fail.
+**Tests.** `StoreProceduresIT.aGroupThatIsForgottenWhileItRunsStopsSavingUntilItIsAddedAgain` on real processes, and in `GroupChangesTest`, `aGroupThatIsForgottenWhileItRunsDoesNotSaveADeletedViewer` and `aGroupThatWasToldSavesOnceItIsAddedAgainWhateverOldAnswersCome`. `FullAnswersTest.aGroupIsNotForgottenWhileASiteSendsItUploads` shows the second fix. `aGroupThatIsForgottenWhileItIsCutOffDoesNotSaveADeletedViewer` is expected to fail.

@@ -8,8 +8,10 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.node.Node;
+import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.OperatorClient;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -175,6 +178,35 @@ class FullAnswersTest {
     start("s9");
 
     await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
+  }
+
+  @Test
+  void aGroupIsNotForgottenWhileASiteSendsItUploads() throws IOException {
+    ClusterFile one = cluster;
+    int port = LocalCluster.freePorts(3);
+    List<Member> leaving =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
+            .toList();
+    List<List<Member>> both = List.of(one.traceGroups().getFirst(), leaving);
+    new ClusterFile(one.settings(), one.origins(), one.registrarGroups(), both, one.sites())
+        .write(file);
+    lumen(0, "keys issue");
+    start("s1");
+    one.write(file);
+    start("s2");
+
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () ->
+                assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
+                    .contains("nothing was forgotten", "uploads to the group: s1")
+                    .doesNotContain("s1, s2"));
+    nodes.remove("s1").close();
+    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
+        .as("it goes on to the stores, which are down")
+        .contains("not every group has forgotten");
   }
 
   /** Waits until the origin knows how often the site has been put to use. */

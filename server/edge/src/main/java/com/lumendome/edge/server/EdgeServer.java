@@ -20,6 +20,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -92,6 +93,7 @@ public final class EdgeServer {
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
+    SiteStores.install(node);
     node.readyUnless(this::problem);
     node.describeWith(this::status);
     node.onChange(this::follow);

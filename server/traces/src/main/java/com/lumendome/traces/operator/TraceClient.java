@@ -335,20 +335,29 @@ public final class TraceClient implements StorePages, AutoCloseable {
     if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
       throw new BadInputException("take " + name + " out of the cluster file first");
     }
-    boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
     // Only the machine that has every node's keys can tell which stores have none.
     boolean issuesKeys =
         cluster.registrarIds().getFirst().stream()
             .allMatch(id -> NotedTraceGroups.hasKeys(cluster, id));
+    // As when the ids that 'init' wrote are changed: the others cannot have run yet.
+    List<List<String>> mayHaveRun =
+        groups.stream()
+            .filter(
+                group ->
+                    !issuesKeys
+                        || group.stream().anyMatch(id -> NotedTraceGroups.hasKeys(cluster, id)))
+            .toList();
+    // A group that still runs would say saved to them, even for a viewer who is deleted later.
+    List<String> sites = mayHaveRun.isEmpty() ? List.of() : SiteStores.stillUsing(stores, cluster);
+    if (!sites.isEmpty()) {
+      throw new IOException(
+          "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: "
+              + String.join(", ", sites));
+    }
+    boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
     byte[] request = Json.write(new ForgetRequest(name));
     List<String> gaps = new ArrayList<>();
-    for (List<String> group : groups) {
-      // As when the ids that 'init' wrote are changed: these stores cannot have run yet.
-      if (wasNoted
-          && issuesKeys
-          && group.stream().noneMatch(store -> NotedTraceGroups.hasKeys(cluster, store))) {
-        continue;
-      }
+    for (List<String> group : wasNoted ? mayHaveRun : groups) {
       GroupAnswers answers =
           GroupAnswers.ask(
               group,
