@@ -124,6 +124,7 @@ class RunIT {
   }
 
   @Test
+  @Tag("alone")
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     Files.writeString(

@@ -236,6 +236,11 @@ final class SteeringTarget {
     }
 
     @Override
+    public boolean lacksSources() {
+      return false;
+    }
+
+    @Override
     public Obstacle obstacle() {
       return Obstacle.NONE;
     }

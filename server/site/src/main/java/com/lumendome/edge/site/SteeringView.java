@@ -49,6 +49,11 @@ record SteeringView(
   }
 
   @Override
+  public boolean lacksSources() {
+    return capacity.limit() == Capacity.Limit.SOURCES;
+  }
+
+  @Override
   public Obstacle obstacle() {
     if (!inService.getAsBoolean()) {
       return Obstacle.OUT_OF_SERVICE;

@@ -28,7 +28,7 @@ final class LastingCapacity {
     present = site.obstacle();
     lackedCpu = present == Obstacle.SHORT_OF_CPU || (lackedCpu && share < NEARLY_ALL);
     double latest = site.capacityShare();
-    lackedSources = latest < share ? present == Obstacle.SHORT_OF_SOURCES : lackedSources;
+    lackedSources = latest < share ? site.lacksSources() : lackedSources;
     boolean doubted = lackedCpu || (share < NEARLY_ALL && !lackedSources);
     double believedOverUs = latest < share ? FALL_US : doubted ? RISE_US : 1;
     share += (latest - share) * Math.clamp((nowUs - atUs) / believedOverUs, 0, 1);

@@ -23,6 +23,9 @@ public interface SteeringSite {
   /** The share of that which its CPU and its sources can fill at present. */
   double capacityShare();
 
+  /** Whether its sources are what holds that share down, even while it is out of service. */
+  boolean lacksSources();
+
   /** What keeps it from taking guests, whatever room it has. */
   Obstacle obstacle();
 

@@ -153,6 +153,7 @@ final class Region {
     final String id;
     Obstacle obstacle = Obstacle.NONE;
     double capacityShare = 1;
+    boolean lacksSources;
     int detourMs;
     int walks;
     boolean reachable = true;
@@ -221,6 +222,11 @@ final class Region {
     @Override
     public double capacityShare() {
       return capacityShare;
+    }
+
+    @Override
+    public boolean lacksSources() {
+      return lacksSources;
     }
 
     @Override

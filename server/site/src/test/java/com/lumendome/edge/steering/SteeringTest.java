@@ -251,6 +251,21 @@ class SteeringTest {
   }
 
   @Test
+  void aSiteThatStartedBeforeTheOriginsKeepsItsViewersOnceTheyAnswer() {
+    a.obstacle = Obstacle.OUT_OF_SERVICE;
+    a.lacksSources = true;
+    a.capacityShare = 0.02;
+    region.run(10);
+    a.obstacle = Obstacle.NONE;
+    a.lacksSources = false;
+    a.capacityShare = 1;
+    a.join(100);
+    b.join(100);
+    region.run(20);
+    assertThat(region.moves()).isZero();
+  }
+
+  @Test
   void nobodyMovesWhoIsPausedOrNearTheEnd() {
     a.join(200);
     region.run(5);
