@@ -137,6 +137,7 @@ final class PublishCommand implements Callable<Integer> {
         // Until their next round of news, sites would refuse its earlier tickets.
         access.tellSitesOfReturn(id.toString());
       }
+      origins.tellThoseThatLack(id.toString(), holdings);
       SoldVersion.among(holdings.shows(), survey.join()).stream()
           .filter(sold -> sold.title().equals(title))
           .forEach(sold -> spec.commandLine().getErr().println(sold.notice()));

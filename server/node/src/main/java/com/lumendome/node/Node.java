@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
   private final SocketPeers peers;
   private final NodeClient client;
   private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final CountDownLatch listening = new CountDownLatch(1);
   private @Nullable DataFolder dataFolder;
   private volatile Callable<Optional<String>> problem = Optional::empty;
   private volatile Callable<Object> detail = Map::of;
@@ -200,8 +202,14 @@ public final class Node implements AutoCloseable {
         new ClusterPort(
             peers, pipeline -> HttpConnection.install(pipeline, routes, this::membership), metrics);
     network.listen(port::accept);
+    listening.countDown();
     Thread.ofVirtual().name("config").start(this::followEdits);
     LOG.info("{} listens on {}", id(), membership().self().listen());
+  }
+
+  /** Blocks until {@link #start} has opened the cluster port. */
+  public void awaitListening() throws InterruptedException {
+    listening.await();
   }
 
   /** For a process's main thread. Blocks until the node is closed, is told to stop, or fails. */

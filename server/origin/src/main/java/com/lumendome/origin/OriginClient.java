@@ -7,9 +7,11 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.ReceiptLog;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,12 +19,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's view of all origins at once. Any one that is up will do. */
 public record OriginClient(ClusterFile cluster, OperatorClient client) {
+  /** An order of so many fits in a request, with the longest names and a receipt for each. */
+  private static final int BATCH = 1_000;
+
+  /** How an origin of version 0.4.0 or earlier refuses receipts. */
+  private static final String KNOWS_NO_RECEIPTS = "Unrecognized property \"after\"";
+
+  private record Attempt(String origin, TicketOffice.Order order) {}
+
   /** A show, and the origins that hold it. */
   public record Holding(FolderStorage.Show show, List<String> origins) {}
 
@@ -97,6 +108,23 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
         silent);
   }
 
+  /** Until their next round of news, they would sell the version that this one replaces. */
+  public void tellThoseThatLack(String showId, Holdings holdings) {
+    List<Member> having =
+        holdings.shows().stream()
+            .filter(holding -> holding.show().id().equals(showId))
+            .flatMap(holding -> holding.origins().stream())
+            .map(cluster::member)
+            .toList();
+    List<Member> lacking =
+        cluster.origins().stream()
+            .filter(each -> !having.contains(each) && !holdings.silent().containsKey(each.id()))
+            .toList();
+    if (!lacking.isEmpty()) {
+      new AccessClient(cluster, client).tellOriginsOfShow(showId, having, lacking);
+    }
+  }
+
   public Holding find(String idOrTitle) throws IOException {
     return find(shows(), idOrTitle);
   }
@@ -125,7 +153,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     String show = idOrTitle;
     List<String> tickets = new ArrayList<>();
     while (tickets.size() < viewers.size()) {
-      int end = Math.min(viewers.size(), tickets.size() + TicketOffice.MAX_BATCH);
+      int end = Math.min(viewers.size(), tickets.size() + BATCH);
       List<@Nullable String> batch = new ArrayList<>(viewers.subList(tickets.size(), end));
       Map<String, @Nullable String> after = receipts(viewers.subList(tickets.size(), end));
       TicketOffice.Issued issued =
@@ -162,16 +190,24 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     return cluster.origins().stream().map(Member::id).toList();
   }
 
-  /** From the first that sells it. */
+  /** From the first that sells it. One that knows no receipts is the last resort. */
   private TicketOffice.Issued buy(List<String> sellers, TicketOffice.Order order)
       throws IOException {
     List<String> failures = new ArrayList<>();
     boolean unknown = false;
     boolean unreadable = false;
-    for (String origin : sellers) {
+    Queue<Attempt> attempts = new ArrayDeque<>();
+    sellers.forEach(origin -> attempts.add(new Attempt(origin, order)));
+    for (Attempt next; (next = attempts.poll()) != null; ) {
       try {
-        return buyAt(origin, order);
+        return client.post(
+            next.origin, TicketOffice.ISSUE_PATH, next.order, TicketOffice.Issued.class);
       } catch (HttpError e) {
+        if (next.order.after() != null
+            && String.valueOf(e.getMessage()).contains(KNOWS_NO_RECEIPTS)) {
+          attempts.add(new Attempt(next.origin, order.withoutReceipts()));
+          continue;
+        }
         if (e.status() != 404 && e.status() != 503) {
           throw e;
         }
@@ -186,18 +222,6 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
       throw unknown(String.valueOf(order.show()));
     }
     throw new IOException("no origin can sell the show now: " + String.join("; ", failures));
-  }
-
-  private TicketOffice.Issued buyAt(String origin, TicketOffice.Order order) throws IOException {
-    try {
-      return client.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
-    } catch (HttpError e) {
-      if (e.status() == 400 && order.after() != null && !order.after().isEmpty()) {
-        // An earlier version knows no receipts.
-        return buyAt(origin, order.withoutReceipts());
-      }
-      throw e;
-    }
   }
 
   public static BadInputException unknown(String idOrTitle) {

@@ -192,7 +192,9 @@ final class Unpublisher implements AutoCloseable {
   }
 
   private Optional<String> workLeft(AccessRules change) {
-    change.shows().forEach((id, listing) -> order.toldDirectly(id, listing.serial()));
+    change.shows().entrySet().stream()
+        .filter(show -> show.getValue().unpublished())
+        .forEach(show -> order.toldDirectly(show.getKey(), show.getValue().serial()));
     long untilUs = MachineLoop.nowUs() + REPORT_WAIT.toNanos() / 1_000;
     for (Removal first : await(removalsOf(change), untilUs)) {
       // It may have begun before the line above, and spared the copy.

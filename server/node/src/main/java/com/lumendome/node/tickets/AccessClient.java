@@ -1,5 +1,7 @@
 package com.lumendome.node.tickets;
 
+import static com.lumendome.node.tickets.SharedNumber.SHOW_DATE_MS;
+
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
@@ -21,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,8 +112,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     for (long serial = firstSerial; ; ) {
       AccessRules change = changeWithSerial.apply(serial);
       List<NodePoll.Answer<Optional<Confirmation>>> answers =
-          NodePoll.ask(
-              holders(),
+          tellAll(
               node -> {
                 Optional<Confirmation> confirmation = post(node, change);
                 confirmation.ifPresent(readClock);
@@ -189,9 +191,28 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     }
   }
 
+  /**
+   * Tells origins that lack a show how those that have it list it. One that does not answer, or is
+   * of an earlier version, learns of it from other nodes.
+   */
+  public void tellOriginsOfShow(String showId, List<Member> having, List<Member> lacking) {
+    AccessRules rules = rulesOf(having);
+    AccessRules.Listing listing = rules.listing(showId);
+    if (!listing.unpublished() && SHOW_DATE_MS.isIn(rules, showId)) {
+      AccessRules news =
+          AccessRules.ofShows(Map.of(showId, listing))
+              .merge(SHOW_DATE_MS.raise(showId, SHOW_DATE_MS.of(rules, showId)));
+      NodePoll.ask(lacking, origin -> client.post(origin, pathFor(news), news, Confirmation.class));
+    }
+  }
+
   /** As {@link Survey#rules}, and what the sites know too. */
   public AccessRules rulesOfAll() {
-    return states(holders()).stream()
+    return rulesOf(AccessPartners.holders(cluster));
+  }
+
+  private AccessRules rulesOf(List<Member> nodes) {
+    return states(nodes).stream()
         .flatMap(answer -> Stream.ofNullable(answer.value()))
         .flatMap(state -> Stream.ofNullable(state.rules()))
         .reduce(AccessRules.NONE, AccessRules::merge);
@@ -202,11 +223,22 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         nodes, node -> client.get(node, SharedAccess.OPERATOR_PATH, AccessState.class));
   }
 
-  private List<Member> holders() {
-    List<Member> holders = new ArrayList<>(cluster.origins());
-    holders.addAll(AccessPartners.spares(cluster));
-    cluster.sites().stream().map(SiteSpec::member).forEach(holders::add);
-    return holders;
+  /**
+   * A node that was not running may have started, and asked the others before they had the change.
+   * So it is tried again once they have.
+   */
+  private List<NodePoll.Answer<Optional<Confirmation>>> tellAll(
+      NodePoll.Question<Optional<Confirmation>> telling) {
+    Map<Member, NodePoll.Answer<Optional<Confirmation>>> answers = new LinkedHashMap<>();
+    NodePoll.ask(AccessPartners.holders(cluster), telling)
+        .forEach(answer -> answers.put(answer.node(), answer));
+    List<Member> down =
+        answers.values().stream()
+            .filter(answer -> Optional.empty().equals(answer.value()))
+            .map(NodePoll.Answer::node)
+            .toList();
+    NodePoll.ask(down, telling).forEach(answer -> answers.put(answer.node(), answer));
+    return List.copyOf(answers.values());
   }
 
   /** Empty if the node is known not to run. */

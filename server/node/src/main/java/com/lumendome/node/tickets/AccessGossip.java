@@ -313,6 +313,8 @@ final class AccessGossip {
 
   private void keepAsking() {
     try {
+      // A command that finds the port closed counts on the first round to bring its change.
+      node.awaitListening();
       for (long round = 0; ; round++) {
         long startMs = nowMs();
         if (node.membership().self().role() == Role.EDGE) {

@@ -22,6 +22,14 @@ final class AccessPartners {
     return cluster.registrarGroups().stream().limit(1).flatMap(List::stream).toList();
   }
 
+  /** The nodes that keep the rules. */
+  static List<Member> holders(ClusterFile cluster) {
+    List<Member> holders = new ArrayList<>(cluster.origins());
+    holders.addAll(spares(cluster));
+    cluster.sites().stream().map(SiteSpec::member).forEach(holders::add);
+    return holders;
+  }
+
   /** An origin keeps asking {@code lastSite}, which answered last, as another may be down. */
   static Set<String> of(ClusterFile cluster, Member self, long round, String lastSite) {
     Set<String> ids = new LinkedHashSet<>();

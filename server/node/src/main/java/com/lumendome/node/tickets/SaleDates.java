@@ -39,12 +39,11 @@ final class SaleDates {
 
   /**
    * The name under which a node notes an origin's runs. Empty if it has the same clock, unless all
-   * that could bear witness have. Trace stores hold no rules.
+   * that hold the rules have.
    */
   static Optional<String> witness(ClusterFile cluster, Member self, Member origin) {
     if (sharesHost(self, origin)
-        && cluster.members().stream()
-            .anyMatch(node -> node.role() != Role.TRACES && !sharesHost(node, origin))) {
+        && AccessPartners.holders(cluster).stream().anyMatch(node -> !sharesHost(node, origin))) {
       return Optional.empty();
     }
     return Optional.of(nameOf(self));

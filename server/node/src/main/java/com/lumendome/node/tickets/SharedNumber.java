@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  */
 public enum SharedNumber {
   /** By a show's id, its date in milliseconds since 1970. */
-  SHOW_DATE_MS("published/", false),
+  SHOW_DATE_MS("published/", true),
 
   /** By a show's id, a slash and a stamp, that stamp, if an origin has sold the copy. */
   COPY_ON_SALE("stamp/", false),

@@ -13,6 +13,7 @@ import com.lumendome.node.keys.Ticket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ class SaleDatesTest {
     "600000, 0 600000 0, 0",
     "600000, 600000 600000 0 0, 0",
     "0, 600000 600000, 0",
+    "0, 0 600000 600000, 0",
     "0, 0 -600000 0, 0",
     "0, 0 -600000, -600000",
     "0, 0 -600000 -600000 0, -600000",
@@ -117,6 +119,25 @@ class SaleDatesTest {
             local.origins(),
             local.registrarGroups(),
             List.of(List.of(local.member("traces1"), local.member("traces2"), store)),
+            local.sites());
+
+    assertThat(SaleDates.witness(apart, local.member("registrar1"), local.member("origin1")))
+        .contains("registrar1");
+  }
+
+  @Test
+  void soDoesALaterGroupOfRegistrars() {
+    ClusterFile local = LocalCluster.of(Settings.defaults(Path.of("/")), 2, 7_100);
+    List<Member> later =
+        IntStream.rangeClosed(4, 6)
+            .mapToObj(n -> new Member("registrar" + n, Role.REGISTRAR, new Address("192.0.2.1", n)))
+            .toList();
+    ClusterFile apart =
+        new ClusterFile(
+            local.settings(),
+            local.origins(),
+            List.of(local.registrarGroups().getFirst(), later),
+            local.traceGroups(),
             local.sites());
 
     assertThat(SaleDates.witness(apart, local.member("registrar1"), local.member("origin1")))

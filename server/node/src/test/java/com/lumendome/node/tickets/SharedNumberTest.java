@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SharedNumberTest {
   @ParameterizedTest
   @CsvSource({
-    "SHOW_DATE_MS, published/a, false",
+    "SHOW_DATE_MS, published/a, true",
     "COPY_ON_SALE, stamp/a, false",
     "COPY_UNPUBLISHED, unpublished/a, true",
     "RUN_START_NEGATED_MS, run-start/a, false",
