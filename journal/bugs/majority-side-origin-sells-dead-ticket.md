@@ -18,7 +18,14 @@ This is open for a sale that names no receipt, at an origin that still hears a s
 - To let a revocation wait for most registrars would leave the viewer playing at sites that the operator can reach.
 - To sell nothing unless every site answers would stop all sales while any is down.
 
-An independent model reviewer proposed a way that needs no wall clock, which we have not tried. Every ticket carries its origin's uptime, and a node that takes a revocation notes that uptime with it, carried forward on its own monotonic clock. A machine that is suspended meanwhile would note too little, and save a ticket.
+**Second failed attempt.** An independent model reviewer proposed to order the two by uptime, and we built that. Every ticket carried its origin's uptime. A node that took a revocation noted each origin's uptime with it, as last heard and carried forward on its own monotonic clock.
+A ticket stood if both that note and the wall clocks put it later. On real processes the ticket from the split then played. But so did a revoked one:
+
+1. The machine of a site and the operator is frozen with its clocks, as a paused virtual machine is. We used `SIGSTOP` and libfaketime.
+2. A healthy origin sells the ticket 15 s later.
+3. The machine goes on, cut off from the rest, and the revocation reaches its site. Both of its clocks put that before the sale, and the site welcomes the ticket.
+
+That site holds what it would if it had never been frozen and the sale had come later, so no rule can give both tickets the right answer.
 
 We keep the refusal, which another ticket mends. After status 3 the operator is told to repeat the command, and that ends this ticket in any case.
 

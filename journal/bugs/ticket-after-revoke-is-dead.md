@@ -22,7 +22,10 @@ This is open for a sale that names no receipt. No fix exists if the process that
 
 The command reads the same time and gets the same answers in both. The origin gets the same request, reads the same time and signs the same bytes. No message passes between the two until the clocks agree, so every node ends in the same state. The ticket must work in the first history, and must not in the second. We refuse it, since another can be issued.
 
-That argument needs the process to end unheard. An independent model reviewer pointed out that one which lives on, and whose clock is slow, could be outvoted by three or more [witnesses](fast-origin-ticket-outlives-revoke.md). We have not tried that. A revocation that the origin confirms would then have to go above the witnesses' dates too.
+That argument needs the process to end unheard. An independent model reviewer pointed out that one which lives on, and whose clock is slow, could be outvoted by three or more [witnesses](fast-origin-ticket-outlives-revoke.md).
+
+**Failed attempt.** We let three or more witnesses date a sale whatever its origin's clock said. In `SaleDatesTest` the slow origin's ticket then stood. So did a revoked one, from an origin whose clock was right, once two of three witnesses were ten minutes ahead. Two registrars on one machine are two such witnesses.
+A revocation that the origin confirms cannot be raised above their dates, since they may first hear that origin afterwards. A ticket would then come back to life after status 0. We kept that case as a row of the test.
 
 **Other ways.**
 

@@ -6,6 +6,10 @@ import com.lumendome.node.http.HttpError;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,6 +64,18 @@ public final class MachineLoop implements AutoCloseable {
   /** The node's monotonic clock. It runs on while the machine is suspended. */
   public static long nowUs() {
     return SuspendAwareClock.SYSTEM.nowUs();
+  }
+
+  /**
+   * Names this boot of the machine, within which the {@link #nowUs} of a later process goes on from
+   * that of an earlier one, but for time spent suspended.
+   */
+  public static String thisBoot() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void start(PeerMachine driven, long tickUs) {

@@ -491,13 +491,25 @@ class AccessTest {
   }
 
   @Test
-  @KnownBug(journal = "all-clocks-behind-admit-expired-ticket", failsWith = "the expired ticket")
   void norThoughAllClocksStoodStillThroughAStopOfAnHour() throws Exception {
+    assertNotAdmittedAfterClocksStoodStill(UnaryOperator.identity());
+  }
+
+  @Test
+  @KnownBug(journal = "all-clocks-behind-admit-expired-ticket", failsWith = "the expired ticket")
+  void norIfTheMachinesRebootedInThatStop() throws Exception {
+    assertNotAdmittedAfterClocksStoodStill(saved -> saved.replace("\"boot\":\"", "\"boot\":\"0"));
+  }
+
+  private void assertNotAdmittedAfterClocksStoodStill(UnaryOperator<String> edit)
+      throws IOException {
     long stoppedMs = System.currentTimeMillis() - Duration.ofHours(1).toMillis();
     String ticket =
         expiredTicketAfterClocksLostAnHour(
             "s1 registrar1 registrar2",
-            saved -> saved.replaceFirst("(passed_ms\":\\{\"origin1\":)[0-9]+", "$1" + stoppedMs));
+            saved ->
+                edit.apply(saved)
+                    .replaceFirst("(passed_ms\":\\{\"origin1\":)[0-9]+", "$1" + stoppedMs));
     SiteMessage answer = answer("s1", ticket);
     assertThat(answer).as("the answer to the expired ticket").isNotInstanceOf(Welcome.class);
   }
@@ -681,6 +693,23 @@ class AccessTest {
 
     assertThat(answer("s2", pass)).isInstanceOf(Welcome.class);
     assertThat(answer("s1", pass)).isInstanceOf(Welcome.class);
+  }
+
+  @Test
+  @KnownBug(journal = "foreign-rules-are-merged", failsWith = "the ticket has been revoked")
+  void aSiteOnAnotherClustersFolderRevokesNobodyHere() throws Exception {
+    AccessRules foreign =
+        AccessRules.ofViewer("ann", anHourAheadMs())
+            .merge(
+                AccessRules.ofKeys(
+                    Map.of("1-0123abcd", new AccessRules.KeyUse("f".repeat(64), 1))));
+    AtomicFiles.write(savedFile("s1"), Json.write(foreign));
+    start("origin1");
+    String ticket = ticket("ann", 600);
+
+    start("s1");
+
+    assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
   }
 
   @Test

@@ -91,7 +91,7 @@ final class AccessGossip {
   private final Counter unanswered;
   private final Thread asker = Thread.ofVirtual().name("access").unstarted(this::keepAsking);
   private final AccessCatchUp catchUp = new AccessCatchUp();
-  private final RecalledClocks recalled = new RecalledClocks();
+  private final RecalledClocks recalled = new RecalledClocks(MachineLoop.thisBoot());
 
   /** Names this process. It is short, since tickets carry it. */
   private final String run = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
@@ -126,13 +126,19 @@ final class AccessGossip {
         Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
         Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()),
         nowMs());
+    Optional.ofNullable(saved.clockFloors()).ifPresent(recalled::carryOver);
   }
 
   SavedAccess toSave() {
     // Before the rules, which are then at least as new as this says.
     boolean partial = !isIntact();
     return SavedAccess.of(
-        access.rules(), partial, recalled.offsetsMs(), recalled.passedMs(nowMs()), groupChange);
+        access.rules(),
+        partial,
+        recalled.offsetsMs(),
+        recalled.passedMs(nowMs()),
+        recalled.floors(),
+        groupChange);
   }
 
   void start() {

@@ -68,7 +68,8 @@ final class AccessRulesFile implements AutoCloseable {
       waiting = null;
     }
     SavedAccess rules = current.get();
-    if (rules.equals(SavedAccess.NONE) || (rules.equals(written) && Files.exists(path))) {
+    if (rules.saysTheSameAs(SavedAccess.NONE)
+        || (rules.saysTheSameAs(written) && Files.exists(path))) {
       return;
     }
     String part = "the writing of " + path;

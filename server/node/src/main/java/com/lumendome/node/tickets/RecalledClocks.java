@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.node.http.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +25,15 @@ final class RecalledClocks {
   /** A passed time is saved in whole steps, since each rewrites the file. */
   private static final long PASSED_STEP_MS = 60_000;
 
+  /** The {@link #floorOffsetsMs}, and the boot of the machine for which they hold. */
+  record Floors(String boot, Map<String, Long> offsetsMs) {
+    Floors {
+      Json.requirePresent(boot, offsetsMs);
+      offsetsMs.values().forEach(Json::requirePresent);
+    }
+  }
+
+  private final String boot;
   private final Map<String, Long> offsetsMs = new ConcurrentHashMap<>();
 
   /**
@@ -34,12 +44,28 @@ final class RecalledClocks {
   /** By registrar and origin, what to add to this node's monotonic clock. */
   private final Map<String, Map<String, Long>> witnesses = new ConcurrentHashMap<>();
 
+  RecalledClocks(String boot) {
+    this.boot = boot;
+  }
+
   void restore(Map<String, Long> savedOffsetsMs, Map<String, Long> passedMs, long nowMs) {
     passedMs.forEach(
         (origin, timeMs) ->
             floorOffsetsMs.put(origin, Objects.requireNonNullElse(timeMs, 0L) - nowMs));
     savedOffsetsMs.forEach(
         (origin, offsetMs) -> offsetsMs.put(origin, Objects.requireNonNullElse(offsetMs, 0L)));
+  }
+
+  /** After {@link #restore}. Unless the machine has rebooted, the stop itself counts as passed. */
+  void carryOver(Floors saved) {
+    if (saved.boot.equals(boot)) {
+      saved.offsetsMs.forEach(
+          (origin, offsetMs) -> floorOffsetsMs.merge(origin, offsetMs, Math::max));
+    }
+  }
+
+  Floors floors() {
+    return new Floors(boot, Map.copyOf(floorOffsetsMs));
   }
 
   Map<String, Long> offsetsMs() {

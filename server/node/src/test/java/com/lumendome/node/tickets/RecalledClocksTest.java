@@ -36,6 +36,32 @@ class RecalledClocksTest {
   }
 
   @Test
+  void norOneThatLostTimeInAStopThatTheMachineMeasured() {
+    RecalledClocks clocks = restartedOn("boot", heardAtTheStop(), 0, HOUR_MS);
+    RecalledClocks again = restartedOn("boot", clocks, HOUR_MS, 2 * HOUR_MS);
+    Instant now = STOP.plusMillis(2 * HOUR_MS);
+
+    assertThat(again.timesMs(now.minusMillis(2_000), 2 * HOUR_MS))
+        .isEqualTo(Map.of("origin1", ORIGINS_STOP_MS + 2 * HOUR_MS - 2_000));
+    assertThat(again.timesMs(now.minusMillis(2_001), 2 * HOUR_MS)).isEmpty();
+  }
+
+  @Test
+  void theUptimeOfAnotherBootCountsForNothing() {
+    RecalledClocks clocks = restartedOn("another", heardAtTheStop(), 0, HOUR_MS);
+
+    assertThat(clocks.timesMs(STOP, HOUR_MS)).isEqualTo(Map.of("origin1", ORIGINS_STOP_MS));
+  }
+
+  /** The earlier process counted an hour's suspend, which the next one's clock leaves out. */
+  @Test
+  void anUptimeThatHasGoneBackTakesNothingFromTheTimeThatHasPassed() {
+    RecalledClocks clocks = restartedOn("boot", heardAtTheStop(), HOUR_MS, 0);
+
+    assertThat(clocks.passedMs(0)).isEqualTo(Map.of("origin1", ORIGINS_STOP_MS + HOUR_MS));
+  }
+
+  @Test
   void anOriginWhoseClockIsSetBackIsFollowed() {
     RecalledClocks clocks = heardAtTheStop();
     clocks.note("origin1", STOP.toEpochMilli(), STOP, 0);
@@ -54,22 +80,28 @@ class RecalledClocksTest {
 
   @Test
   void anEarlierVersionsFileIsTakenAtItsWord() {
-    RecalledClocks clocks = new RecalledClocks();
+    RecalledClocks clocks = new RecalledClocks("boot");
     clocks.restore(Map.of("origin1", HOUR_MS), Map.of(), 0);
 
     assertThat(clocks.timesMs(STOP, 0)).isEqualTo(Map.of("origin1", ORIGINS_STOP_MS));
   }
 
   private static RecalledClocks heardAtTheStop() {
-    RecalledClocks clocks = new RecalledClocks();
+    RecalledClocks clocks = new RecalledClocks("boot");
     clocks.note("origin1", ORIGINS_STOP_MS, STOP, 0);
     return clocks;
   }
 
-  /** The new process's monotonic clock begins at 0. */
+  /** After a reboot, so the monotonic clock begins at 0. */
   private static RecalledClocks restarted(RecalledClocks before, long nowMs) {
-    RecalledClocks after = new RecalledClocks();
-    after.restore(before.offsetsMs(), before.passedMs(nowMs), 0);
+    return restartedOn(before.floors().boot() + "+", before, nowMs, 0);
+  }
+
+  private static RecalledClocks restartedOn(
+      String boot, RecalledClocks before, long stopMs, long startMs) {
+    RecalledClocks after = new RecalledClocks(boot);
+    after.restore(before.offsetsMs(), before.passedMs(stopMs), startMs);
+    after.carryOver(before.floors());
     return after;
   }
 }

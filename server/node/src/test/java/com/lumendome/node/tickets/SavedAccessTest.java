@@ -18,6 +18,7 @@ class SavedAccessTest {
           true,
           Map.of(),
           Map.of(),
+          null,
           null);
 
   @Test
@@ -39,6 +40,26 @@ class SavedAccessTest {
         .asString()
         .contains(
             "\"checksum\":\"182aa004bb8352d66e2fe6578afd7d9fe9bb1a4b3165deb9b5ee12e1f5221ad9\"");
+  }
+
+  @Test
+  void theFloorsAreKeptButAreNoReasonToWrite() {
+    SavedAccess saved = withClock(60_000, 5);
+
+    assertThat(SavedAccess.parse(saved.toJson())).isEqualTo(saved);
+    assertThat(saved.saysTheSameAs(withClock(60_000, 6))).isTrue();
+    assertThat(saved.saysTheSameAs(withClock(120_000, 5))).isFalse();
+    assertThat(saved.isAsGoodAs(withClock(120_000, 6))).isTrue();
+  }
+
+  private static SavedAccess withClock(long passedMs, long floorOffsetMs) {
+    return SavedAccess.of(
+        SAVED.rules(),
+        false,
+        Map.of("origin1", 0L),
+        Map.of("origin1", passedMs),
+        new RecalledClocks.Floors("boot", Map.of("origin1", floorOffsetMs)),
+        null);
   }
 
   private static SavedAccess parseOrElseSaved(byte[] file) {
