@@ -12,6 +12,8 @@
 
 **Cost.** An AVI is read once more.
 
-**Open.** One that has lost its index too can still lose up to 1.5 s, as a second tester saw with two codecs. No fix has been tried.
+**With no index.** A second tester saw that such a file still lost up to 1.5 s. Where the loss lies cannot be known, so it is refused. Unless the header's counts show that all is there, `AviFile` follows the file's chunks. It refuses the file if they break off, and either frames are missing or packets follow the break. That also finds lost sound, and damage in a file that has no counts.
 
-**Test.** `WrongFilmsTest.aDamagedStretchOfAnAviKeepsItsLength`. `soDoesOneOfAnAviThatHasLostItsIndex` is marked as a known bug.
+**Wrong guess.** Too few frames alone prove nothing: a whole file may end with empty ones. And the header of a whole file counted three more packets of AAC than it held.
+
+**Test.** `WrongFilmsTest.aDamagedStretchOfAnAviKeepsItsLength`. For a file with no index, `aDamagedAviThatHasNoIndexIsRefused`, `soIsOneThatHasLostOnlySound` and `butARecordingThatWasBrokenOffIsKept`.

@@ -10,6 +10,6 @@
 
 **Failed attempts.** The first fix passed over every step of under 3 s, so five clips of 2 s still gave 18 s. It also took the few frames between a dropout and a join for wrong timestamps, since the clock came back near to where it had left, and refused the file. And it wanted sound in every recording, until a second tester joined silent credits to a concert. The mend for that took an intro with 1 s of sound for a silent one, and put all later sound 4 s early; such a file is refused.
 
-**Limit.** A step back of under 0.9 s is left to ffmpeg, and may leave a held frame as long. So is one of under 3 s if a dropout is longer: that is no reason to refuse a concert.
+**Later.** [Shorter steps](ts-short-step-back-holds-frame.md) still left a held frame.
 
 **Test.** `BroadcastFilesTest.recordingsWhoseClocksBothBeginAtZeroFollowEachOther`, `aDropoutIsNotHiddenByAnotherRecordingOfTheSameTimes`, `theFramesBetweenADropoutAndAJoinAreNoError`, `theFirstAndLastRecordingsMayHaveNoSoundButNotOneBetween`, `aJingleDoesNotPassForNoSound` and `aStepBackThatIsShorterThanADropoutIsRefused`.

@@ -8,6 +8,6 @@
 
 **Fix.** `StreamClock` finds such packets, and ffmpeg's limit goes below their step, so both steps are closed. A filter drops a frame that is shown further from the last than any is decoded.
 
-**Limit.** A short error may still leave a held frame, [as a short step back does](joined-ts-loses-frames.md).
+**Limit.** An error of under 0.9 s, or of under 3 s beside a longer dropout, may still leave a held frame as long.
 
 **Test.** `BroadcastFilesTest.oneWrongTimestampCostsNoMoreThanItsFrame`.

@@ -1,12 +1,13 @@
-# One wrong flag in a transport stream's sound loses the later sound
+# One wrong flag in a transport stream's sound lost the later sound
 
-**Open.** **Found by** an independent model tester of films.
+**Found by** an independent model tester of films.
 
-**How it shows.** The "has DTS" bit is set in the header of one packet of MP2 sound, which has no such field. A film of 3 s then gave a show with only the first of its three beeps. `publish` warned of damage, and exited with 0.
-In a film of 4 s whose clock begins at 5 s, the later sound is decoded 5 to 8 s late, depending on the packet, and so after the picture's end. With a clock that begins at 100 s, none of it comes in the first minute.
+**How it showed.** The "has DTS" bit was set in the header of one packet of MP2 sound, which has no such field. A film of 3 s then gave a show with only the first of its three beeps. `publish` warned of damage, and exited with 0.
 
-**Likely cause.** ffmpeg reads other bytes as the time of decoding, takes that for a jump of the clock, and moves the later sound. The delay grows with the clock's reading, which fits that. It has not been traced, and no fix has been tried.
+**Cause.** ffmpeg read a time of decoding of 0, and took that for a step back of the clock. It closed the step by moving both of the packet's times, so the right time of hearing went ahead by the clock's whole reading. Later sound cannot come before it.
 
-**What to do.** Listen to a show whose `publish` warned of damage.
+**Fix.** Sound is not reordered, so its two times keep their distance. A file in which that changes by over 0.1 s from one packet to the next is refused, with the place.
 
-**Test.** `BroadcastFilesTest.aWrongFlagInOnePacketDoesNotCostTheLaterSound` is marked as a known bug.
+**Not chosen.** `-fflags +igndts` would apply to the picture as well, whose jumps are found by those times.
+
+**Test.** `BroadcastFilesTest.aWrongFlagInOnePacketDoesNotCostTheLaterSound`.

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * Tells the jumps of a transport stream's clock from dropouts. ffmpeg closes any gap over one
  * limit, and any step back, by moving the whole file. So the limit must lie above each gap that
  * only one stream has, or picture and sound fall out of step. It must lie below each step back:
- * packets from both sides of one come mixed, and ffmpeg would close it more than once.
+ * packets from both sides of one come mixed, and ffmpeg would close it more than once. And it must
+ * lie above the {@link Interleaving#firstLeadS lead} with which the streams begin.
  *
  * @param limitSeconds a longer gap is a jump, and takes no time
  * @param longestFrameSeconds until the next frame is decoded, once the jumps are closed
@@ -31,8 +32,8 @@ record ClockJumps(
   private static final double USUAL_LIMIT_S = 10;
 
   /**
-   * The shortest steps back that the limit should lie below, and that it must. Any other costs a
-   * held frame as long.
+   * The shortest steps back of one stream that the limit should lie below, and that it must. It
+   * must also lie below any that ffmpeg would close twice.
    */
   private static final List<Double> NOTICED_STEPS_S = List.of(0.9, 3.0);
 
@@ -52,29 +53,28 @@ record ClockJumps(
    */
   private record Gap(double seconds, double sharedSeconds, boolean mixes) {}
 
-  /**
-   * Refuses a file that no limit suits.
-   *
-   * @param picture the times at which its packets are decoded, in the file's order, as are those of
-   *     {@code sound}
-   * @param framesBefore for each packet of sound, the picture's latest in the file
-   */
-  static ClockJumps of(double[] picture, double[] sound, int[] framesBefore) {
+  /** Refuses a file that no limit suits. */
+  static ClockJumps of(Interleaving packets) {
+    double belowJoinsS = Math.nextDown(packets.leastMixedStepS());
     return NOTICED_STEPS_S.stream()
-        .flatMap(noticedS -> of(picture, sound, framesBefore, noticedS).stream())
+        .map(noticedS -> Math.min(noticedS, belowJoinsS))
+        .flatMap(noticedS -> of(packets, noticedS).stream())
         .findFirst()
         .orElseThrow(
             () ->
                 new BadInputException(
-                    "its clock jumps, as when recordings are joined, and a dropout keeps its picture and"
-                        + " sound from being put in step; export each part alone, and join those"));
+                    "its clock jumps, as when recordings are joined, and its picture and sound cannot be put"
+                        + " in step across the jump; export each part alone, and join those"));
   }
 
-  private static Optional<ClockJumps> of(
-      double[] picture, double[] sound, int[] framesBefore, double noticedS) {
+  private static Optional<ClockJumps> of(Interleaving packets, double noticedS) {
+    double[] picture = packets.picture();
+    double[] sound = packets.sound();
     StreamClock pictureClock = StreamClock.of(picture, noticedS);
     StreamClock soundClock =
-        StreamClock.of(sound, noticedS).alongside(pictureClock, framesBefore).orElse(null);
+        StreamClock.of(sound, noticedS)
+            .alongside(pictureClock, packets.framesBefore())
+            .orElse(null);
     if (soundClock == null) {
       return Optional.empty();
     }
@@ -88,7 +88,13 @@ record ClockJumps(
             .sorted(Comparator.comparingDouble(Gap::sharedSeconds))
             .toList();
     double limit = aboveDropouts(gaps, least, margin);
+    boolean partsThemAtOnce =
+        limit < USUAL_LIMIT_S
+            && sound.length > 0
+            && soundClock.shifts()[0] == 0
+            && packets.firstLeadS() >= limit;
     if (limit > stepS - margin
+        || partsThemAtOnce
         || gaps.stream().anyMatch(it -> it.sharedSeconds > LONGEST_HELD_S && it.seconds < limit)) {
       return Optional.empty();
     }

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A show's sound as one Opus stream, so that segments join with no click. Its rate is constant, so
@@ -31,6 +33,10 @@ record SoundTrack(Path file, String errors) {
   /** A full-band stereo frame of 20 ms whose silence flag is set (RFC 6716, 3.1 and 4.3). */
   private static final byte[] SILENCE = {(byte) 0xFC, (byte) 0xFF, (byte) 0xFE};
 
+  /** ffmpeg holds a dropout's silence in memory, and has room for about 45 minutes at 48 kHz. */
+  private static final Pattern UNFILLED =
+      Pattern.compile("Failed to compensate for timestamp delta of ([0-9]+)");
+
   /**
    * Decoder and encoder are two programs. ffmpeg sets its filters up again when the channels change
    * in mid-stream, and those that keep the time must not start again.
@@ -48,7 +54,11 @@ record SoundTrack(Path file, String errors) {
         throw encoderHasEnded;
       }
       errors = finish(decoder);
+      requireFilled(errors);
       encoder.finishCleanly();
+    } catch (Ffmpeg.Failure e) {
+      requireFilled(String.valueOf(e.getMessage()));
+      throw e;
     }
     SoundTrack track = new SoundTrack(file, errors);
     if (Files.size(file) % PACKET_BYTES != 0) {
@@ -60,6 +70,15 @@ record SoundTrack(Path file, String errors) {
           track.seconds());
     }
     return track;
+  }
+
+  private static void requireFilled(String errors) {
+    Matcher dropout = UNFILLED.matcher(errors);
+    if (dropout.find()) {
+      throw new BadInputException(
+          "its sound drops out for %s s, which is too long to fill; export it with silence there"
+              .formatted(dropout.group(1)));
+    }
   }
 
   double seconds() throws IOException {

@@ -36,8 +36,6 @@ record SourceVideo(
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
   private static final double END_TOLERANCE_S = 1.5;
 
-  private static final double AVI_ROUNDING_S = 0.005;
-
   /** A message on frame packing comes with each key frame. */
   private static final String FIRST_KEY_FRAMES =
       "-skip_frame nokey -read_intervals %%+5 -select_streams %d -show_frames";
@@ -124,7 +122,7 @@ record SourceVideo(
       PictureChanges.check(file, stream, keyFrame);
     }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
-    boolean byIndex = container.equals("avi") && missesFrames(file, stream);
+    boolean byIndex = container.equals("avi") && AviFile.missesFrames(file, stream);
     PacketTimes times;
     try (Ffmpeg probe =
         input(Ffmpeg.ffprobe().options(Packet.LISTING), file, byIndex).start(Path.of("."))) {
@@ -138,6 +136,9 @@ record SourceVideo(
           times,
           statedSeconds,
           endsBadly || (container.equals("mov") && Mp4Tags.indexesFragments(file)));
+    }
+    if (container.equals("avi")) {
+      AviFile.requireNothingLost(file, tracks, times, byIndex);
     }
     checkLength((double) times.segments());
     requireNothingLeftOut(tracks, times);
@@ -163,28 +164,6 @@ record SourceVideo(
           .formatted(delay);
     }
     return times.jumps().map(ClockJumps::dropStrays).orElse("");
-  }
-
-  /**
-   * An AVI has no timestamps, so a damaged stretch would just vanish. Its index is not used
-   * otherwise, since that of a recording that was broken off lacks the end.
-   */
-  private static boolean missesFrames(Path file, JsonNode stream) throws IOException {
-    try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
-      int index = Tracks.index(stream);
-      double endSeconds = PacketTimes.read(probe.lines(), index).extent(index).endSeconds();
-      probe.finish();
-      return endSeconds < countedSeconds(stream) - AVI_ROUNDING_S;
-    }
-  }
-
-  /** ffprobe scales an AVI's length to the bytes that are left, but not its count of frames. */
-  private static double countedSeconds(JsonNode aviPicture) {
-    String[] tick = aviPicture.path("time_base").asString("0/1").split("/", -1);
-    double frameSeconds = Double.parseDouble(tick[0]) / Double.parseDouble(tick[1]);
-    double counted = aviPicture.path("nb_frames").asDouble(0) * frameSeconds;
-    // A writer that cannot go back to the header leaves a huge count in it.
-    return counted > Manifest.MAX_SEGMENTS ? 0 : counted;
   }
 
   private static double startOf(JsonNode fileOrStream) {
@@ -215,7 +194,7 @@ record SourceVideo(
     ToDoubleFunction<JsonNode> end = stream -> times.extent(Tracks.index(stream)).endSeconds();
     double lastEnd = used.stream().mapToDouble(end).max().orElseThrow();
     if (tracks.container().equals("avi")) {
-      requireLength(countedSeconds(tracks.picture()), lastEnd);
+      requireLength(AviFile.countedSeconds(tracks.picture()), lastEnd);
     } else if (mayBeCut || tracks.container().equals("mxf")) {
       requireLength(statedSeconds, lastEnd);
       if (tracks.container().equals("mov")) {

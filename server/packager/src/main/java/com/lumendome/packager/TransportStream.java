@@ -1,5 +1,6 @@
 package com.lumendome.packager;
 
+import com.lumendome.media.BadInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +20,7 @@ final class TransportStream {
   private final Handovers soundHandovers = new Handovers();
   private final IntStream.Builder framesBefore = IntStream.builder();
   private int latestFrame = -1;
+  private double soundLeadS = Double.NaN;
 
   private TransportStream(int picture, List<Integer> sound) {
     this.picture = picture;
@@ -32,9 +34,10 @@ final class TransportStream {
     file.soundHandovers.requireNone();
     ClockJumps jumps =
         ClockJumps.of(
-            file.framesDecoded.build().toArray(),
-            file.samples.build().toArray(),
-            file.framesBefore.build().toArray());
+            new Interleaving(
+                file.framesDecoded.build().toArray(),
+                file.samples.build().toArray(),
+                file.framesBefore.build().toArray()));
     return PacketTimes.of(
         jumps.picture().apart(file.framesShown.build().toArray()), Optional.of(jumps), streams);
   }
@@ -45,11 +48,27 @@ final class TransportStream {
       framesShown.add(packet.shownS());
       framesDecoded.add(packet.decodedS());
     } else if (sound.contains(packet.stream())) {
+      requireSteadyLead(packet);
       samples.add(packet.decodedS());
       framesBefore.add(latestFrame);
       soundHandovers.used();
     } else if (packet.type().equals("audio")) {
       soundHandovers.other(packet.stream(), packet.decodedS());
     }
+  }
+
+  /**
+   * Sound is decoded in the order in which it is heard. ffmpeg would take a wrong time of decoding
+   * for a jump of the clock, and move the time of hearing by as much.
+   */
+  private void requireSteadyLead(Packet packet) {
+    double leadS = packet.shownS() - packet.decodedS();
+    if (Math.abs(leadS - soundLeadS) > Interleaving.LEAST_CLOSED_S) {
+      throw new BadInputException(
+          "a timestamp of its sound is damaged, near frame %d, which would put the later sound out of step;"
+                  .formatted(latestFrame + 1)
+              + " export it again");
+    }
+    soundLeadS = leadS;
   }
 }

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.Publisher;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
@@ -289,36 +288,65 @@ class BroadcastFilesTest {
     assertThat(toneS(video)).isCloseTo(3, within(0.25));
   }
 
-  /** The second recording's clock begins 0.6 s before the first's ends. It turns white at 1 s. */
-  @Test
-  @KnownBug(journal = "ts-short-step-back-holds-frame", failsWith = "the first white frame")
-  void aShortStepBackHoldsNoFrame() throws IOException {
-    String picture = "-f lavfi -i color=s=384x192:r=25:d=2";
-    SourceVideo video =
-        SourceVideo.probe(
-            joined(
-                make("a.ts", picture, sound(2, 99), AC3, "-output_ts_offset 1"),
-                make(
-                    "b.ts",
-                    picture + ",negate=enable='gte(t,1)'",
-                    sound(2, 1),
-                    AC3,
-                    "-output_ts_offset 2.4")));
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.6, 0.9})
+  void aShortStepBackHoldsNoFrame(double stepS) throws IOException {
+    assertJoinTakesNoTime(overlapping(stepS, AC3));
+  }
 
-    assertThat(whiteS(video)).as("the first white frame").isCloseTo(3, within(0.25));
+  /** The first AAC is listed about 0.3 s behind the picture, and its packets do not come mixed. */
+  @Test
+  void norDoesOneThatFfmpegClosesOnce() throws IOException {
+    assertJoinTakesNoTime(overlapping(0.25, H264 + " -c:a aac"));
+  }
+
+  @Test
+  void aStepBackThatIsShorterThanThePicturesLeadIsRefused() throws IOException {
+    assertRefused(overlapping(0.16, AC3), "its clock jumps");
+  }
+
+  /** Two recordings of 2 s. The second turns white after 1 s, as its tone begins. */
+  private Path overlapping(double stepS, String codecs) throws IOException {
+    String picture = "-f lavfi -i color=s=384x192:r=25:d=2";
+    return joined(
+        make("a.ts", picture, sound(2, 99), codecs, "-output_ts_offset 1"),
+        make(
+            "b.ts",
+            picture + ",negate=enable='gte(t,1)'",
+            sound(2, 1),
+            codecs,
+            "-output_ts_offset " + (3 - stepS)));
+  }
+
+  private void assertJoinTakesNoTime(Path film) throws IOException {
+    SourceVideo video = SourceVideo.probe(film);
+    assertThat(whiteS(video)).as("the first white frame").isCloseTo(3, within(0.1));
+    assertThat(toneS(video)).isCloseTo(3, within(0.1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.6, 2})
+  void soIsAShortOneBesideALongerDropout(double stepS) throws IOException {
+    String picture = "-f lavfi -i color=s=384x192:r=25:d=10";
+    String dropout = "-af aselect='not(between(t,1,5))'";
+    assertRefused(
+        joined(
+            make("a.ts", picture, sound(10, 1), dropout, AC3, "-output_ts_offset 1"),
+            make("b.ts", picture, sound(10, 1), AC3, "-output_ts_offset " + (11 - stepS))),
+        "its clock jumps");
   }
 
   /** One packet's header claims a time of decoding that it does not have. */
-  @Test
-  @KnownBug(journal = "ts-wrong-dts-flag-loses-sound", failsWith = "the tone after the damage")
-  void aWrongFlagInOnePacketDoesNotCostTheLaterSound() throws IOException {
-    Path film = make("film.ts", picture(4), sound(4, 3), H264, "-c:a mp2 -output_ts_offset 5");
+  @ParameterizedTest
+  @ValueSource(ints = {5, 100})
+  void aWrongFlagInOnePacketDoesNotCostTheLaterSound(int clockS) throws IOException {
+    Path film =
+        make("film.ts", picture(4), sound(4, 3), H264, "-c:a mp2 -output_ts_offset " + clockS);
     byte[] bytes = Files.readAllBytes(film);
     assertThat(toneS(SourceVideo.probe(film))).isCloseTo(3, within(0.25));
     bytes[new String(bytes, ISO_8859_1).indexOf("\0\0\1\300", bytes.length / 3) + 7] |= 0x40;
-    SourceVideo video = SourceVideo.probe(Files.write(film, bytes));
 
-    assertThat(toneS(video)).as("the tone after the damage").isCloseTo(3, within(0.25));
+    assertRefused(Files.write(film, bytes), "a timestamp of its sound is damaged");
   }
 
   /** An error adds 5.8 s to the last timestamp of the sound, or the sound does go on. */

@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.Publisher;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +34,7 @@ class WrongFilmsTest {
   private static final String PICTURE = "-f lavfi -i testsrc2=s=384x192:r=30:d=6";
   private static final String SOUND = "-f lavfi -i sine=r=48000:d=6";
   private static final String STREAMED = H264 + " -c:a pcm_s16le -movflags faststart";
+  private static final String MJPEG = "-c:v mjpeg -q:v 5 -c:a pcm_s16le";
 
   @TempDir Path folder;
 
@@ -112,25 +113,66 @@ class WrongFilmsTest {
     assertThat(SourceVideo.probe(film).frameRate()).isEqualTo(30);
   }
 
+  /** A file that was written to a pipe has no count of its frames either. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void aDamagedAviThatHasNoIndexIsRefused(int seekable) throws IOException {
+    Path film = aviWithoutIndex(PICTURE, SOUND, MJPEG, "-seekable " + seekable);
+    assertThat(SourceVideo.probe(film).seconds()).isEqualTo(6);
+
+    zeroAFifth(film);
+    assertRefused(() -> SourceVideo.probe(film), "a part of its picture or sound is lost");
+  }
+
+  @Test
+  void soIsOneThatHasLostOnlySound() throws IOException {
+    Path film = aviWithoutIndex(PICTURE, SOUND + ",asetnsamples=24000", MJPEG);
+    byte[] bytes = Files.readAllBytes(film);
+    bytes[new String(bytes, ISO_8859_1).indexOf("01wb", bytes.length / 2)] = 0;
+
+    assertRefused(
+        () -> SourceVideo.probe(Files.write(film, bytes)),
+        "a part of its picture or sound is lost");
+  }
+
+  @Test
+  void butARecordingThatWasBrokenOffIsKept() throws IOException {
+    Path film = aviWithoutIndex(PICTURE, SOUND, MJPEG, "-seekable 0");
+    halve(film);
+    Files.write(film, new byte[4_096], StandardOpenOption.APPEND);
+
+    assertThat(SourceVideo.probe(film).seconds()).isBetween(3, 4);
+  }
+
+  @Test
+  void aDropoutThatIsTooLongToFillIsRefused() throws IOException {
+    String late = "-af asetpts='PTS+gte(T,1)*3600/TB' -ar 48000 -ac 2 -c:a pcm_s16le";
+    SourceVideo video =
+        SourceVideo.probe(TestFilms.make(folder.resolve("film.mkv"), PICTURE, SOUND, H264, late));
+
+    assertRefused(
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 4_000, folder),
+        "its sound drops out for");
+  }
+
+  private Path aviWithoutIndex(String... options) throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.avi"), options);
+    String bytes = Files.readString(film, ISO_8859_1);
+    int index = bytes.lastIndexOf("idx1");
+    return index < 0 ? film : Files.writeString(film, bytes.substring(0, index), ISO_8859_1);
+  }
+
+  private static void zeroAFifth(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, bytes.length * 3 / 10, bytes.length / 2, (byte) 0);
+    Files.write(file, bytes);
+  }
+
   @Test
   void aDamagedStretchOfAnAviKeepsItsLength() throws IOException {
-    assertDamagedAviKeepsItsLength(true);
-  }
-
-  @Test
-  @KnownBug(journal = "damaged-avi-stretch-vanishes", failsWith = "seconds of picture")
-  void soDoesOneOfAnAviThatHasLostItsIndex() throws IOException {
-    assertDamagedAviKeepsItsLength(false);
-  }
-
-  private void assertDamagedAviKeepsItsLength(boolean indexed) throws IOException {
-    Path film =
-        TestFilms.make(
-            folder.resolve("film.avi"), PICTURE, SOUND, "-c:v mjpeg -q:v 5 -c:a pcm_s16le");
-    byte[] bytes = Files.readAllBytes(film);
-    Arrays.fill(bytes, bytes.length * 3 / 10, bytes.length / 2, (byte) 0);
-    int end = indexed ? bytes.length : new String(bytes, ISO_8859_1).lastIndexOf("idx1");
-    SourceVideo video = SourceVideo.probe(Files.write(film, Arrays.copyOf(bytes, end)));
+    Path film = TestFilms.make(folder.resolve("film.avi"), PICTURE, SOUND, MJPEG);
+    zeroAFifth(film);
+    SourceVideo video = SourceVideo.probe(film);
 
     int seconds = 0;
     try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
