@@ -8,8 +8,8 @@
 
 **Fix.** If the show has ever been unpublished, `publish` then reads the origins' rules, and sends the sites the return that it finds there. It makes no rule of its own, so it cannot undo a later unpublishing.
 
-**Cost.** Such a publish asks the origins and registrars once more, and each site once. A silent node holds up each of those steps for 3 s.
+**Cost.** Every publish reads the rules after the origins' look, and one of a returning show then asks each site once. A silent node holds up each of those steps for 3 s.
 
-**Limit.** A publisher that can tell no node [still leaves a delay](unannounced-return-is-late.md).
+**Limit.** A publisher that can tell no node [can only wait](unannounced-return-is-late.md).
 
 **Test.** `RepublishIT.publishingTellsTheSitesOfAReturn`.

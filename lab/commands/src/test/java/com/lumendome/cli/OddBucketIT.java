@@ -2,8 +2,10 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
@@ -280,41 +282,67 @@ class OddBucketIT {
     await()
         .atMost(Duration.ofSeconds(20))
         .ignoreExceptions()
-        .until(
-            () ->
-                operator.call("origin1", "GET", "/v1/shows/" + id + "/manifest", new byte[0])
-                    != null);
+        .until(() -> manifest("origin1", id) != null);
   }
 
-  /** The origins' next looks for news and new shows are held, so that the request comes first. */
+  @Test
+  void aPublisherThatCanTellNoNodeOfAReturnWaitsForTheirRoundsOfNews() throws IOException {
+    assertThat(saidByUnseenPublish("awaited")).doesNotContain("no origin can be told");
+    String id = publishUnseen("awaited");
+    unpublishToTheEnd(id);
+
+    long startNs = System.nanoTime();
+    assertThat(saidByUnseenPublish("awaited")).contains("no origin can be told");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(8));
+    awaitServed(id);
+  }
+
+  /**
+   * No origin can read any file of the new copy, so none can learn of it, however long it tries.
+   */
   @Test
   @KnownBug(journal = "unannounced-return-is-late", failsWith = "the show has been unpublished")
-  void originsServeSuchAShowAtOnce() throws IOException {
+  void anOriginThatCannotReadSuchAShowDoesNotCallItUnpublished() throws IOException {
     String id = publishUnseen("prompt");
-    OddGateway.Hold news = gateway.hold(request -> request.matches("GET .*/news"));
-    OddGateway.Hold listings = null;
-    try {
-      lumen(0, "unpublish", id);
-      listings = gateway.hold(request -> request.matches(".*prefix=shows%2F(&.*)?"));
-      publishUnseen("prompt");
+    unpublishToTheEnd(id);
+    gateway.manner = request -> request.contains(id) ? BUSY : null;
+    publishUnseen("prompt");
 
-      assertThat(operator.call("origin1", "GET", "/v1/shows/" + id + "/manifest", new byte[0]))
-          .isNotNull();
-    } finally {
-      news.goOn.countDown();
-      if (listings != null) {
-        listings.goOn.countDown();
-      }
+    Throwable refusal = catchThrowable(() -> manifest("origin1", id));
+    mend();
+    awaitServed(id);
+    assertThat(refusal).hasMessageContaining("cannot read");
+  }
+
+  private static void unpublishToTheEnd(String id) {
+    lumen(0, "unpublish", id);
+    await()
+        .atMost(WAIT)
+        .until(() -> new UnpublishMarks(minio.storage).latest(Digest.parse(id)) > 0);
+    await().atMost(WAIT).until(() -> minio.versions(".unpublished/" + id + ".removing") == 0);
+  }
+
+  private static void awaitServed(String id) {
+    for (String origin : List.of("origin1", "origin2")) {
+      await().atMost(WAIT).ignoreExceptions().until(() -> manifest(origin, id) != null);
     }
   }
 
-  /** Straight to the store, from a machine that reaches no node. */
+  private static Object manifest(String origin, String id) throws IOException {
+    return operator.call(origin, "GET", "/v1/shows/" + id + "/manifest", new byte[0]);
+  }
+
   private static String publishUnseen(String title) throws IOException {
+    return saidByUnseenPublish(title).lines().toList().getLast();
+  }
+
+  /** Straight to the store, from a machine that reaches no node. */
+  private static String saidByUnseenPublish(String title) throws IOException {
     Path studio = Files.createTempDirectory(folder, "studio").resolve("cluster.yaml");
     LocalCluster.create(studio, 1);
     Files.writeString(studio, minio.setting() + Files.readString(studio));
     Minio.giveKeyTo(studio.resolveSibling("keys"));
-    return InProcess.lumen(studio, 0, "publish", title, "--seconds=1").lines().toList().getLast();
+    return InProcess.lumen(studio, 0, "publish", title, "--seconds=1");
   }
 
   private static String sold(String show) throws IOException {

@@ -18,6 +18,7 @@ import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.SyntheticShow;
+import com.lumendome.origin.UnpublishMarks;
 import com.lumendome.origin.UploadLock;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.store.S3Storage;
@@ -47,6 +48,16 @@ import picocli.CommandLine.Spec;
 final class PublishCommand implements Callable<Integer> {
   /** Publishing needs no node, so a silent one must not hold it up for long. */
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Origins look for news every 2 s, and sites ask them every 2 s. This is twice the sum. */
+  private static final Duration RETURN_SPREADS = Duration.ofSeconds(8);
+
+  /**
+   * A show that is in the origins' storage.
+   *
+   * @param returns whether it has ever been unpublished from there
+   */
+  private record Stored(Digest id, boolean returns) {}
 
   @Mixin private ClusterArgument clusterFile;
 
@@ -81,7 +92,7 @@ final class PublishCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     ClusterFile cluster = clusterFile.read();
     Optional<Bucket> bucket = cluster.settings().store().s3();
     if (bucket.isPresent() && origin != null) {
@@ -103,12 +114,16 @@ final class PublishCommand implements Callable<Integer> {
                     .orElse(AccessRules.NONE));
     LongSupplier stamp = () -> Math.max(startMs, rules.join().highestShowSerial());
     try {
-      Digest id =
+      Stored show =
           bucket.isPresent()
               ? upload(cluster, bucket.get(), maker, stamp, rules::join)
-              : write(maker, new Publisher(shows, stamp, rules::join, this::note));
-      nodes.join().ifPresent(client -> announce(new OriginClient(cluster, client), id));
-      spec.commandLine().getOut().println(id);
+              : inFolder(shows, write(maker, new Publisher(shows, stamp, rules::join, this::note)));
+      boolean told =
+          nodes.join().map(it -> announce(new OriginClient(cluster, it), show.id())).orElse(false);
+      if (!told && show.returns()) {
+        awaitNodesThatWereNotTold();
+      }
+      spec.commandLine().getOut().println(show.id());
     } finally {
       nodes.join().ifPresent(OperatorClient::close);
     }
@@ -126,19 +141,19 @@ final class PublishCommand implements Callable<Integer> {
 
   /**
    * Has the origins look at their storage now, and says so if those that run cannot see the show.
+   *
+   * @return whether any origin answered
    */
-  private void announce(OriginClient origins, Digest id) {
+  private boolean announce(OriginClient origins, Digest id) {
     try {
       AccessClient access = new AccessClient(origins.cluster(), origins.client());
-      CompletableFuture<AccessClient.Survey> survey =
-          CompletableFuture.supplyAsync(access::survey, Thread::startVirtualThread);
       OriginClient.Holdings holdings = origins.holdings();
-      if (survey.join().rules().listing(id.toString()).serial() > 0) {
-        // Until their next round of news, sites would refuse its earlier tickets.
-        access.tellSitesOfReturn(id.toString());
-      }
+      // Only that look tells the origins of a return.
+      AccessClient.Survey survey = access.survey();
+      // Until their next round of news, sites would refuse its earlier tickets.
+      access.tellSitesOfReturn(id.toString(), survey);
       origins.tellThoseThatLack(id.toString(), holdings);
-      SoldVersion.among(holdings.shows(), survey.join()).stream()
+      SoldVersion.among(holdings.shows(), survey).stream()
           .filter(sold -> sold.title().equals(title))
           .forEach(sold -> spec.commandLine().getErr().println(sold.notice()));
       if (holdings.silent().isEmpty()
@@ -149,9 +164,17 @@ final class PublishCommand implements Callable<Integer> {
             .println(
                 "lumen: the show is written, but no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
       }
-    } catch (IOException noneRuns) {
-      // An origin looks as it starts.
+      return true;
+    } catch (IOException noneAnswers) {
+      return false;
     }
+  }
+
+  private void awaitNodesThatWereNotTold() throws InterruptedException {
+    note(
+        "the show was unpublished, and no origin can be told of its return; waiting %d s for the nodes to find it"
+            .formatted(RETURN_SPREADS.toSeconds()));
+    Thread.sleep(RETURN_SPREADS);
   }
 
   private ShowMaker maker(ClusterFile cluster) throws IOException {
@@ -182,7 +205,11 @@ final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  private Digest upload(
+  private static Stored inFolder(Path shows, Digest id) throws IOException {
+    return new Stored(id, new UnpublishMarks(new FolderStorage(shows)).latest(id) > 0);
+  }
+
+  private Stored upload(
       ClusterFile cluster,
       Bucket bucket,
       ShowMaker maker,
@@ -196,6 +223,7 @@ final class PublishCommand implements Callable<Integer> {
       store.names("");
       Digest id = write(maker, new Publisher(waiting.path(), () -> 0, this::note));
       int segments = waiting.folder(id).readManifest().segments();
+      boolean returns = new UnpublishMarks(store).latest(id) > 0;
       ShowUpload.Result result;
       try (Progress progress = new Progress("Uploading")) {
         result =
@@ -210,7 +238,7 @@ final class PublishCommand implements Callable<Integer> {
           .getErr()
           .printf(
               "Uploaded %d files; %d were there already.%n", result.sent(), result.alreadyThere());
-      return id;
+      return new Stored(id, returns);
     }
   }
 }

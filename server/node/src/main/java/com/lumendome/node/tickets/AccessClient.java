@@ -178,12 +178,12 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   }
 
   /**
-   * If the origins know that this show has been published again, tells the sites. One that does not
+   * If the survey found that this show has been published again, tells the sites. One that does not
    * answer learns of it from other nodes.
    */
-  public void tellSitesOfReturn(String showId) {
-    AccessRules.Listing listing = survey().rules().listing(showId);
-    if (!listing.unpublished()) {
+  public void tellSitesOfReturn(String showId, Survey survey) {
+    AccessRules.Listing listing = survey.rules().listing(showId);
+    if (listing.serial() > 0 && !listing.unpublished()) {
       AccessRules news = AccessRules.ofShows(Map.of(showId, listing));
       NodePoll.ask(
           cluster.sites().stream().map(SiteSpec::member).toList(),
