@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,7 @@ import org.openqa.selenium.interactions.Actions;
 
 /** The browser viewer in Chromium, from the links that {@code lumen} prints, on a real cluster. */
 @Timeout(120)
+@Tag("alone")
 class BrowserViewerIT {
   private static final String MARKUP = "<img src=x>ann";
   private static final int STAGE_TILE = 42;

@@ -9,11 +9,13 @@ import com.lumendome.lab.report.ReportJson;
 import com.lumendome.lab.run.net.OwnNamespace;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** {@code origin_rtt_ms}, {@code origin_mbps} and {@code slow_disk} on real processes. */
+@Tag("alone")
 class FarOriginAndSlowDiskIT {
   @TempDir Path folder;
 

@@ -86,6 +86,7 @@ class RunIT {
 
   @ParameterizedTest
   @CsvSource({"loopback, viewers, out", "kernel, all, in", "kernel, cluster, out"})
+  @Tag("alone")
   void viewersLeaveASiteThatIsCutOff(String network, String from, String direction)
       throws Exception {
     scenario(
@@ -152,6 +153,7 @@ class RunIT {
   }
 
   @Test
+  @Tag("alone")
   void onlyThePacketNetworkAppliesALinkTraceAndTcpFeelsIt() throws Exception {
     Files.writeString(folder.resolve("link.csv"), "t_ms,mbps\n0,4\n");
     Files.writeString(

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,7 @@ class UpgradeIT {
   }
 
   @Test
+  @Tag("alone")
   void nodesBeginOnTheEarlierJarAndARestartBringsThisOne() throws Exception {
     Path earlier = Launched.copyJars(folder, "earlier.jar");
     Files.writeString(
