@@ -169,8 +169,7 @@ final class NetworkRate {
     carriedBytesPerSecond = Math.max(recent, recentBytesPerSecond[round] * (1 - BACK_OFF));
     // Nothing but the base layer is sent, all of it arrives, and no queue is draining.
     if (nowUs - firstFullAtUs > RELIEF_US && recent < (1 + BACK_OFF) * baseBytesPerSecond) {
-      tally.readings.forEach(path -> path.baseline().disregardOthers(path.tcp()));
-      tally.queued = pathQueues.countOver(LONG_QUEUE_US, tally.readings);
+      tally.queued = PathQueues.recountAlone(LONG_QUEUE_US, tally.readings);
       usualQueuedShare = tally.queuedShare();
       usualLoss = Math.min(MOST_USUAL_LOSS, tally.loss());
       carriedBytesPerSecond = Double.POSITIVE_INFINITY;

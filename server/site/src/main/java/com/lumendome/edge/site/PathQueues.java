@@ -26,11 +26,6 @@ final class PathQueues {
   /** One connection's round trip with no queue. */
   static final class Baseline {
     private long roundTripUs = UNKNOWN;
-
-    /** From now on, only what the path has seen for itself counts. */
-    void disregardOthers(TcpState tcp) {
-      roundTripUs = tcp.leastRoundTripUs();
-    }
   }
 
   record Reading(Baseline baseline, TcpState tcp) {
@@ -71,6 +66,18 @@ final class PathQueues {
       }
       long shownUs = stoodRounds >= STANDING_ROUNDS ? path.queueUs() : path.seenQueueUs();
       count += shownUs > queueUs ? 1 : 0;
+    }
+    return count;
+  }
+
+  /**
+   * Has each path forget what the others told it, and counts the same round again. No time passes.
+   */
+  static int recountAlone(long queueUs, List<Reading> readings) {
+    int count = 0;
+    for (Reading path : readings) {
+      path.baseline.roundTripUs = path.tcp.leastRoundTripUs();
+      count += path.seenQueueUs() > queueUs ? 1 : 0;
     }
     return count;
   }

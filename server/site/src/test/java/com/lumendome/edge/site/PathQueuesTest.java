@@ -105,6 +105,21 @@ class PathQueuesTest {
     assertThat(queued(_ -> 80)).isEqualTo(28);
   }
 
+  @Test
+  void aRecountForgetsWhatWasInferredAndIsNoRound() {
+    join(8, 20);
+    queued(_ -> 0);
+    queued(_ -> 80);
+    join(1, 20);
+    queued(_ -> 80);
+    assertThat(PathQueues.recountAlone(LONG_US, readings(_ -> 80))).isEqualTo(8);
+    join(20, 20);
+    queued(_ -> 80);
+
+    assertThat(queued(_ -> 80)).as("in the fourth round").isEqualTo(8);
+    assertThat(queued(_ -> 80)).as("all but the one that forgot").isEqualTo(28);
+  }
+
   private void join(int viewers, int distanceMs) {
     for (int i = 0; i < viewers; i++) {
       paths.add(new Path(distanceMs));
@@ -120,10 +135,14 @@ class PathQueuesTest {
 
   /** Plays a round, given each path's queue in milliseconds by its place in the list. */
   private int queued(IntUnaryOperator queueMs) {
+    return queues.countOver(LONG_US, readings(queueMs));
+  }
+
+  private List<Reading> readings(IntUnaryOperator queueMs) {
     List<Reading> readings = new ArrayList<>();
     for (int i = 0; i < paths.size(); i++) {
       readings.add(paths.get(i).behind(queueMs.applyAsInt(i)));
     }
-    return queues.countOver(LONG_US, readings);
+    return readings;
   }
 }
