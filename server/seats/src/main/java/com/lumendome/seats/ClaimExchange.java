@@ -29,6 +29,7 @@ public final class ClaimExchange {
   private final Peers peers;
   private final Supplier<Collection<String>> nearbySites;
   private final Supplier<List<String>> otherSites;
+  private final ClaimRelay relay;
   private final Map<String, Long> contestedUntilUs = new TreeMap<>();
 
   /** Which site last told of each viewer, the oldest word first. */
@@ -49,6 +50,7 @@ public final class ClaimExchange {
     this.peers = peers;
     this.nearbySites = nearbySites;
     this.otherSites = otherSites;
+    relay = new ClaimRelay(keeper, peers, nearbySites);
   }
 
   public void tick(long nowUs) {
@@ -63,19 +65,27 @@ public final class ClaimExchange {
             .filter(claim -> claim.counter() > 0)
             .toList();
     contestedUntilUs.values().removeIf(untilUs -> untilUs <= nowUs);
-    while (!sightings.isEmpty() && nowUs - sightings.firstEntry().getValue().atUs > CONTESTED_US) {
+    List<String> others = otherSites.get();
+    // A far site tells this one only in its turn, and its rounds may be late.
+    long keptUs = Math.max(CONTESTED_US, 2 * EVERY_US * others.size());
+    while (!sightings.isEmpty() && nowUs - sightings.firstEntry().getValue().atUs > keptUs) {
       sightings.pollFirstEntry();
     }
-    Set<String> sites = watched.isEmpty() ? Set.of() : nextSites();
-    for (int from = 0; from < watched.size(); from += SeatRequest.MAX_CLAIMS) {
-      int to = Math.min(watched.size(), from + SeatRequest.MAX_CLAIMS);
-      byte[] message = new ClaimList(false, watched.subList(from, to)).encode();
+    Set<String> sites = watched.isEmpty() ? Set.of() : nextSites(others);
+    for (ClaimList list : ClaimList.inParts(watched)) {
+      byte[] message = list.encode();
       sites.forEach(site -> peers.send(site, message));
     }
+    relay.round(watched, others.size(), nowUs);
   }
 
   /** Ignores anything but another site's claims. */
   public void receive(String from, byte[] message, long nowUs) {
+    RelayedClaims relayed = RelayedClaims.decode(message);
+    if (relayed != null) {
+      relay.receive(from, relayed, nowUs);
+      return;
+    }
     ClaimList list = ClaimList.decode(message);
     if (list == null) {
       return;
@@ -92,7 +102,10 @@ public final class ClaimExchange {
       }
     }
     if (list.isAnswer()) {
-      contestedUntilUs.put(from, nowUs + CONTESTED_US);
+      // A viewer that has only moved away is passed on to its old site too.
+      if (!shared.isEmpty()) {
+        contestedUntilUs.put(from, nowUs + CONTESTED_US);
+      }
       return;
     }
     answer(from, shared);
@@ -119,9 +132,9 @@ public final class ClaimExchange {
   }
 
   /** Far sites take turns, since to tell them all would cost a fleet a hundred times as much. */
-  private Set<String> nextSites() {
+  private Set<String> nextSites(List<String> others) {
     Set<String> sites = new LinkedHashSet<>(nearbySites.get());
-    List<String> far = otherSites.get().stream().filter(site -> !sites.contains(site)).toList();
+    List<String> far = others.stream().filter(site -> !sites.contains(site)).toList();
     if (!far.isEmpty()) {
       sites.add(far.get(Math.floorMod(turn++, far.size())));
     }

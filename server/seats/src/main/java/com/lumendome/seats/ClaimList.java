@@ -3,6 +3,7 @@ package com.lumendome.seats;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,14 @@ record ClaimList(boolean isAnswer, List<Claim> claims) {
     boolean beats(Claim other) {
       return counter != other.counter ? counter > other.counter : nonce > other.nonce;
     }
+  }
+
+  /** The claims, in lists that each fit in a message. */
+  static List<ClaimList> inParts(List<Claim> claims) {
+    return claims.stream()
+        .gather(Gatherers.windowFixed(SeatRequest.MAX_CLAIMS))
+        .map(part -> new ClaimList(false, part))
+        .toList();
   }
 
   byte[] encode() {
