@@ -15,7 +15,7 @@
 
 **Rejected.** To tell all sites every time would take 23 MB a second from a full site among 120. A message for standbys to carry claims in was not needed.
 
-**Cost.** Only in such an outage: one more list in every 250 ms, connections to all sites, and dials of silent neighbors. In 32 simulated seconds, 20 viewers made 165 dials for 30 beside a dead site, and about one more move each when their sites were cut apart. Two players at far sites both play for up to a quarter of a second for each site in the cluster, and 2 s more. If both have been without a seat for 5 s, the older may be the one that goes on.
+**Cost.** Only in such an outage: one more list in every 250 ms, connections to all sites, and dials of silent neighbors. In 32 simulated seconds, 20 viewers made 165 dials for 30 beside a dead site, and about one more move each when their sites were cut apart. Two players at far sites both play for up to a quarter of a second for each site in the cluster, and 2 s more. If both have been without a seat for 2.8 s, the older may be the one that goes on.
 
 On two real edges that were no neighbors, the older player was stopped 1.9 s after the newer came.
 

@@ -1,5 +1,5 @@
 /** Without registrars, sites take about 2 s to tell a player of a rival, and it moves meanwhile. So of two that begin in an outage, the older is the first to give way. */
-const NEW_WITHOUT_SEAT_MS = 5000;
+const NEW_WITHOUT_SEAT_MS = 2800;
 
 /** How the player stands towards other players of its viewer. */
 export class Rivalry {

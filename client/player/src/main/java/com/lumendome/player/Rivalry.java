@@ -8,7 +8,7 @@ final class Rivalry {
    * Without registrars, sites take about 2 s to tell a player of a rival, and it moves meanwhile.
    * So of two that begin in an outage, the older is the first to give way.
    */
-  private static final long NEW_WITHOUT_SEAT_US = 5_000_000;
+  private static final long NEW_WITHOUT_SEAT_US = 2_800_000;
 
   private boolean established;
   private long cutOffSinceUs = Long.MAX_VALUE;

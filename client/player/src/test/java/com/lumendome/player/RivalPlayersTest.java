@@ -54,7 +54,7 @@ class RivalPlayersTest {
   void itGivesWayWhileTheRegistrarsAreDown() {
     PlayerRig unseated = new PlayerRig(1, "home");
     unseated.last().welcome().base(0, 10).standing = Standing.CUT_OFF;
-    unseated.runTo(5_010);
+    unseated.runTo(3_000);
     unseated.sockets.getFirst().say(RIVAL);
 
     assertThat(unseated.failures)
@@ -64,17 +64,17 @@ class RivalPlayersTest {
 
   /** Passing a rival must not make it new again, or two players would take turns for ever. */
   @Test
-  void oneThatPassedItsRivalAtThreeSecondsGivesWayAtFive() {
+  void oneThatPassedItsRivalAtTwoSecondsGivesWayAtThree() {
     PlayerRig unseated = new PlayerRig(1, "home");
     Socket first = unseated.last().welcome().base(0, 10);
     first.standing = Standing.CUT_OFF;
-    unseated.runTo(3_000);
+    unseated.runTo(2_000);
     first.say(RIVAL);
-    unseated.runTo(3_010);
+    unseated.runTo(2_010);
     Socket second = unseated.last().welcome();
     assertThat(second.hello.counter()).isGreaterThan(RIVAL.counter());
     second.standing = Standing.CUT_OFF;
-    unseated.runTo(5_010);
+    unseated.runTo(3_000);
     second.say(new Goodbye(Reason.SUPERSEDED, 2 * RIVAL.counter(), "newer"));
 
     assertThat(unseated.failures)
@@ -86,7 +86,7 @@ class RivalPlayersTest {
   void oneThatHasJustBegunWithoutRegistrarsPassesItsPredecessor() {
     PlayerRig unseated = new PlayerRig(1, "home");
     unseated.last().welcome().base(0, 10).standing = Standing.CUT_OFF;
-    unseated.runTo(5_000);
+    unseated.runTo(2_800);
     unseated.sockets.getFirst().say(RIVAL);
 
     assertThat(unseated.failures).isEmpty();

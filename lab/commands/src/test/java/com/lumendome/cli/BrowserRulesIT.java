@@ -254,7 +254,7 @@ class BrowserRulesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4_990, 5_000})
+  @ValueSource(ints = {2_790, 2_800})
   void aPageWithoutRegistrarsGivesWayOnlyOnceItIsNoLongerNew(int cutOffMs) {
     String script =
         """
@@ -263,7 +263,7 @@ class BrowserRulesIT {
         failover.goodbye(home, { reason: 'superseded', counter: 2 ** 40, cause: '' }, now);
         return failover.verdict !== undefined;
         """;
-    assertThat(run(PLAYING + script, cutOffMs)).isEqualTo(cutOffMs == 5_000);
+    assertThat(run(PLAYING + script, cutOffMs)).isEqualTo(cutOffMs == 2_800);
   }
 
   @ParameterizedTest
