@@ -15,6 +15,19 @@ With nobody reconnecting, the crowd kept 81 and 88%. With the reconnections begi
 3. In the first case promise 3 owes them their base layers for as long as they watch. So they get them in the second.
 4. The link carries 76.7 base layers. The site's own viewers take 20, which leaves 56.7 for sharp tiles. Twenty more leave 36.7, or 65%. To keep over 70%, at least three of the twenty would have to be refused.
 
-This takes it that the site's own viewers cannot be moved to the empty neighbor, which was not tried, and it does not explain the light show's 3%. Otherwise no design keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
+Beside two such neighbors with one viewer each, 38 must be served, which leaves 18.7, or 33%. The 66% of an earlier version came from refusing 19 of them, who may have been honest.
+So no rule of admission keeps both the goal of 70% and [promise 3](cut-before-anybody-came.md), and the promise wins. This does not explain the light show's 3%. Each false claim needs a ticket of its own, and leaves the reserve for a failover alone.
+
+**Moving the site's own viewers** is the one way out, since the room that bears the claims out is room that they can use. Steering does that, and is on by default, but the tests below have one site and so no steering.
+It was tried in the simulator, with a site of 20 between two neighbors of one viewer each, all for 20, over 40 s. From 3 s on, 38 more viewers came whose dials of the neighbors were dropped. These are the 22 others' figures for seed 1. Seed 2 is within 0.4 dB.
+
+| Steering | False claims | Mean, dB | Worst 5%, dB | View at the base layer |
+|---|---|---|---|---|
+| off | 1 | 37.8 | 36.2 | 0.5% |
+| off | 38 | 34.3 | 30.2 | 16.9% |
+| by price | 1 | 41.6 | 39.9 | 0.1% |
+| by price | 38 | 40.0 | 34.2 | 1.0% |
+
+Nobody stalled. With steering, 16 and 20 of the site's 20 were at a neighbor by the end. That halves the loss in the mean, but the worst 5% lose nearly as much as without it, so the bug stays open.
 
 **Tests.** `ClaimsTest.falseClaimsBesideAnEmptyNeighborLeaveMostSharpTiles` and two more, with a neighbor of one viewer, are expected to fail. `falseClaimsCostTheOthersNoMoreThanTheirOwnBaseLayers` holds the loss to that bound.

@@ -12,4 +12,6 @@
 
 **Cost.** A site may fetch one batch of tiles twice every 4 s.
 
+**What is left.** A store that takes under 2 s is never compared with an origin. On the cache's logic, with a store that took 1.2 s for sharp tiles, each of 14 tiles that had not been read ahead came after 1.2 s, and no origin was asked. So the picture stays at the base layer for that long after a seek. No fix was tried.
+
 **Test.** `SharpLagTest`.

@@ -24,6 +24,10 @@ The link was fast for only 250 to 300 ms. The checker counts three quarters of i
 Two of the viewers also took the fade for a dead connection and dialed again, which gives up what was queued for them. What that cost them was not measured, and no fix for either has been tried.
 
 `FadingLinkTest` cannot pass on one connection with Linux's first window of 10 packets. The request reaches the site at 100 ms, and flights of 10, 20 and 40 packets leave at 100, 140 and 180 ms at the soonest.
-The next would meet the fade at 230 ms. So at most 101 of 150 kB have come, and the rest takes 3.9 s at 0.1 Mbps. It would take a larger first window, which is a setting of the host's route, a second connection for every join, or bytes sent with the handshake to grow the window sooner. None was tried.
+The next would meet the fade at 230 ms. So at most 101 of 150 kB have come, and the rest takes 3.9 s at 0.1 Mbps. 
+**Failed attempt.** The simulator's TCP was given a larger first window, which on a real host is a setting of the route. With 16, 20, 32 and 40 packets the base layer was still late, and with 48 or more it was in time.
+Such a window overflows short queues. With 64 packets, a rush of 40 viewers on a network of 30% of the link, with a queue of 10 ms, broke a promise in 3 of 6 runs, against 1 of 6 with 10 packets. With a queue of 1 s neither broke one. A window of 48 was not tried there.
+
+A second connection for every join would at best act as a window of 20, which is too little. Bytes sent with the handshake, to grow the window sooner, were not tried.
 
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.
