@@ -1,8 +1,8 @@
 # One link plays at two sites that nothing connects (open)
 
-It is what is left of [one link at two sites](two-sites-play-one-link.md) and of [sites that exchange no claims](far-sites-play-one-link.md).
+It is what is left of [one link at two sites](two-sites-play-one-link.md), of [sites that exchange no claims](far-sites-play-one-link.md) and of [sites that only others connect](chained-sites-play-one-link.md).
 
-**How it shows.** Two players of one viewer both get the base layer, while their sites share no registrar that answers and cannot reach each other or one site that is near both, and neither player knows and reaches the other's site. Neither gets a grant without its seat.
+**How it shows.** Two players of one viewer both get the base layer, while their sites share no registrar that answers and cannot reach each other, a common site or a chain of nearby sites, and neither player knows and reaches the other's site. Neither gets a grant without its seat.
 
 **Why no fix is possible.** Take three histories in which sites A and B hear nobody but their own viewers.
 
@@ -12,6 +12,8 @@ It is what is left of [one link at two sites](two-sites-play-one-link.md) and of
 
 One of the two promises has to give, and stopping every viewer whenever the registrars are down is the worse.
 
-The argument needs every path to be cut. A path through two or more other sites is not used, and a player is not told of sites beyond its sites' neighbors. Either would have every viewer's claim, or dials, go to the whole fleet throughout an outage. Neither was tried, nor was a relay through an origin or store that both sites reach.
+The argument needs every path to be cut. That is the test's case. Three kinds of path are still unused, and were not tried: a chain of two or more sites in which one step is between far sites, an origin or store that both sites reach, and a player's dial of a site beyond its sites' neighbors.
+
+Where only the players can meet, they may swap sites at the same moment and miss each other. In one of 30 simulated runs they did so twice, and both played for 13 s.
 
 **Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther`.

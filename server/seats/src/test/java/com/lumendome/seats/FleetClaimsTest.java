@@ -54,9 +54,9 @@ class FleetClaimsTest {
     }
   }
 
-  /** All that is sent beyond the lists for nearby sites and for one far site is the relay's. */
+  /** A site's direct lists go to four nearby sites and one far one. */
   @Test
-  void viewersThatMoveAboutCostLessThanTwiceTheListsForNearbySites() {
+  void viewersThatMoveAboutCostLessThanTwiceTheDirectLists() {
     int viewersEach = 20;
     List<Seat> seats = new ArrayList<>();
     IntStream.range(0, SITES * viewersEach).forEach(i -> seats.add(claim(i % SITES, "v" + i, 1)));
