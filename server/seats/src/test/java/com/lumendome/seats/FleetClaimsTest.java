@@ -42,14 +42,15 @@ class FleetClaimsTest {
     assertOnlyTheOlderEnds(39);
   }
 
-  /** The chain takes half a second longer than the direct way, and the death falls on each turn. */
   @Test
-  void aPlayerThatDiesEndsNothingThoughItsClaimComesByTwoWays() {
+  void aDeadPlayersClaimEndsNothingThoughItComesDirectlyAndThenByTheChain() {
     Seat older = claim(0, "ann", 1);
     run(3_000);
-    for (int turn = 0; turn < SITES; turn++) {
-      claim(39, "ann", 9 + turn).watchedUntil(nowUs + 1_400_000);
-      run(4_250);
+    ClaimList dead = new ClaimList(false, List.of(new ClaimList.Claim(older.key, 9, 0)));
+    for (int round = 0; round < 10; round++) {
+      byte[] message = round < 5 ? dead.encode() : new RelayedClaims(nowUs, dead).encode();
+      exchanges.getFirst().receive("1", message, nowUs);
+      run(250);
       assertThat(older.isOutlasted()).isFalse();
     }
   }
