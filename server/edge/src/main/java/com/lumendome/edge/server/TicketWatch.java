@@ -84,7 +84,7 @@ final class TicketWatch {
   /** Returns whether the viewing goes on. */
   boolean review(TicketJudge judge, boolean oldSites, long nowUs) {
     Optional<Denial> objection = judge.objection(held);
-    boolean inDoubt = objection.filter(it -> it.kind() == Denial.Kind.SITE).isPresent();
+    boolean inDoubt = objection.filter(Denial::awaitsWitness).isPresent();
     doubtedSinceUs = inDoubt ? Math.min(doubtedSinceUs, nowUs) : Long.MAX_VALUE;
     if (objection.isPresent() && (!inDoubt || nowUs - doubtedSinceUs >= DOUBT_US)) {
       ended.accept(goodbye(objection.get()));

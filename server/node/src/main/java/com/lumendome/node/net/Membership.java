@@ -61,6 +61,14 @@ public final class Membership {
     return self;
   }
 
+  public boolean hasRole(String id, Role role) {
+    return find(id).filter(member -> member.role() == role).isPresent();
+  }
+
+  public boolean isOrigin() {
+    return self().role() == Role.ORIGIN;
+  }
+
   public Optional<Member> find(String id) {
     return Optional.ofNullable(byId.get(id));
   }

@@ -1,11 +1,11 @@
 package com.lumendome.node.tickets;
 
+import static com.lumendome.node.tickets.AccessContacts.CUT_OFF_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
@@ -13,13 +13,9 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.tickets.OriginClocks.Reading;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +41,6 @@ final class AccessGossip {
   private static final Duration ROUND_UNTIL_INFORMED = Duration.ofMillis(200);
   private static final int STALL_MS = 1_500;
 
-  /** Long enough for the word to cross a fleet, and to span that site's restart. */
-  private static final long OLD_SITE_MEMORY_MS = 300_000;
-
-  /** A revocation may take this long to reach a site. */
-  private static final long CUT_OFF_MS = 10_000;
-
-  /** A round and a little. A revocation waits as long for a node that it cannot reach. */
-  private static final long FRESH_MS = 2_500;
-
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
@@ -63,8 +49,6 @@ final class AccessGossip {
 
   private static final String BRIEF = "&brief=1";
 
-  private static final long NEVER = Long.MIN_VALUE;
-
   private record Answer(AccessState state, long askedMs, long arrivedMs) {
     /** Otherwise its times may be as old as a pause of this node was long. */
     boolean isPrompt() {
@@ -72,47 +56,33 @@ final class AccessGossip {
     }
   }
 
-  private record HeardRun(String run, long atMs) {}
-
   private final Node node;
   private final SharedAccess access;
+  private final TicketClocks clocks;
+  private final AccessContacts contacts;
   private final @Nullable String groupChange;
-  private final OriginClocks clocks = new OriginClocks();
   private final Map<String, String> mergedTags = new ConcurrentHashMap<>();
 
-  /** By origin, the latest run of each for which this node may bear no witness. */
-  private final Map<String, HeardRun> unwitnessed = new ConcurrentHashMap<>();
-
-  /** When each registrar was last asked, if it answered. */
-  private final Map<String, Long> registrarAskedAtMs = new ConcurrentHashMap<>();
-
   private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
-  private final AtomicLong oldSiteAtMs = new AtomicLong(NEVER);
   private final Counter unanswered;
   private final Thread asker = Thread.ofVirtual().name("access").unstarted(this::keepAsking);
   private final AccessCatchUp catchUp = new AccessCatchUp();
-  private final RecalledClocks recalled = new RecalledClocks(MachineLoop.thisBoot());
-
-  /** Names this process. It is short, since tickets carry it. */
-  private final String run = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
   /** All rules take up to 9 MB, so they are fetched from one partner at a time. */
   private final Semaphore wholeRules = new Semaphore(1);
 
-  private final long startedMs = nowMs();
-  private volatile long answeredAtMs = startedMs;
-  private volatile long siteAskedAtMs = NEVER;
-  private volatile String lastSite = "";
   private volatile boolean notedFormerId;
   private volatile boolean closed;
   private volatile boolean startedIntact;
   private volatile Supplier<@Nullable String> signsWith = () -> null;
 
-  AccessGossip(Node node, SharedAccess access) {
+  AccessGossip(Node node, SharedAccess access, TicketClocks clocks, AccessContacts contacts) {
+    this.clocks = clocks;
+    this.contacts = contacts;
     this.node = node;
     this.access = access;
     groupChange =
-        hasRole(node.id(), Role.REGISTRAR)
+        node.membership().hasRole(node.id(), Role.REGISTRAR)
             ? FirstRegistrars.lastChange(node.cluster()).orElse(null)
             : null;
     unanswered = node.metrics().counter("lumen.access.unanswered");
@@ -122,16 +92,12 @@ final class AccessGossip {
     // A registrar that comes back to the first group has missed what another group confirmed.
     startedIntact =
         saved.isIntact() && (groupChange == null || groupChange.equals(saved.groupChange()));
-    recalled.restore(
-        Objects.requireNonNullElse(saved.clockOffsetsMs(), Map.of()),
-        Objects.requireNonNullElse(saved.clocksPassedMs(), Map.of()),
-        nowMs());
-    Optional.ofNullable(saved.clockFloors()).ifPresent(recalled::carryOver);
   }
 
   SavedAccess toSave() {
     // Before the rules, which are then at least as new as this says.
     boolean partial = !isIntact();
+    RecalledClocks recalled = clocks.recalled();
     return SavedAccess.of(
         access.rules(),
         partial,
@@ -146,7 +112,11 @@ final class AccessGossip {
       catchUp.sawOldDisk();
     }
     catchUp.heard(
-        node.id(), false, startedIntact, isOrigin() ? Set.of(run) : Set.of(), node.cluster());
+        node.id(),
+        false,
+        startedIntact,
+        node.membership().isOrigin() ? Set.of(clocks.run()) : Set.of(),
+        node.cluster());
     asker.start();
   }
 
@@ -162,50 +132,6 @@ final class AccessGossip {
     return catchUp.isDone();
   }
 
-  /** Whether most registrars of the first group have answered in the last round. */
-  boolean hearsMostRegistrars() {
-    return heardMostRegistrarsWithin(FRESH_MS);
-  }
-
-  boolean isOutOfTouch() {
-    return !isInformed() || !heardMostRegistrarsWithin(CUT_OFF_MS);
-  }
-
-  private boolean heardMostRegistrarsWithin(long ms) {
-    List<Member> spares = AccessPartners.spares(node.cluster());
-    long fresh =
-        spares.stream()
-            .filter(each -> registrarAskedAtMs.getOrDefault(each.id(), NEVER) > nowMs() - ms)
-            .count();
-    return 2 * fresh > spares.size();
-  }
-
-  /** Whether a site has answered in the last round. */
-  boolean hearsASite() {
-    return siteAskedAtMs > nowMs() - FRESH_MS;
-  }
-
-  boolean livesUnwitnessed(String originsRun) {
-    return unwitnessed.values().stream()
-        .anyMatch(heard -> heard.run().equals(originsRun) && nowMs() - heard.atMs() <= CUT_OFF_MS);
-  }
-
-  private boolean isCutOff() {
-    return nowMs() - answeredAtMs > CUT_OFF_MS;
-  }
-
-  String run() {
-    return run;
-  }
-
-  long wallMs() {
-    return node.tickets().now().toEpochMilli();
-  }
-
-  long uptimeMs() {
-    return nowMs() - startedMs;
-  }
-
   /** A ticket that names no origin is of version 0.2, and has no run to name either. */
   Predicate<Ticket> judgeable() {
     boolean isNew = seemsNew();
@@ -219,25 +145,6 @@ final class AccessGossip {
   /** Whether this may well be a new cluster whose registrars do not all run yet. */
   private boolean seemsNew() {
     return !startedIntact && !catchUp.runs().isEmpty();
-  }
-
-  /** See {@link RecalledClocks#bounds}. */
-  List<Instant> recalledTimeAt(String origin) {
-    return recalled.bounds(
-        origin, AccessPartners.spares(node.cluster()).size(), node.tickets().now(), nowMs());
-  }
-
-  boolean hasOldSite() {
-    return oldSiteAtMs.get() > nowMs() - OLD_SITE_MEMORY_MS;
-  }
-
-  Optional<Instant> timeAt(String origin) {
-    hearOwnClock();
-    return hasRole(origin, Role.ORIGIN) ? clocks.of(origin, nowMs()) : slowestOriginTime();
-  }
-
-  Optional<Instant> slowestOriginTime() {
-    return clocks.slowest(nowMs());
   }
 
   void close() {
@@ -295,26 +202,19 @@ final class AccessGossip {
 
   private AccessState state(
       String tag, @Nullable AccessRules rules, boolean informed, Set<String> runs) {
-    hearOwnClock();
-    Long oldSiteAgeMs = hasOldSite() ? nowMs() - oldSiteAtMs.get() : null;
     return new AccessState(
         tag,
         rules,
-        clocks.readings(nowMs()),
-        oldSiteAgeMs,
+        clocks.readings(),
+        contacts.oldSiteAgeMs(),
         informed,
         informed || startedIntact,
         runs,
-        recalled.timesMs(node.tickets().now(), nowMs()),
+        clocks.recalledMs(),
         signsWith.get(),
-        isOrigin() ? new SaleDates.Uptime(run, uptimeMs()) : null);
-  }
-
-  private void hearOwnClock() {
-    if (isOrigin()) {
-      long nowMs = nowMs();
-      clocks.hear(node.id(), new Reading(wallMs(), 0), nowMs, nowMs);
-    }
+        node.membership().isOrigin()
+            ? new SaleDates.Uptime(clocks.run(), clocks.uptimeMs())
+            : null);
   }
 
   private void keepAsking() {
@@ -328,7 +228,10 @@ final class AccessGossip {
         }
         List<Thread> asks =
             AccessPartners.of(
-                    node.cluster(), node.membership().self(), isInformed() ? round : 0, lastSite)
+                    node.cluster(),
+                    node.membership().self(),
+                    isInformed() ? round : 0,
+                    contacts.lastSite())
                 .stream()
                 .map(this::ask)
                 .toList();
@@ -336,14 +239,13 @@ final class AccessGossip {
           ask.join();
         }
         caughtUp.complete(null);
-        hearOwnClock();
-        noteClocks();
+        clocks.note();
         access.merge(
             SaleDates.doubts(access.rules(), node.membership().self(), node.tickets().now()));
         // Puts the file back if its folder has been emptied, or could not be written before.
         access.save();
         tellOperator();
-        boolean settled = isInformed() && slowestOriginTime().isPresent();
+        boolean settled = isInformed() && clocks.slowestOriginTime().isPresent();
         Duration period = settled ? ROUND : ROUND_UNTIL_INFORMED;
         Thread.sleep(Math.max(0, period.toMillis() - (nowMs() - startMs)));
       }
@@ -361,34 +263,26 @@ final class AccessGossip {
     }
   }
 
-  private void noteClocks() {
-    Instant wallClock = node.tickets().now();
-    long nowMs = nowMs();
-    clocks
-        .readings(nowMs)
-        .forEach((origin, at) -> recalled.note(origin, at.nowMs(), wallClock, nowMs));
-  }
-
   private void tellOperator() {
-    if (!hasRole(node.id(), Role.EDGE)) {
+    if (!node.membership().hasRole(node.id(), Role.EDGE)) {
       return;
     }
-    if (!isInformed() && !seemsNew() && nowMs() - startedMs > CUT_OFF_MS) {
+    if (!isInformed() && !seemsNew() && clocks.uptimeMs() > CUT_OFF_MS) {
       node.parts()
           .isSilent(
               NEWS,
               "it has not caught up since it started, and admits no ticket that was sold before");
-    } else if (isCutOff()) {
+    } else if (contacts.isCutOff()) {
       node.parts()
           .isSilent(NEWS, "no other node answers, so viewers who are revoked now play on here");
     } else {
       node.parts().works(NEWS);
     }
-    if (slowestOriginTime().isPresent()
+    if (clocks.slowestOriginTime().isPresent()
         || node.cluster().origins().stream()
-            .anyMatch(each -> !recalledTimeAt(each.id()).isEmpty())) {
+            .anyMatch(each -> !clocks.recalledTimeAt(each.id()).isEmpty())) {
       node.parts().works(CLOCK);
-    } else if (nowMs() - startedMs > CUT_OFF_MS) {
+    } else if (clocks.uptimeMs() > CUT_OFF_MS) {
       // It stays ready: viewers who hold passes need a site, and all sites may be in this state.
       node.parts()
           .isSilent(
@@ -403,7 +297,10 @@ final class AccessGossip {
 
   private void hear(String partner) {
     try {
-      String begun = isOrigin() && !caughtUp.isDone() ? "&" + NEW_RUN + "=" + run : "";
+      String begun =
+          node.membership().isOrigin() && !caughtUp.isDone()
+              ? "&" + NEW_RUN + "=" + clocks.run()
+              : "";
       if (!take(partner, BRIEF + begun)) {
         wholeRules.acquireUninterruptibly();
         try {
@@ -418,11 +315,11 @@ final class AccessGossip {
       // first group, though others have some.
       if (e.getCause() instanceof HttpError error
           && error.status() == 404
-          && !hasRole(partner, Role.REGISTRAR)) {
-        answeredAtMs = nowMs();
+          && !node.membership().hasRole(partner, Role.REGISTRAR)) {
+        contacts.heardAnybody();
         catchUp.heard(partner, true, true, Set.of(), node.cluster());
-        if (hasRole(partner, Role.EDGE)) {
-          oldSiteAtMs.accumulateAndGet(nowMs(), Math::max);
+        if (node.membership().hasRole(partner, Role.EDGE)) {
+          contacts.heardOfOldSite(nowMs());
         }
       }
     }
@@ -441,12 +338,12 @@ final class AccessGossip {
       answer = fetch(partner, query);
     }
     if (answer.isPrompt()) {
-      hearClocks(partner, answer);
+      clocks.hear(partner, answer.state(), answer.askedMs(), answer.arrivedMs());
     }
     AccessState state = answer.state();
     long askedMs = answer.askedMs();
     if (state.oldSiteAgeMs() != null) {
-      oldSiteAtMs.accumulateAndGet(askedMs - state.oldSiteAgeMs(), Math::max);
+      contacts.heardOfOldSite(askedMs - state.oldSiteAgeMs());
     }
     if (state.rules() != null) {
       access.merge(state.rules());
@@ -454,21 +351,20 @@ final class AccessGossip {
       return false;
     }
     mergedTags.put(partner, state.tag());
-    answeredAtMs = nowMs();
-    if (hasRole(partner, Role.EDGE)) {
-      siteAskedAtMs = askedMs;
-      lastSite = partner;
+    contacts.heardAnybody();
+    if (node.membership().hasRole(partner, Role.EDGE)) {
+      contacts.heardSite(partner, askedMs);
     }
     boolean intact = Objects.requireNonNullElse(state.intact(), state.informed());
     if (intact && !state.informed()) {
       catchUp.sawOldDisk();
     }
     Set<String> runs = Objects.requireNonNullElse(state.runs(), Set.of());
-    if (hasRole(partner, Role.REGISTRAR)) {
+    if (node.membership().hasRole(partner, Role.REGISTRAR)) {
       if (state.informed()) {
         catchUp.sawCaughtUp(partner, runs);
       }
-      registrarAskedAtMs.put(partner, askedMs);
+      contacts.heardRegistrar(partner, askedMs);
       // A revocation can succeed without it, so it is only one voice of a majority.
       catchUp.heard(partner, false, intact, Set.of(), node.cluster());
     } else {
@@ -484,37 +380,7 @@ final class AccessGossip {
     return new Answer(Json.read(json, AccessState.class), askedMs, arrivedMs);
   }
 
-  private void hearClocks(String partner, Answer answer) {
-    AccessState state = answer.state();
-    state
-        .clocks()
-        .forEach((origin, at) -> clocks.hear(origin, at, answer.askedMs(), answer.arrivedMs()));
-    clocks.keepOnly(origin -> hasRole(origin, Role.ORIGIN));
-    SaleDates.Uptime uptime = state.uptime();
-    if (uptime != null) {
-      Instant arrived = node.tickets().now().minusMillis(nowMs() - answer.arrivedMs());
-      node.membership()
-          .find(partner)
-          .flatMap(origin -> SaleDates.witness(node.cluster(), node.membership().self(), origin))
-          .ifPresentOrElse(
-              name -> access.merge(SaleDates.heard(access.rules(), name, uptime, arrived)),
-              () -> unwitnessed.put(partner, new HeardRun(uptime.run(), answer.arrivedMs())));
-    }
-    if (hasRole(partner, Role.REGISTRAR)) {
-      recalled.hear(
-          partner, Objects.requireNonNullElse(state.recalledMs(), Map.of()), answer.arrivedMs());
-    }
-  }
-
-  private boolean hasRole(String id, Role role) {
-    return node.membership().find(id).filter(member -> member.role() == role).isPresent();
-  }
-
-  private boolean isOrigin() {
-    return node.membership().self().role() == Role.ORIGIN;
-  }
-
-  private static long nowMs() {
+  static long nowMs() {
     return MachineLoop.nowUs() / 1_000;
   }
 }

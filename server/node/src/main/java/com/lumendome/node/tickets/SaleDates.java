@@ -35,6 +35,13 @@ final class SaleDates {
   /** How long an origin's process has run, by its monotonic clock. */
   record Uptime(String run, long ms) {}
 
+  enum Verdict {
+    BEFORE,
+    AFTER,
+    /** Its origin dates it after, but nobody has dated that origin's run. */
+    UNWITNESSED
+  }
+
   private SaleDates() {}
 
   /**
@@ -59,23 +66,20 @@ final class SaleDates {
     return isNews ? RUN_START_NEGATED_MS.raise(name, -startMs) : AccessRules.NONE;
   }
 
-  /** Whether the ticket was sold after the revocation that has this serial. */
-  static boolean follows(Ticket ticket, long serial, AccessRules rules) {
+  /** Where the sale lies against the revocation that has this serial. */
+  static Verdict order(Ticket ticket, long serial, AccessRules rules) {
     if (ticket.viewerSerial() >= serial) {
-      return true;
+      return Verdict.AFTER;
     }
     Ticket.SaleDate sold = ticket.sold();
     if (sold == null || sold.wallMs() < serial) {
-      return false;
+      return Verdict.BEFORE;
     }
     Long startMs = startsMs(rules).get(ticket.run());
-    return startMs != null && startMs + sold.uptimeMs() >= serial;
-  }
-
-  /** Whether the ticket is dated after that revocation, but nobody has dated its run. */
-  static boolean lacksWitness(Ticket ticket, long serial, AccessRules rules) {
-    Ticket.SaleDate sold = ticket.sold();
-    return sold != null && sold.wallMs() >= serial && !startsMs(rules).containsKey(ticket.run());
+    if (startMs == null) {
+      return Verdict.UNWITNESSED;
+    }
+    return startMs + sold.uptimeMs() >= serial ? Verdict.AFTER : Verdict.BEFORE;
   }
 
   /**

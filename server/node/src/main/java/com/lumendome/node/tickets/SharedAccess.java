@@ -87,6 +87,8 @@ public final class SharedAccess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedAccess.class);
 
   private final AccessRulesFile file;
+  private final TicketClocks clocks;
+  private final AccessContacts contacts;
   private final AccessGossip gossip;
   private final AccessHistory history = new AccessHistory();
   private final AccessChanges changes = new AccessChanges(this);
@@ -94,11 +96,14 @@ public final class SharedAccess implements AutoCloseable {
   private volatile Tagged current = new Tagged(AccessRules.NONE);
 
   private SharedAccess(Node node) {
-    gossip = new AccessGossip(node, this);
+    clocks = new TicketClocks(node, this);
+    contacts = new AccessContacts(node);
+    gossip = new AccessGossip(node, this, clocks, contacts);
     file = new AccessRulesFile(fileOf(node), gossip::toSave, node.parts());
     SavedAccess saved = file.read();
     current = new Tagged(saved.rules());
     gossip.restore(saved);
+    clocks.restore(saved);
     node.metrics().gauge("lumen.access.entries", this, access -> access.rules().entries());
     node.metrics()
         .gauge(
@@ -161,29 +166,29 @@ public final class SharedAccess implements AutoCloseable {
 
   /** For an origin's {@link Ticket#run}. */
   public String run() {
-    return gossip.run();
+    return clocks.run();
   }
 
   /** For an origin's {@link Ticket#sold}. */
   public Ticket.SaleDate saleDate() {
-    return new Ticket.SaleDate(wallMs(), gossip.uptimeMs());
+    return new Ticket.SaleDate(wallMs(), clocks.uptimeMs());
   }
 
   /** Whether it may lack changes from before it started, or from the other side of a cut. */
   public boolean mayBeBehind() {
-    return !gossip.isInformed() || !gossip.hearsMostRegistrars() || !gossip.hearsASite();
+    return !gossip.isInformed() || !contacts.hearsMostRegistrars() || !contacts.hearsASite();
   }
 
   /**
    * Whether this run of an origin has lately answered, from a machine whose clock is this one's.
    */
   boolean livesUnwitnessed(String run) {
-    return gossip.livesUnwitnessed(run);
+    return clocks.livesUnwitnessed(run);
   }
 
   /** As {@link #mayBeBehind}, but a few slow answers do not make it so. */
   public boolean isOutOfTouch() {
-    return gossip.isOutOfTouch();
+    return !gossip.isInformed() || contacts.hasLostMostRegistrars();
   }
 
   /** Tells the operator which ticket key an origin signs with, so that it is not retired. */
@@ -229,20 +234,20 @@ public final class SharedAccess implements AutoCloseable {
 
   /** Whether the cluster has a site of version 0.2, which would refuse a pass. */
   public boolean hasOldSite() {
-    return gossip.hasOldSite();
+    return contacts.hasOldSite();
   }
 
   /** That origin's wall clock. For one that has left the cluster, the slowest stands in. */
   Optional<Instant> timeAt(String origin) {
-    return gossip.timeAt(origin);
+    return clocks.timeAt(origin);
   }
 
   List<Instant> recalledTimeAt(String origin) {
-    return gossip.recalledTimeAt(origin);
+    return clocks.recalledTimeAt(origin);
   }
 
   Optional<Instant> slowestOriginTime() {
-    return gossip.slowestOriginTime();
+    return clocks.slowestOriginTime();
   }
 
   @Override
@@ -256,7 +261,7 @@ public final class SharedAccess implements AutoCloseable {
   }
 
   long wallMs() {
-    return gossip.wallMs();
+    return clocks.wallMs();
   }
 
   Tagged tagged() {

@@ -6,6 +6,7 @@ import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.tickets.Denial.Kind;
+import com.lumendome.node.tickets.SaleDates.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -63,11 +64,11 @@ public record TicketJudge(
         serial =
             Math.max(serial, rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId));
       }
-      if (!SaleDates.follows(ticket, serial, rules)) {
+      Verdict sale = SaleDates.order(ticket, serial, rules);
+      if (sale != Verdict.AFTER) {
         return Optional.of(
-            mayGetWitness.test(ticket.run()) && SaleDates.lacksWitness(ticket, serial, rules)
-                ? new Denial(
-                    Kind.SITE, "this site cannot tell yet if the ticket is revoked", ticket)
+            sale == Verdict.UNWITNESSED && mayGetWitness.test(ticket.run())
+                ? Denial.untilWitnessed(ticket)
                 : new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
       }
       // A ticket that was sold after the show's return may come before the word of it.

@@ -47,8 +47,8 @@ class SaleDatesTest {
     }
     Ticket ticket = ticket("run", sold(originAheadMs));
 
-    assertThat(SaleDates.follows(ticket, SALE_MS + dateAheadMs, rules)).isTrue();
-    assertThat(SaleDates.follows(ticket, SALE_MS + dateAheadMs + 1, rules)).isFalse();
+    assertThat(follows(ticket, SALE_MS + dateAheadMs, rules)).isTrue();
+    assertThat(follows(ticket, SALE_MS + dateAheadMs + 1, rules)).isFalse();
   }
 
   @Test
@@ -56,8 +56,8 @@ class SaleDatesTest {
     AccessRules rules = heard(AccessRules.NONE, "w", 0);
 
     for (Ticket ticket : List.of(ticket("ru", sold(0)), ticket("run", null))) {
-      assertThat(SaleDates.follows(ticket, KNOWN_SERIAL, rules)).isTrue();
-      assertThat(SaleDates.follows(ticket, KNOWN_SERIAL + 1, rules)).isFalse();
+      assertThat(follows(ticket, KNOWN_SERIAL, rules)).isTrue();
+      assertThat(follows(ticket, KNOWN_SERIAL + 1, rules)).isFalse();
     }
   }
 
@@ -69,7 +69,7 @@ class SaleDatesTest {
 
     rules = rules.merge(SaleDates.doubts(rules, other, Instant.ofEpochMilli(START_MS)));
 
-    assertThat(SaleDates.follows(ticket("run", sold(aheadMs)), START_MS, rules)).isEqualTo(counts);
+    assertThat(follows(ticket("run", sold(aheadMs)), START_MS, rules)).isEqualTo(counts);
   }
 
   @Test
@@ -142,6 +142,10 @@ class SaleDatesTest {
 
     assertThat(SaleDates.witness(apart, local.member("registrar1"), local.member("origin1")))
         .contains("registrar1");
+  }
+
+  private static boolean follows(Ticket ticket, long serial, AccessRules rules) {
+    return SaleDates.order(ticket, serial, rules) == SaleDates.Verdict.AFTER;
   }
 
   /** A minute after the origin's start. */
