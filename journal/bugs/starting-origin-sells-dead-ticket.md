@@ -4,7 +4,7 @@
 
 **How it showed.** `revoke` called a starting origin stopped, and exited with 0. In its first 2 s that origin sold the viewer a ticket, which heard bad ticket. Every clock was right.
 
-**Cause.** A stopped node is trusted to catch up in its first round of news. But that round began before the node's port opened, and the command found the port closed before the others had saved the change. A starting site had the same gap, in which it would have admitted the revoked ticket.
+**Cause.** A stopped node is trusted to catch up in its first round of news. But that round began before the node's port opened, and the command found the port closed before the others had saved the change. A starting site had the same gap, and the tester saw one admit the revoked ticket.
 
 **Fix.** The first round waits for the port. The command tries the stopped nodes again once the others have answered. A node whose port is closed even then has its first round still before it.
 

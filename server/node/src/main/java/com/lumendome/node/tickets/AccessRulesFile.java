@@ -3,6 +3,9 @@ package com.lumendome.node.tickets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** A node's copy of the rules on disk. A thread of its own writes it, so nothing else can hang. */
 final class AccessRulesFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessRulesFile.class);
+  private static final String NAME = "access.json";
 
   private final Path path;
   private final FailingParts parts;
@@ -38,6 +42,37 @@ final class AccessRulesFile implements AutoCloseable {
     this.parts = parts;
     this.path = path;
     this.current = current;
+  }
+
+  /** Moves a registrar's file from where earlier versions kept it, if that was elsewhere. */
+  static Path pathOf(Node node) {
+    Member self = node.membership().self();
+    if (self.role() == Role.EDGE) {
+      return node.dataFolder().resolve(NAME);
+    }
+    Path usual = node.cluster().settings().data().resolve(self.id()).resolve(NAME);
+    Path folder = self.data();
+    // An origin's own folder holds its shows, and may be shared, read-only or served to others.
+    if (folder == null || self.role() == Role.ORIGIN) {
+      return usual;
+    }
+    // Earlier versions let a registrar name another node's folder.
+    Path own = folder.resolve(self.id() + "-" + NAME);
+    if (Files.exists(usual)) {
+      move(usual, own);
+    }
+    return own;
+  }
+
+  /** A file that was left behind could later pass for one that has lost nothing. */
+  private static void move(Path from, Path to) {
+    try {
+      AtomicFiles.writePrivate(to, Files.readAllBytes(from));
+      AtomicFiles.delete(from);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot move %s to %s: %s".formatted(from, to, Causes.describe(e)), e);
+    }
   }
 
   /** A file that is missing or damaged counts as empty: other nodes have the rules too. */

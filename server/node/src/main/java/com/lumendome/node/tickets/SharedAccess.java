@@ -1,7 +1,6 @@
 package com.lumendome.node.tickets;
 
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
@@ -9,7 +8,6 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.Ticket;
 import io.micrometer.core.instrument.Tags;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +97,7 @@ public final class SharedAccess implements AutoCloseable {
     clocks = new TicketClocks(node, this);
     contacts = new AccessContacts(node);
     gossip = new AccessGossip(node, this, clocks, contacts);
-    file = new AccessRulesFile(fileOf(node), gossip::toSave, node.parts());
+    file = new AccessRulesFile(AccessRulesFile.pathOf(node), gossip::toSave, node.parts());
     SavedAccess saved = file.read();
     current = new Tagged(saved.rules());
     gossip.restore(saved);
@@ -117,15 +115,6 @@ public final class SharedAccess implements AutoCloseable {
             Tags.of("of", "shows"),
             this,
             access -> access.rules().showSerials());
-  }
-
-  private static Path fileOf(Node node) {
-    // An origin's own folder holds its shows, and may be shared, read-only or served to others.
-    Path folder =
-        node.membership().self().role() == Role.EDGE
-            ? node.dataFolder()
-            : node.cluster().settings().data().resolve(node.id());
-    return folder.resolve("access.json");
   }
 
   /** For a node that has not started yet. */
