@@ -354,28 +354,18 @@ class OddBucketIT {
 
   @Test
   void twoPublishesOfOneShowFromOneMachineBothSucceed() throws Exception {
-    CountDownLatch uploading = new CountDownLatch(1);
-    CountDownLatch goOn = new CountDownLatch(1);
-    gateway.manner =
-        request -> {
-          if (request.startsWith("PUT")
-              && request.contains("/catalog")
-              && uploading.getCount() > 0) {
-            uploading.countDown();
-            goOn.await();
-          }
-          return null;
-        };
+    // Every attempt, since a publisher tries again after 10 s without an answer.
+    OddGateway.Hold uploading = gateway.hold(request -> request.matches("PUT .*/catalog.*"));
     try (Launched first = Launched.lumen(folder, "publish", file, "twice", "--seconds=2")) {
-      await().atMost(WAIT).until(() -> uploading.getCount() == 0);
+      await().atMost(WAIT).until(() -> uploading.met.getCount() == 0);
       try (Launched second = Launched.lumen(folder, "publish", file, "twice", "--seconds=2")) {
         await().atMost(WAIT).until(() -> second.output().matches("(?s).*(waiting|Uploaded).*"));
-        goOn.countDown();
+        uploading.goOn.countDown();
         first.exitsWith(0);
         assertThat(second.exitsWith(0)).contains("waiting for another publish");
       }
     } finally {
-      goOn.countDown();
+      uploading.goOn.countDown();
     }
   }
 
