@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
 public final class Deletes {
   private final Set<Tombstone> all = new HashSet<>();
-  private final Map<Digest, Integer> generations = new HashMap<>();
+  private final Lineage lineage = new Lineage();
+  private final Map<Digest, Integer> generations = lineage.generations();
   private final Map<Digest, Integer> takenGenerations = new HashMap<>();
   private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
   private final Set<String> namelessBans = new HashSet<>();
-  private final KnownGroups knownGroups = new KnownGroups();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
   private int count;
@@ -43,8 +43,8 @@ public final class Deletes {
   public void learn(Tombstone tombstone) {
     if (all.add(tombstone)) {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
+      lineage.learn(tombstone);
       if (KnownGroups.isNote(tombstone)) {
-        knownGroups.learn(tombstone);
         DiskClaim.in(tombstone)
             .ifPresent(
                 claim ->
@@ -53,8 +53,6 @@ public final class Deletes {
       } else {
         count++;
         ExpiryVote.in(tombstone).ifPresent(expiries::learn);
-        ShowDelete.in(tombstone)
-            .ifPresent(delete -> generations.merge(delete.show(), delete.generation(), Math::max));
         ShowDelete.recordedIn(tombstone).ifPresent(this::take);
         DeleteIntent.in(tombstone).ifPresent(this::announce);
         NamelessBan.in(tombstone).ifPresent(ban -> namelessBans.add(ban.key()));
@@ -84,8 +82,12 @@ public final class Deletes {
     return expiries;
   }
 
+  public Lineage lineage() {
+    return lineage;
+  }
+
   public KnownGroups knownGroups() {
-    return knownGroups;
+    return lineage.groups();
   }
 
   /** The one in which the show's chunks are kept now; see {@link ShowDelete}. */

@@ -6,8 +6,10 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,6 +58,10 @@ public final class KnownGroups {
     Map<String, Integer> removed = new TreeMap<>(lastChange);
     removed.keySet().removeIf(this::has);
     return removed;
+  }
+
+  Set<String> everHad() {
+    return Collections.unmodifiableSet(lastChange.keySet());
   }
 
   public boolean everHad(String group) {

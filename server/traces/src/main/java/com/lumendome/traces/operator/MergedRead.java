@@ -2,6 +2,7 @@ package com.lumendome.traces.operator;
 
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.Lineage;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.time.Duration;
@@ -13,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergedRead {
   private record GroupRead(
-      List<String> stores, List<StoreCursor> cursors, Map<String, String> failures) {}
+      List<String> stores,
+      List<StoreCursor> cursors,
+      Map<String, String> failures,
+      Lineage lineage) {
+    boolean isAt(StoreCursor.Row row) {
+      return cursors.stream().anyMatch(cursor -> MergedRead.isAt(cursor, row));
+    }
+  }
 
   private final List<GroupRead> groups = new ArrayList<>();
   private final List<StoreCursor> cursors = new ArrayList<>();
+
+  private final Set<String> clashes = new TreeSet<>();
 
   /** They sort before all chunks, so a store that has missed a delete cannot undo it. */
   private final Deletes deletes = new Deletes();
@@ -44,7 +56,7 @@ public final class MergedRead {
           List.of(
               new StoreCursor(pages, unread, failures, patience),
               new StoreCursor(pages, unread, failures, patience));
-      groups.add(new GroupRead(stores, pair, failures));
+      groups.add(new GroupRead(stores, pair, failures, new Lineage()));
       cursors.addAll(pair);
     }
   }
@@ -54,6 +66,11 @@ public final class MergedRead {
     for (StoreCursor.Row row;
         (row = least()) != null && row.entry() instanceof Tombstone tombstone; ) {
       deletes.learn(tombstone);
+      for (GroupRead group : groups) {
+        if (group.isAt(row)) {
+          group.lineage().learn(tombstone);
+        }
+      }
       skip(row);
     }
     return deletes;
@@ -63,10 +80,12 @@ public final class MergedRead {
   public @Nullable Chunk next() {
     deletes();
     for (StoreCursor.Row row; (row = least()) != null; ) {
-      skip(row);
       if (deletes.eraserOf(row.entry()) == null) {
+        skip(row);
         return (Chunk) row.entry();
       }
+      noteClashes(row);
+      skip(row);
     }
     return null;
   }
@@ -74,9 +93,26 @@ public final class MergedRead {
   /** For each group of which fewer than two stores were read this far, why. */
   public List<String> gaps() {
     List<List<String>> listed = groups.stream().map(GroupRead::stores).toList();
-    return Stream.concat(
-            unread().stream(), unlisted(deletes.knownGroups().names(), listed).stream())
+    return Stream.of(unread(), unlisted(deletes.knownGroups().names(), listed), clashes)
+        .flatMap(Collection::stream)
         .toList();
+  }
+
+  /** Call for a chunk that a delete hides, since that may be a delete from before a rebuild. */
+  private void noteClashes(StoreCursor.Row row) {
+    for (GroupRead holder : groups) {
+      for (GroupRead other : groups) {
+        if (holder.isAt(row)
+            && !holder.equals(other)
+            && holder.lineage().clashesWith(other.lineage())) {
+          clashes.add(
+              Lineage.advice(
+                  "the disks of %s and of %s"
+                      .formatted(
+                          KnownGroups.name(holder.stores()), KnownGroups.name(other.stores()))));
+        }
+      }
+    }
   }
 
   /** What to say of each group that the stores know and the cluster file does not. */
@@ -117,10 +153,14 @@ public final class MergedRead {
 
   private void skip(StoreCursor.Row least) {
     for (StoreCursor cursor : cursors) {
-      StoreCursor.Row row = cursor.peek();
-      if (row != null && Arrays.equals(row.key(), least.key())) {
+      if (isAt(cursor, least)) {
         cursor.skip();
       }
     }
+  }
+
+  private static boolean isAt(StoreCursor cursor, StoreCursor.Row wanted) {
+    StoreCursor.Row row = cursor.peek();
+    return row != null && Arrays.equals(row.key(), wanted.key());
   }
 }

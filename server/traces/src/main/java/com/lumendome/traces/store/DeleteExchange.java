@@ -3,6 +3,7 @@ package com.lumendome.traces.store;
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.Lineage;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.Entry;
@@ -10,6 +11,7 @@ import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,7 +52,7 @@ final class DeleteExchange {
     this.peers = peers;
     this.otherGroups = otherGroups;
     this.outsiders = otherGroups.stream().flatMap(List::stream).toList();
-    this.copier = new TombstoneCopier(ledger, peers, this::found);
+    this.copier = new TombstoneCopier(ledger, peers, this::sinkFor);
   }
 
   /**
@@ -138,6 +140,48 @@ final class DeleteExchange {
   /** What was copied may have been lost with a failed write. */
   void startOver() {
     copier.startOver();
+  }
+
+  /** A store of another group whose {@link Lineage} clashes with this one's. */
+  Optional<String> clashingStore() {
+    return copier.refused();
+  }
+
+  /** A new disk with no chunks has nothing to lose, and may have no lineage yet. */
+  private TombstoneCopier.Sink sinkFor(String from) {
+    return outsiders.contains(from) && (ledger.joined() || !ledger.shows().isEmpty())
+        ? new HeldList(from)
+        : entry -> found(from, entry);
+  }
+
+  /** Takes nothing until it has seen all, since one claim would make two lineages pass for one. */
+  private final class HeldList implements TombstoneCopier.Sink {
+    private final String from;
+    private final Lineage theirs = new Lineage();
+    private final List<Tombstone> missing = new ArrayList<>();
+
+    HeldList(String from) {
+      this.from = from;
+    }
+
+    @Override
+    public void add(Entry entry) {
+      if (entry instanceof Tombstone tombstone) {
+        theirs.learn(tombstone);
+        if (!ledger.deletes().has(tombstone)) {
+          missing.add(tombstone);
+        }
+      }
+    }
+
+    @Override
+    public boolean accept() {
+      if (theirs.clashesWith(ledger.deletes().lineage())) {
+        return false;
+      }
+      missing.forEach(tombstone -> found(from, tombstone));
+      return true;
+    }
   }
 
   private void found(String from, Entry entry) {

@@ -1,6 +1,7 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.Lineage;
 import com.lumendome.traces.disk.Ledger;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,12 @@ final class Readiness {
   }
 
   boolean isCurrent() {
-    return caughtUp && !isReplaced() && exchange.unwrittenDeletes() == 0;
+    return caughtUp && !isReplaced() && exchange.unwrittenDeletes() == 0 && clash().isEmpty();
+  }
+
+  /** A store that votes goes on without the other. */
+  private Optional<String> clash() {
+    return enrolment.stands() ? Optional.empty() : exchange.clashingStore();
   }
 
   @Nullable String obstacle(boolean hasRoom, long nowUs) {
@@ -109,6 +115,10 @@ final class Readiness {
     }
     if (!caughtUp) {
       return disagreement().or(this::lostGroup).orElseGet(() -> catchingUp(nowUs));
+    }
+    Optional<String> clash = clash();
+    if (clash.isPresent()) {
+      return Lineage.advice("its disk and that of " + clash.get());
     }
     if (!enrolment.isVouchedFor()) {
       return "its whole group was stopped, so it needs the deletes of another group. Two stores of one must be up, with a cluster file that lists "

@@ -9,7 +9,9 @@ import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies other stores' lists of tombstones, so that a deleted viewer stays deleted in whichever
@@ -28,10 +30,21 @@ final class TombstoneCopier {
   /** After this, the source may have restarted with another list, and the copy begins again. */
   private static final long SILENT_US = 1_000_000;
 
+  /** Takes one copy of a store's list. */
+  interface Sink {
+    void add(Entry tombstone);
+
+    /** Call at the end of the list. False if it is refused. */
+    default boolean accept() {
+      return true;
+    }
+  }
+
   private static final class Source {
+    boolean refused;
     boolean copiedOnce;
     long copiedFingerprint;
-    boolean copying;
+    @Nullable Sink copying;
     long copyingFingerprint;
     int copied;
     long askedUs;
@@ -39,15 +52,15 @@ final class TombstoneCopier {
 
   private final Ledger ledger;
   private final Peers peers;
-  private final BiConsumer<String, Entry> found;
+  private final Function<String, Sink> sinks;
   private final Map<String, Source> sources = new HashMap<>();
   private String joining = "";
   private long checkDueUs = Long.MIN_VALUE;
   private long chaseDueUs = Long.MIN_VALUE;
   private int turn;
 
-  TombstoneCopier(Ledger ledger, Peers peers, BiConsumer<String, Entry> found) {
-    this.found = found;
+  TombstoneCopier(Ledger ledger, Peers peers, Function<String, Sink> sinks) {
+    this.sinks = sinks;
     this.ledger = ledger;
     this.peers = peers;
   }
@@ -85,6 +98,15 @@ final class TombstoneCopier {
     return source != null && source.copiedOnce;
   }
 
+  /** A store whose last list was refused. */
+  Optional<String> refused() {
+    return sources.entrySet().stream()
+        .filter(source -> source.getValue().refused)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .findFirst();
+  }
+
   void receive(String from, TombstoneReply reply, long nowUs) {
     Source source = sources.get(from);
     if (source == null) {
@@ -93,18 +115,23 @@ final class TombstoneCopier {
     if (reply.fingerprint() == ledger.deletes().fingerprint()
         || (source.copiedOnce && reply.fingerprint() == source.copiedFingerprint)) {
       finish(source, reply.fingerprint());
-    } else if (!source.copying) {
-      source.copying = true;
+    } else if (source.copying == null) {
+      source.copying = sinks.apply(from);
       source.copyingFingerprint = reply.fingerprint();
       source.copied = 0;
       askForPage(from, source, nowUs);
     } else if (reply.skip() == source.copied && !reply.tombstones().isEmpty()) {
-      reply.tombstones().forEach(tombstone -> found.accept(from, tombstone));
+      reply.tombstones().forEach(source.copying::add);
       source.copied += reply.tombstones().size();
       askForPage(from, source, nowUs);
     } else if (reply.skip() == source.copied && (source.copied > 0 || reply.fingerprint() == 0)) {
       // An empty page at 0 may answer a mere check, unless the fingerprint is that of no list.
-      finish(source, source.copyingFingerprint);
+      if (source.copying.accept()) {
+        finish(source, source.copyingFingerprint);
+      } else {
+        source.copying = null;
+        source.refused = true;
+      }
     }
   }
 
@@ -115,8 +142,8 @@ final class TombstoneCopier {
 
   private void check(String store, long nowUs) {
     Source source = sources.computeIfAbsent(store, _ -> new Source());
-    if (!source.copying || nowUs - source.askedUs >= SILENT_US) {
-      source.copying = false;
+    if (source.copying == null || nowUs - source.askedUs >= SILENT_US) {
+      source.copying = null;
       peers.send(store, TraceCodec.encode(new TombstoneQuery(0, 0, joining)));
     }
   }
@@ -127,7 +154,8 @@ final class TombstoneCopier {
   }
 
   private static void finish(Source source, long fingerprint) {
-    source.copying = false;
+    source.copying = null;
+    source.refused = false;
     source.copiedOnce = true;
     source.copiedFingerprint = fingerprint;
   }

@@ -364,7 +364,7 @@ public final class TraceStore implements PeerMachine {
         // A peer asks the third store too. A group that joins takes this list for the whole.
         if (readiness.caughtUp()
             || peer != null
-            || (query.joining().isEmpty() && enrolment.isOnDisk())) {
+            || (query.joining().isEmpty() && enrolment.isOnDisk() && origin.isShared())) {
           exchange.receive(from, query);
         }
       }

@@ -14,8 +14,10 @@ import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
 import com.lumendome.traces.disk.ProgressWitness;
+import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -207,6 +209,21 @@ final class Group {
     return disks.keySet().stream()
         .filter(s -> disks.get(s).backup().get(Layout.key(chunk)) != null)
         .toList();
+  }
+
+  /** Reads as the command does, and returns its gaps. */
+  List<String> export(List<List<String>> file, Set<Digest> chunks) {
+    MergedRead read =
+        new MergedRead(
+            file,
+            (store, afterKey) ->
+                Optional.ofNullable(stores.get(store))
+                    .flatMap(running -> running.read(afterKey, 1 << 20, true))
+                    .orElseThrow(() -> new IOException(store + " does not answer")));
+    for (Entry chunk; (chunk = read.next()) != null; ) {
+      chunks.add(Chunks.id(chunk));
+    }
+    return read.gaps();
   }
 
   StoreHealth health(String store) {

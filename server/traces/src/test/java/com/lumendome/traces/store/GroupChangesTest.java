@@ -12,16 +12,13 @@ import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.MemoryStorage;
-import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -323,7 +320,7 @@ class GroupChangesTest {
         }
         case 3 -> {
           Set<Digest> read = new HashSet<>();
-          if (export(file, read).isEmpty()) {
+          if (group.export(file, read).isEmpty()) {
             assertThat(saved)
                 .allMatch(c -> read.contains(Chunks.id(c)) || tried.contains(c.viewer()));
           }
@@ -372,21 +369,7 @@ class GroupChangesTest {
   }
 
   private List<String> gaps(List<List<String>> file) {
-    return export(file, new HashSet<>());
-  }
-
-  private List<String> export(List<List<String>> file, Set<Digest> chunks) {
-    MergedRead read =
-        new MergedRead(
-            file,
-            (store, afterKey) ->
-                Optional.ofNullable(group.stores.get(store))
-                    .flatMap(running -> running.read(afterKey, 1 << 20, true))
-                    .orElseThrow(() -> new IOException(store + " does not answer")));
-    for (Entry chunk; (chunk = read.next()) != null; ) {
-      chunks.add(Chunks.id(chunk));
-    }
-    return read.gaps();
+    return group.export(file, new HashSet<>());
   }
 
   private static Tombstone delete(String viewer) {

@@ -1,0 +1,217 @@
+package com.lumendome.traces.store;
+
+import static com.lumendome.traces.UploadResult.RETRY;
+import static com.lumendome.traces.UploadResult.SAVED;
+import static java.util.Comparator.comparing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.media.Digest;
+import com.lumendome.testing.KnownBug;
+import com.lumendome.traces.Chunks;
+import com.lumendome.traces.DiskClaim;
+import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ShowDelete;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Stores begin again from nothing, and disks from before come back in a cluster of groups. */
+class RebuiltClusterTest {
+  private static final List<String> ABC = Group.TWO.getFirst();
+  private static final List<String> DEF = Group.TWO.getLast();
+  private static final List<String> XYZ = List.of("x", "y", "z");
+  private static final Entry.Chunk ANN = Chunks.of("ann", 0);
+  private static final Entry.Chunk BOB = Chunks.of("bob", 0);
+
+  private final Group group = new Group(Group.TWO, "", 1);
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "1, true"})
+  void oldDisksEraseNothingThroughAnotherGroup(int count, boolean ofVersion04) {
+    bringBackOldDisks(count, ofVersion04);
+    assertThat(group.held("a")).containsExactly(Chunks.id(ANN));
+    assertThat(DEF).allMatch(store -> group.held(store).equals(List.of(Chunks.id(BOB))));
+    assertThat(group.health("d").obstacle()).isNull();
+  }
+
+  @Test
+  @KnownBug(journal = "disks-of-04-erase-through-other-group", failsWith = "what was saved since")
+  void twoOldDisksOfVersion04EraseNothing() {
+    bringBackOldDisks(2, true);
+    assertThat(group.held("d")).as("what was saved since").containsExactly(Chunks.id(BOB));
+  }
+
+  private void bringBackOldDisks(int count, boolean ofVersion04) {
+    deleteShow();
+    if (ofVersion04) {
+      ABC.forEach(this::makeDiskOfVersion04);
+    }
+    List<MemoryStorage> old = ABC.stream().map(group.disks::get).toList();
+    rebuild(Group.TWO, Group.TWO);
+    save("a", ANN);
+    save("d", BOB);
+    for (int i = 1; i <= count; i++) {
+      group.restartWith(ABC.get(i), old.get(i));
+    }
+    group.run(15);
+  }
+
+  /** It has no origin and no claims, and the same streams as its peers'. */
+  private void makeDiskOfVersion04(String store) {
+    Set<Tombstone> held = group.stores.get(store).deletes().orElseThrow().all();
+    group.crash(store);
+    MemoryStorage disk = new MemoryStorage();
+    String name = KnownGroups.name(new StoreGroups(Group.TWO).groupOf(store));
+    Ledger ledger = new Ledger(disk, name.hashCode(), "");
+    held.stream()
+        .filter(tombstone -> DiskClaim.in(tombstone).isEmpty())
+        .sorted(comparing(Tombstone::viewer))
+        .forEach(ledger::add);
+    ledger.recordGroup(name);
+    ledger.sync();
+    group.disks.put(store, disk);
+  }
+
+  @Test
+  void aGroupOfVersion04FromBeforeErasesNothing() {
+    deleteShow();
+    DEF.forEach(this::makeDiskOfVersion04);
+    rebuildAbcAloneAndAddDef();
+    assertThat(group.held("a")).containsExactly(Chunks.id(ANN));
+  }
+
+  @Test
+  void aGroupFromBeforeErasesNothingInStoresWithOtherIds() {
+    deleteShow();
+    ABC.forEach(group::crash);
+    DEF.forEach(group::crash);
+    rebuild(List.of(XYZ), List.of(XYZ));
+    save("x", ANN);
+    group.regroup(List.of(XYZ, DEF));
+    group.run(10);
+    assertThat(group.held("x")).containsExactly(Chunks.id(ANN));
+    save("x", BOB);
+  }
+
+  @Test
+  void aGroupFromBeforeErasesNothingAndJoinsWithEmptyFolders() {
+    deleteShow();
+    rebuildAbcAloneAndAddDef();
+    assertThat(ABC).allMatch(store -> group.held(store).equals(List.of(Chunks.id(ANN))));
+    assertThat(group.await(group.saveAt("d", BOB.inGeneration(1)))).isEqualTo(RETRY);
+    assertThat(group.health("d").obstacle()).contains("before and after");
+    assertThat(group.export(Group.TWO, new HashSet<>())).isNotEmpty();
+
+    group.restartWith("c", new MemoryStorage());
+    group.run(10);
+    assertThat(group.held("c")).as("a disk that is replaced").containsExactly(Chunks.id(ANN));
+
+    rebuild(List.of(DEF), Group.TWO);
+    save("d", BOB);
+    assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(ANN), Chunks.id(BOB));
+    assertThat(ABC).allMatch(store -> group.health(store).obstacle() == null);
+  }
+
+  @Test
+  void anExportNoticesGroupsThatHaveNotMet() {
+    deleteShow();
+    DEF.forEach(from -> ABC.forEach(to -> group.cut.add(from + ">" + to)));
+    rebuildAbcAloneAndAddDef();
+    assertThat(group.export(Group.TWO, new HashSet<>()))
+        .singleElement()
+        .asString()
+        .contains("the disks of a,b,c and of d,e,f");
+  }
+
+  @Test
+  void aGroupFromBeforeKeepsItsChunksIfNoShowWasDeleted() {
+    save("d", BOB);
+    rebuildAbcAloneAndAddDef();
+    assertThat(group.health("d").obstacle()).isNull();
+    assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(ANN), Chunks.id(BOB));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aGroupThatMissedADeleteOfItsOwnClusterCarriesItOut(boolean ofVersion04, boolean forgotten) {
+    group.run(10);
+    if (ofVersion04) {
+      Group.TWO.forEach(stores -> stores.forEach(this::makeDiskOfVersion04));
+      DEF.forEach(store -> group.restart(store, List.of(DEF)));
+      ABC.forEach(store -> group.restart(store, Group.ONE));
+      group.run(5);
+    }
+    save("d", BOB);
+    DEF.forEach(group::crash);
+    if (forgotten) {
+      save("a", group.stores.get("a").knownGroups().note("d,e,f", false));
+    }
+    deleteShow();
+    group.regroup(Group.TWO);
+    group.run(5);
+    assertThat(DEF).allMatch(store -> group.held(store).isEmpty());
+    assertThat(exported(Group.TWO)).isEmpty();
+  }
+
+  @Test
+  void groupsThatAreRebuiltBesideALiveOneJoinIt() {
+    List<List<String>> three = List.of(ABC, DEF, XYZ);
+    group.regroup(three);
+    group.run(5);
+    deleteShow();
+    DEF.forEach(from -> ABC.forEach(to -> group.cut.add(to + ">" + from)));
+    XYZ.forEach(from -> ABC.forEach(to -> group.cut.add(to + ">" + from)));
+    rebuild(List.of(DEF, XYZ), three);
+    group.cut.clear();
+    group.run(10);
+    save("d", ANN.inGeneration(1));
+    save("x", BOB.inGeneration(1));
+    assertThat(exported(three)).hasSize(2);
+  }
+
+  private void deleteShow() {
+    save("a", new ShowDelete(Chunks.SHOW, 1).tombstone());
+    group.run(10);
+  }
+
+  private void rebuildAbcAloneAndAddDef() {
+    DEF.forEach(group::crash);
+    rebuild(Group.ONE, Group.ONE);
+    save("a", ANN);
+    for (String store : List.of("a", "b", "c", "d", "e", "f")) {
+      group.restart(store, Group.TWO);
+      group.run(1);
+    }
+    group.run(10);
+  }
+
+  private void rebuild(List<List<String>> groups, List<List<String>> file) {
+    List<String> stores = groups.stream().flatMap(List::stream).toList();
+    stores.forEach(group::crash);
+    group.run(1);
+    for (String store : stores) {
+      group.disks.put(store, new MemoryStorage());
+      group.restart(store, file);
+    }
+    group.run(10);
+  }
+
+  private void save(String store, Entry entry) {
+    assertThat(group.await(group.saveAt(store, entry))).isEqualTo(SAVED);
+    group.run(1);
+  }
+
+  private Set<Digest> exported(List<List<String>> file) {
+    Set<Digest> chunks = new HashSet<>();
+    assertThat(group.export(file, chunks)).isEmpty();
+    return chunks;
+  }
+}
