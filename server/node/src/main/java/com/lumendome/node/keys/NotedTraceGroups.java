@@ -48,7 +48,7 @@ public final class NotedTraceGroups {
    * Before new nodes get certificates. It follows a group whose members are replaced one at a time.
    * A keys folder of an earlier version gains the groups here.
    */
-  static void checkBeforeIssuing(ClusterFile cluster) throws IOException {
+  public static void checkBeforeIssuing(ClusterFile cluster) throws IOException {
     Optional<String> problem = problem(cluster);
     if (problem.isPresent()) {
       throw new BadInputException(problem.get());
