@@ -12,24 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.InfoLogLevel;
 import org.rocksdb.MutableDBOptions;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -38,7 +31,6 @@ import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,15 +53,6 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private static final long LEAST_PURGE_BYTES = 16 << 20;
 
   /**
-   * The largest step of a purge merges four write buffers into the first level, or one table into
-   * those below it. These sizes keep either within three quarters of the reserve.
-   */
-  private static final long TABLE_BYTES = 32 << 20;
-
-  private static final long FIRST_LEVEL_BYTES = 128 << 20;
-  private static final long COMPACTION_BYTES = 192 << 20;
-
-  /**
    * A flush and three compactions. Each takes its own room, so a disk near the reserve runs one.
    */
   private static final int JOBS = 4;
@@ -82,7 +65,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStorage.class);
 
   static {
-    loadEngine();
+    RocksEngine.load();
   }
 
   private final Path folder;
@@ -92,7 +75,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final ScrapFile scrapFile;
   private final long reserveBytes;
   private final BloomFilter filter = new BloomFilter(10);
-  private final Options options = options(filter);
+  private final Options options = RocksEngine.options(filter);
   private final WriteOptions unsynced = new WriteOptions();
   private final WriteBatch batch = new WriteBatch();
   private final CompactRangeOptions wholeRewrite =
@@ -163,61 +146,6 @@ public final class RocksStorage implements Storage, AutoCloseable {
   /** What the engine said of its log, if it had to drop the records from a damaged one on. */
   public Optional<String> logDamage() {
     return Optional.ofNullable(logDamage);
-  }
-
-  /** The launcher has the library beside the jar, so that the temporary folder is not needed. */
-  @SuppressWarnings("restricted")
-  private static void loadEngine() {
-    try {
-      System.loadLibrary(Environment.getJniLibraryName("rocksdb"));
-      RocksDB.loadLibrary();
-    } catch (UnsatisfiedLinkError startedWithoutTheLauncher) {
-      unpackEngine();
-    }
-  }
-
-  /** Left to itself, the engine leaves 17 MB in the temporary folder each time it is killed. */
-  private static void unpackEngine() {
-    try {
-      Path unpacked = Files.createTempDirectory("lumen-rocksdb");
-      NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
-      RocksDB.loadLibrary();
-      Files.deleteIfExists(unpacked.resolve(Environment.getJniLibraryFileName("rocksdb")));
-      Files.delete(unpacked);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Options options(BloomFilter filter) {
-    // The manifest names the first and last key of files that are long gone, and those may be keys
-    // of deleted chunks. With these, each change begins a new one.
-    Properties freshManifest = new Properties();
-    freshManifest.setProperty("max_manifest_file_size", "1");
-    freshManifest.setProperty("max_manifest_space_amp_pct", "0");
-    try (DBOptions base = DBOptions.getDBOptionsFromProps(freshManifest);
-        ColumnFamilyOptions tables = new ColumnFamilyOptions()) {
-      return tune(new Options(base, tables), filter);
-    }
-  }
-
-  private static Options tune(Options options, BloomFilter filter) {
-    return options
-        .setCreateIfMissing(true)
-        .setManualWalFlush(true)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBytesPerSync(1 << 20)
-        .setWriteBufferSize(TABLE_BYTES)
-        .setTargetFileSizeBase(TABLE_BYTES)
-        .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
-        .setMaxCompactionBytes(COMPACTION_BYTES)
-        // Each new log would claim a write buffer's worth, and so all that is left on a full disk.
-        .setAllowFAllocate(false)
-        .setMaxOpenFiles(1_024)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(4)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig().setFilterPolicy(filter).setBlockSize(16 * 1024));
   }
 
   @Override

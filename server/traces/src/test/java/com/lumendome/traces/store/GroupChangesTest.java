@@ -139,11 +139,7 @@ class GroupChangesTest {
   @Test
   void aGroupThatIsForgottenWhileItRunsDoesNotSaveADeletedViewer() {
     group.regroup(Group.TWO);
-    forgetDefAtAbcAndDeleteAnn();
-    group.run(5);
-    assertThat(group.await(group.saveAt("d", ANN)))
-        .as("a deleted viewer's upload")
-        .isNotEqualTo(SAVED);
+    assertDefSavesNothingOfAnnOnceForgotten();
   }
 
   @Test
@@ -151,11 +147,7 @@ class GroupChangesTest {
   void aGroupThatIsForgottenWhileItIsCutOffDoesNotSaveADeletedViewer() {
     group.regroup(Group.TWO);
     DEF.forEach(from -> ABC.forEach(to -> group.cut.add(from + ">" + to)));
-    forgetDefAtAbcAndDeleteAnn();
-    group.run(5);
-    assertThat(group.await(group.saveAt("d", ANN)))
-        .as("a deleted viewer's upload")
-        .isNotEqualTo(SAVED);
+    assertDefSavesNothingOfAnnOnceForgotten();
   }
 
   @Test
@@ -188,6 +180,14 @@ class GroupChangesTest {
     DEF.forEach(store -> group.stores.get(store).hearForgotten(oldAnswer));
     assertThat(group.await(group.saveAt("d", ANN))).isEqualTo(REFUSED);
     assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(SAVED);
+  }
+
+  private void assertDefSavesNothingOfAnnOnceForgotten() {
+    forgetDefAtAbcAndDeleteAnn();
+    group.run(5);
+    assertThat(group.await(group.saveAt("d", ANN)))
+        .as("a deleted viewer's upload")
+        .isNotEqualTo(SAVED);
   }
 
   private void forgetDefAndDeleteAnn() {
