@@ -1,0 +1,36 @@
+package com.lumendome.node.control;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's copy of the control state, which holds committed changes only. Any thread may call it,
+ * and nothing blocks. Futures complete, and listeners run, on the log's thread, so what they start
+ * must not block.
+ */
+public interface ControlLog extends Proposer {
+  /** Ask each time: a snapshot replaces the object. It holds every change up to {@link #index}. */
+  <P extends ControlPart> P part(PartKind<P> kind);
+
+  /** Of the last change in this copy. It never falls. */
+  long index();
+
+  /**
+   * Whether this copy may be acted on. It is false from the start until the copy has everything
+   * that was committed by then. If the log is out of reach, a copy that is provably the one which
+   * this node left will do. It is false for a copy from another cluster.
+   */
+  boolean caughtUp();
+
+  /**
+   * A linearizable read: completes with an index that this copy has reached, and that is at least
+   * that of every change committed before the call. Callers of one moment share one request. It
+   * fails with {@link LogUnavailableException} after 3 s.
+   */
+  CompletableFuture<Long> read();
+
+  /** Completes once this copy has reached the index, or fails like {@link #read}. */
+  CompletableFuture<Long> await(long index);
+
+  /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
+  void onChange(Runnable listener);
+}

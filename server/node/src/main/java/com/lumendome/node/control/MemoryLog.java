@@ -1,0 +1,78 @@
+package com.lumendome.node.control;
+
+import com.lumendome.media.BadInputException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A control log of one copy, which commits at once: for tests and simulations of its users. */
+public final class MemoryLog implements ControlLog {
+  private static final String OUT_OF_REACH = "the control log is out of reach";
+
+  private final Map<PartKind<?>, ControlPart> parts = new ConcurrentHashMap<>();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile long index = 1;
+  private volatile boolean reachable = true;
+  private volatile boolean caughtUp = true;
+
+  /** While it is not, proposals and reads fail. */
+  public void setReachable(boolean reachable) {
+    this.reachable = reachable;
+  }
+
+  public void setCaughtUp(boolean caughtUp) {
+    this.caughtUp = caughtUp;
+    listeners.forEach(Runnable::run);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> propose(PartKind<?> kind, byte[] change) {
+    if (!reachable) {
+      return CompletableFuture.completedFuture(new Outcome.NotCommitted(OUT_OF_REACH));
+    }
+    try {
+      byte[] result = part(kind).apply(index + 1, change);
+      index = index + 1;
+      Outcome outcome = new Outcome.Committed(index, result);
+      listeners.forEach(Runnable::run);
+      return CompletableFuture.completedFuture(outcome);
+    } catch (BadInputException e) {
+      return CompletableFuture.completedFuture(new Outcome.Refused(String.valueOf(e.getMessage())));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each kind made its own part.
+  public <P extends ControlPart> P part(PartKind<P> kind) {
+    return (P) parts.computeIfAbsent(kind, _ -> kind.empty().get());
+  }
+
+  @Override
+  public long index() {
+    return index;
+  }
+
+  @Override
+  public boolean caughtUp() {
+    return caughtUp;
+  }
+
+  @Override
+  public CompletableFuture<Long> read() {
+    return await(reachable ? index : Long.MAX_VALUE);
+  }
+
+  @Override
+  public CompletableFuture<Long> await(long wanted) {
+    return wanted <= index
+        ? CompletableFuture.completedFuture(index)
+        : CompletableFuture.failedFuture(new LogUnavailableException(OUT_OF_REACH));
+  }
+
+  @Override
+  public void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+}
