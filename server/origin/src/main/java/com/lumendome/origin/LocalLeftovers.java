@@ -47,8 +47,8 @@ public record LocalLeftovers(ClusterFile cluster) {
     for (Path folder : folders) {
       try {
         new Publisher(folder)
-            .draft()
-            .ifPresent(show -> found.add(new Leftover(folder.toString(), show)));
+            .drafts()
+            .forEach(show -> found.add(new Leftover(folder.toString(), show)));
         if (folder.equals(upload) && Files.isReadable(upload)) {
           new Publisher(upload)
               .waiting()

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -41,11 +40,10 @@ public final class Publisher {
   /** A file takes up to a block more than its length. A segment has seven, and a folder. */
   private static final int SLACK_BYTES_A_SEGMENT = 8 * 4_096;
 
-  private static final String DRAFT = ".draft";
-
   private static final int MENDING_TRIES = 3;
 
   private final FolderStorage shows;
+  private final Drafts drafts;
   private final LongSupplier lowestStamp;
   private final Supplier<AccessRules> rules;
   private final Consumer<String> notes;
@@ -67,51 +65,28 @@ public final class Publisher {
     this.rules = rules;
     this.notes = notes;
     this.shows = new FolderStorage(shows);
+    this.drafts = new Drafts(this.shows);
     this.lowestStamp = lowestStamp;
   }
 
-  /** The show that a publish is making here, or was making when it was killed. */
-  public Optional<UnfinishedShow> draft() throws IOException {
-    ShowFolder draft = new ShowFolder(shows.path().resolve(DRAFT));
-    if (!Files.exists(draft.path())) {
-      return Optional.empty();
-    }
-    UnfinishedShow found = UnfinishedShow.read(shows, DRAFT, "");
-    // In a publish's last steps, the manifest has the title.
-    return Optional.of(
-        found.title().isEmpty() ? new UnfinishedShow("", title(draft), found.stamp()) : found);
-  }
-
-  /** Empty if it cannot be read. */
-  private static String title(ShowFolder show) {
-    try {
-      return show.readManifest().title();
-    } catch (IOException | BadInputException halfWrittenOrDeleted) {
-      return "";
-    }
-  }
-
-  /** The title goes last, so that what a kill leaves can still be named. */
-  private void deleteDraft() throws IOException {
-    Path draft = shows.path().resolve(DRAFT);
-    if (Files.isDirectory(draft, LinkOption.NOFOLLOW_LINKS)) {
-      shows.names(DRAFT).stream()
-          .filter(name -> !name.equals(UnfinishedShow.TITLE_FILE) && !name.equals("manifest"))
-          .forEach(name -> Folders.delete(draft.resolve(name)));
-    }
-    Folders.delete(draft);
+  /** The shows that a publish is making here, or was making when it was interrupted. */
+  public List<UnfinishedShow> drafts() throws IOException {
+    return drafts.list();
   }
 
   /** For a folder in which shows wait for their upload: those that are there. */
   public List<UnfinishedShow> waiting() throws IOException {
     List<UnfinishedShow> waiting = new ArrayList<>();
     for (Digest id : FolderStorage.ids(shows)) {
-      waiting.add(new UnfinishedShow(id.toString(), title(shows.folder(id)), 0));
+      waiting.add(new UnfinishedShow(id.toString(), Drafts.title(shows.folder(id)), 0));
     }
     return waiting;
   }
 
-  /** Deletes the {@link #draft} or a show that is {@link #waiting}, unless a publish is at work. */
+  /**
+   * Deletes a title's {@link #drafts} or a show that is {@link #waiting}, unless a publish is at
+   * work.
+   */
   public void discard(UnfinishedShow show) throws IOException {
     synchronized (Publisher.class) {
       try (FileChannel lockFile = openLock();
@@ -121,8 +96,8 @@ public final class Publisher {
         }
         if (!show.id().isEmpty()) {
           Folders.delete(shows.path().resolve(show.id()));
-        } else if (draft().filter(now -> now.title().equals(show.title())).isPresent()) {
-          deleteDraft();
+        } else {
+          drafts.deleteAllOf(show.title());
         }
       }
     }
@@ -172,7 +147,7 @@ public final class Publisher {
     private final ShowMaker maker;
     private final Digest recipe;
     private final IntConsumer progress;
-    private final ShowFolder draft = new ShowFolder(shows.path().resolve(DRAFT));
+    private final ShowFolder draft = new ShowFolder(shows.path().resolve(Drafts.CURRENT));
 
     Job(ShowMaker maker, Digest recipe, IntConsumer progress) {
       this.maker = maker;
@@ -181,31 +156,18 @@ public final class Publisher {
     }
 
     Manifest run() throws IOException {
-      if (!hasRecipe(draft)) {
-        draft()
-            .ifPresent(
-                left -> notes.accept("removing an interrupted publish of '" + left.title() + "'"));
-        deleteDraft();
-      }
+      drafts.takeUp(recipe, notes);
       try {
         Optional<Catalog> earlier = findEarlier();
         Manifest show =
             earlier.isPresent() && repair(earlier.get()) ? earlier.get().manifest() : create();
         new UnpublishMarks(shows).follow(show.id(), rules.get());
-        deleteDraft();
+        drafts.delete(Drafts.CURRENT);
         return show;
       } finally {
         if (!maker.isWorthResuming() || !Files.exists(draft.segment(0))) {
-          deleteDraft();
+          drafts.delete(Drafts.CURRENT);
         }
-      }
-    }
-
-    private boolean hasRecipe(ShowFolder folder) {
-      try {
-        return Digest.parse(Files.readString(folder.recipe(), UTF_8).strip()).equals(recipe);
-      } catch (IOException | BadInputException unreadable) {
-        return false; // If it is this show, it is about to be written anew.
       }
     }
 
@@ -218,7 +180,7 @@ public final class Publisher {
 
     private Optional<Catalog> asEarlier(ShowFolder folder) {
       try {
-        return TimedRead.within(TimedRead.BRIEF, () -> hasRecipe(folder))
+        return TimedRead.within(TimedRead.BRIEF, () -> Drafts.hasRecipe(folder, recipe))
             ? Optional.of(folder.readCatalog())
                 .filter(catalog -> folder.equals(shows.folder(catalog.manifest().id())))
             : Optional.empty();
@@ -236,8 +198,8 @@ public final class Publisher {
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
-      stamp(DRAFT, catalog.manifest().id());
-      date(DRAFT, catalog.manifest());
+      stamp(Drafts.CURRENT, catalog.manifest().id());
+      date(Drafts.CURRENT, catalog.manifest());
       putInPlace(catalog);
       return catalog.manifest();
     }
@@ -287,7 +249,7 @@ public final class Publisher {
           matching(
               segments, progress, s -> new SegmentFiles(show, s).isIntact(catalog.indexDigest(s)));
       // Inside the show, which may be a link to another disk.
-      ShowFolder mended = new ShowFolder(show.path().resolve(DRAFT));
+      ShowFolder mended = new ShowFolder(show.path().resolve(Drafts.CURRENT));
       try {
         if (intact.size() < segments) {
           Files.createDirectories(mended.path());

@@ -69,7 +69,7 @@ class RepairTest {
   void aDraftThatLackedOnlyItsRenameHasATitle() throws IOException {
     Files.move(publish(1).path(), shows.resolve(".draft"));
 
-    assertThat(new Publisher(shows).draft().orElseThrow().title()).isEqualTo("encore");
+    assertThat(new Publisher(shows).drafts().getFirst().title()).isEqualTo("encore");
   }
 
   private ShowFolder publish(long seed) throws IOException {

@@ -128,7 +128,7 @@ class VideoShowTest {
         };
     assertThatThrownBy(() -> publish(folder, film, OptionalInt.empty(), failWhenDone))
         .hasMessageEndingWith("the disk is full");
-    assertThat(new Publisher(folder).draft().orElseThrow().title()).isEqualTo("encore");
+    assertThat(new Publisher(folder).drafts().getFirst().title()).isEqualTo("encore");
     ShowFolder draft = new ShowFolder(folder.resolve(".draft"));
     Files.write(draft.pack(0, 3), new byte[7]);
     Object kept = Files.getLastModifiedTime(draft.pack(1, 5));
