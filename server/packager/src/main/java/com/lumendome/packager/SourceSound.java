@@ -17,8 +17,9 @@ import tools.jackson.databind.JsonNode;
  *
  * @param streams one, or the left and the right channel
  * @param downmix the filter that makes them stereo, within full scale
+ * @param conversions what that loses, in words
  */
-record SourceSound(List<Integer> streams, String downmix) {
+record SourceSound(List<Integer> streams, String downmix, List<String> conversions) {
   /** Ambisonics of the first two orders, and of the second and third with a head-locked pair. */
   private static final Set<Integer> AMBISONIC_COUNTS = Set.of(4, 9, 11, 18);
 
@@ -41,7 +42,8 @@ record SourceSound(List<Integer> streams, String downmix) {
   static SourceSound of(List<JsonNode> streams, String container, Mp4Tags tags, SphereTurn turn) {
     List<Integer> indexes = streams.stream().map(Tracks::index).toList();
     if (streams.size() == 2) {
-      return new SourceSound(indexes, "join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR");
+      return new SourceSound(
+          indexes, "join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR", List.of());
     }
     int channels = streams.getFirst().path("channels").asInt(0);
     String layout = streams.getFirst().path("channel_layout").asString("");
@@ -55,13 +57,22 @@ record SourceSound(List<Integer> streams, String downmix) {
     }
     if (tagged || (untagged && AMBISONIC_COUNTS.contains(channels))) {
       return new SourceSound(
-          indexes, "pan=stereo|" + cardioid(0, channels, turn) + "|" + cardioid(1, channels, turn));
+          indexes,
+          "pan=stereo|" + cardioid(0, channels, turn) + "|" + cardioid(1, channels, turn),
+          List.of("its ambisonic sound is converted to stereo, which will not turn with the head"));
+    }
+    if ((untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)) {
+      return new SourceSound(
+          indexes,
+          "pan=stereo|c0=c0|c1=c1",
+          List.of("all but the first two of its " + channels + " channels of sound are dropped"));
     }
     return new SourceSound(
         indexes,
-        (untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)
-            ? "pan=stereo|c0=c0|c1=c1"
-            : "aresample=ochl=stereo:rematrix_maxval=1");
+        "aresample=ochl=stereo:rematrix_maxval=1",
+        channels > 2
+            ? List.of("its " + channels + " channels of sound are converted to stereo")
+            : List.of());
   }
 
   /**

@@ -23,6 +23,7 @@ import tools.jackson.databind.node.MissingNode;
  * @param byIndex whether it is an AVI of which frames would be missed if it were read straight on
  * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
  * @param ffmpegVersion the first line of {@code ffmpeg -version}
+ * @param conversions what the show will lack, or have in another form
  */
 record SourceVideo(
     FileStamp stamp,
@@ -32,7 +33,8 @@ record SourceVideo(
     double startSeconds,
     boolean byIndex,
     String retiming,
-    String ffmpegVersion) {
+    String ffmpegVersion,
+    List<String> conversions) {
   /** Packets may state no length, and the last one may last as long as a frame of a slide show. */
   private static final double END_TOLERANCE_S = 1.5;
 
@@ -144,7 +146,15 @@ record SourceVideo(
     requireNothingLeftOut(tracks, times);
     String retiming = retiming(facts, tracks, times);
     return new SourceVideo(
-        stamp, picture, sound, times, startSeconds, byIndex, retiming, ffmpegVersion);
+        stamp,
+        picture,
+        sound,
+        times,
+        startSeconds,
+        byIndex,
+        retiming,
+        ffmpegVersion,
+        Conversions.of(tracks, picture, sound, times));
   }
 
   /**

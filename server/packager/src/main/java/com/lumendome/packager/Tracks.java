@@ -3,6 +3,7 @@ package com.lumendome.packager;
 import com.lumendome.media.BadInputException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,12 +15,20 @@ import tools.jackson.databind.JsonNode;
  * @param container ffprobe's first name for the file's format
  * @param sound none, one, or the left and the right channel
  * @param unreadSound the streams that would be used instead, had the probe learned anything of them
+ * @param all of the file
  */
 record Tracks(
-    String container, JsonNode picture, List<JsonNode> sound, List<JsonNode> unreadSound) {
+    String container,
+    JsonNode picture,
+    List<JsonNode> sound,
+    List<JsonNode> unreadSound,
+    List<JsonNode> all) {
   /** Being disabled is no such mark, since ffmpeg enables only the first track of a pair. */
   private static final Set<String> SIDE_TRACKS =
       Set.of("comment", "descriptions", "dub", "hearing_impaired", "visual_impaired");
+
+  private static final Map<String, String> KINDS =
+      Map.of("video", "picture", "audio", "sound", "subtitle", "subtitle");
 
   private static final Comparator<JsonNode> RANK =
       Comparator.comparing(Tracks::isDefault).thenComparing(Tracks::isMainSound);
@@ -39,11 +48,30 @@ record Tracks(
         first.map(it -> split ? withItsPartner(it, sounds) : List.of(it)).orElse(List.of()),
         listed.stream()
             .filter(it -> first.map(used -> RANK.compare(it, used) > 0).orElse(true))
-            .toList());
+            .toList(),
+        facts.path("streams").valueStream().toList());
   }
 
   List<JsonNode> used() {
     return Stream.concat(Stream.of(picture), sound.stream()).toList();
+  }
+
+  /** The other streams that a viewer could have seen or heard, and so no cover or timecode. */
+  List<JsonNode> unused() {
+    return all.stream()
+        .filter(it -> KINDS.containsKey(it.path("codec_type").asString("")))
+        .filter(it -> !used().contains(it) && !isMarked(it, "attached_pic"))
+        .toList();
+  }
+
+  /** Such as "sound track 2 (deu)", by ffmpeg's numbers. */
+  static String describe(JsonNode stream) {
+    String language = language(stream);
+    return "%s track %d%s"
+        .formatted(
+            KINDS.get(stream.path("codec_type").asString("")),
+            index(stream),
+            language.isEmpty() || language.equals("und") ? "" : " (" + language + ")");
   }
 
   static int index(JsonNode stream) {

@@ -63,6 +63,7 @@ public final class VideoShow implements ShowMaker {
     var _ =
         new Manifest(
             title, length.orElse(1), 1, Digest.ZERO, format(Collections.nCopies(LEVELS, 1), 1));
+    video.conversions().forEach(conversion -> warnings.accept(file + ": " + conversion));
   }
 
   @Override
