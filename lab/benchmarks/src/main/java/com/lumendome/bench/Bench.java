@@ -4,10 +4,6 @@ import com.lumendome.bench.nginx.FanOut;
 import com.lumendome.bench.nginx.Joins;
 import com.lumendome.bench.nginx.Nginx;
 import com.lumendome.bench.waits.Waits;
-import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.ClusterFile;
-import java.nio.file.Path;
-import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -44,15 +40,5 @@ public final class Bench {
             .addSubcommand(micro)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .execute(args));
-  }
-
-  /** The product's jar, from which a benchmark starts real nodes. */
-  public static Path productJar() {
-    return Path.of(System.getProperty("lumen.jar", "target/lumen.jar"));
-  }
-
-  /** The command line that starts a node from the product's jar. */
-  public static List<String> nodeCommand(ClusterFile cluster, Path clusterFile, String id) {
-    return NodeLauncher.command(cluster, clusterFile, id, productJar().toString());
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
@@ -51,7 +52,7 @@ final class OriginLoad implements Callable<Integer> {
       indexes.add(new FolderStorage(cluster.settings().shows()).folder(show).readIndex(segment));
     }
     Process origin =
-        new ProcessBuilder(Bench.nodeCommand(cluster, file, "origin1"))
+        new ProcessBuilder(ProductJar.nodeCommand(cluster, file, "origin1"))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     // In an origin's role, the client has a network thread for each core.

@@ -1,5 +1,6 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Cores;
 import com.lumendome.lab.run.os.Tool;
@@ -78,7 +79,8 @@ final class Registrars implements Callable<Integer> {
       for (int group = 0; group < groups; group++) {
         Cores own = cores.slice(group * coresEach, (group + 1) * coresEach);
         for (String id : cluster.registrarIds().get(group)) {
-          List<String> command = Tool.concat(own.launcher(), Bench.nodeCommand(cluster, file, id));
+          List<String> command =
+              Tool.concat(own.launcher(), ProductJar.nodeCommand(cluster, file, id));
           registrars.add(
               children.start(new ProcessBuilder(command).redirectError(Redirect.INHERIT)));
         }

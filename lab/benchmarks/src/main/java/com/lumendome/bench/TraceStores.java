@@ -1,5 +1,7 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.load.ProductJar;
+import com.lumendome.bench.load.TraceLoad;
 import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.files.Folders;
@@ -51,7 +53,7 @@ final class TraceStores implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("lumen-trace-stores");
-    try (StoreRig rig = new StoreRig(folder, groups, 3 * groups, Bench.productJar().toString());
+    try (StoreRig rig = new StoreRig(folder, groups, 3 * groups, ProductJar.path().toString());
         TraceClient client = new TraceClient(rig.cluster())) {
       rig.start(rig.stores());
       TraceLoad load = new TraceLoad(viewers);

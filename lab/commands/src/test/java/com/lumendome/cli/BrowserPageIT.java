@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.cli.access.WatchLink;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;

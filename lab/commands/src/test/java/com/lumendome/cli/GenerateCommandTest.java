@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import java.io.IOException;
@@ -48,7 +49,7 @@ class GenerateCommandTest {
 
   @Test
   void aBadKeyIsNamedAndLeavesNoFile() {
-    assertThat(generate("viewers=many")).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(generate("viewers=many")).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(said.toString()).startsWith("lumen: viewers must be a number");
     assertThat(folder).isEmptyDirectory();
   }
@@ -56,7 +57,7 @@ class GenerateCommandTest {
   @Test
   void overwritesNothing() throws IOException {
     Path mine = Files.writeString(folder.resolve("scenario.yaml"), "mine");
-    assertThat(generate()).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(generate()).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(mine).hasContent("mine");
   }
 }

@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.Causes;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,7 +43,7 @@ class LumenTest {
             .addSubcommand("overflow", CommandSpec.wrapWithoutInspection(overflow))
             .setErr(new PrintWriter(err));
 
-    assertThat(Lumen.run(command, "overflow")).isEqualTo(Lumen.FAILED);
+    assertThat(Lumen.run(command, "overflow")).isEqualTo(ExitStatus.FAILED);
     assertThat(err).hasToString("lumen: java.lang.StackOverflowError\n");
   }
 }

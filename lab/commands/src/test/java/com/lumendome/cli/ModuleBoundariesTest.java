@@ -32,7 +32,7 @@ class ModuleBoundariesTest {
     "com.lumendome.player.predict",
     "com.lumendome.auction",
     "com.lumendome.edge.cache.machine",
-    "com.lumendome.edge.site"
+    "com.lumendome.edge.site.."
   };
 
   static final class MainOnly implements ImportOption {
@@ -45,6 +45,14 @@ class ModuleBoundariesTest {
   @ArchTest
   static final ArchRule MODULES_POINT_ONE_WAY =
       slices().matching("com.lumendome.(*)..").should().beFreeOfCycles();
+
+  @ArchTest
+  static final ArchRule THE_PACKAGES_OF_AN_EDGE_POINT_ONE_WAY =
+      slices().matching("com.lumendome.edge.(**)").should().beFreeOfCycles();
+
+  @ArchTest
+  static final ArchRule THE_PACKAGES_OF_COMMANDS_POINT_ONE_WAY =
+      slices().matching("com.lumendome.cli.(*)").should().beFreeOfCycles();
 
   /** So an application that brings its own transport can leave OkHttp out. */
   @ArchTest

@@ -2,6 +2,8 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.nodes.NodeArguments;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import java.io.IOException;
@@ -21,7 +23,7 @@ class NodeProcessTest {
     Process process = new ProcessBuilder(Launched.java(Noisy.class, file)).start();
     try {
       assertThat(process.waitFor(Duration.ofSeconds(60))).as("the process ends").isTrue();
-      assertThat(process.exitValue()).isEqualTo(Lumen.FAILED);
+      assertThat(process.exitValue()).isEqualTo(ExitStatus.FAILED);
     } finally {
       process.destroyForcibly().waitFor();
     }

@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.report.Quality;
 import com.lumendome.lab.report.Report;
@@ -177,7 +178,7 @@ class OperatorIT {
   void aSecondUpFindsItsPortsTakenAndEnds() throws Exception {
     Process second = spawn("second", "up", file, "registrar1");
     assertThat(second.waitFor(40, TimeUnit.SECONDS)).isTrue();
-    assertThat(second.exitValue()).isEqualTo(Lumen.FAILED);
+    assertThat(second.exitValue()).isEqualTo(ExitStatus.FAILED);
     assertThat(log("second"))
         .contains("cannot listen on", "registrar1 did not start")
         .doesNotContain("\tat ");
@@ -194,7 +195,7 @@ class OperatorIT {
     Process refused = spawn("refused", "up", other.resolve("cluster.yaml"), "registrar1");
 
     assertThat(refused.waitFor(40, TimeUnit.SECONDS)).isTrue();
-    assertThat(refused.exitValue()).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(refused.exitValue()).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(log("refused")).contains("another cluster's", "registrar1 did not start");
   }
 
@@ -209,7 +210,8 @@ class OperatorIT {
         () ->
             nodes.stream().noneMatch(node -> node.isAlive() && node.info().command().isPresent()));
     assertThat(lumen("status", file))
-        .matches(result -> result.status() == Lumen.FAILED && result.output().contains("0 of 11"));
+        .matches(
+            result -> result.status() == ExitStatus.FAILED && result.output().contains("0 of 11"));
   }
 
   private static Path scenario() throws IOException {
@@ -276,7 +278,7 @@ class OperatorIT {
   private static void assertRefused(String cause, Object... arguments) {
     Result result = lumen(arguments);
     assertThat(result.output()).startsWith("lumen: ").contains(cause).hasLineCount(1);
-    assertThat(result.status()).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(result.status()).isEqualTo(ExitStatus.BAD_INPUT);
   }
 
   private static String succeed(Object... arguments) {

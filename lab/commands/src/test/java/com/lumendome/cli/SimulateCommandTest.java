@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.cli.common.ExitStatus;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -69,7 +70,7 @@ class SimulateCommandTest {
         leave 30
         """
             .formatted(player[1], player[2], id));
-    assertThat(lumen("check @out")).as("%s", said).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(lumen("check @out")).as("%s", said).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(said.toString()).contains("No promise was broken, but some cases are undecided.");
   }
 
@@ -80,7 +81,7 @@ class SimulateCommandTest {
   @Test
   void aLinkTooSmallForTheBaseLayerBreaksAPromise() {
     assertThat(lumen("simulate @s.yaml --out @out --link-scale 0.1"))
-        .isEqualTo(Lumen.PROMISE_BROKEN);
+        .isEqualTo(ExitStatus.PROMISE_BROKEN);
   }
 
   @Test
@@ -173,7 +174,7 @@ class SimulateCommandTest {
     Files.writeString(
         folder.resolve("s.yaml"), "{name: s, seed: 1, duration_s: 8, generate: {sites: 3}}");
     assertThat(lumen("simulate @s.yaml --out @out --cluster @club/cluster.yaml"))
-        .isEqualTo(Lumen.BAD_INPUT);
+        .isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(said.toString()).contains("'sites' does not go with --cluster");
   }
 
@@ -216,7 +217,7 @@ class SimulateCommandTest {
           compare @s.yaml --out @out --threads 0          | at least one thread
           """)
   void badInputIsNamedAndWritesNothing(String command, String cause) {
-    assertThat(lumen(command)).isEqualTo(Lumen.BAD_INPUT);
+    assertThat(lumen(command)).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(said.toString()).startsWith("lumen: ").contains(cause);
     assertThat(folder.resolve("out")).doesNotExist();
   }

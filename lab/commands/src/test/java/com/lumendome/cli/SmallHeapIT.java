@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.cli.common.ExitStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ class SmallHeapIT {
     // The viewers fit, but their traces of ten minutes do not.
     Path scenario = scenario(400, 600);
 
-    String output = lumen("-Xmx48m", "simulate", scenario, "--out", "run").exitsWith(Lumen.FAILED);
+    String output =
+        lumen("-Xmx48m", "simulate", scenario, "--out", "run").exitsWith(ExitStatus.FAILED);
 
     assertThat(output).contains("OutOfMemoryError: Java heap space");
   }
@@ -35,7 +37,7 @@ class SmallHeapIT {
             "--policies=lumen,sphere",
             "--link-scales=1,2,3,4,5,6,7,8",
             "--threads=16")
-        .exitsWith(Lumen.OK);
+        .exitsWith(ExitStatus.OK);
 
     assertThat(folder.resolve("compare.html")).isNotEmptyFile();
   }
@@ -43,7 +45,7 @@ class SmallHeapIT {
   @Test
   void anAuctionForEachViewerFitsInTheHeapThatTheViewersNeed() throws Exception {
     lumen("-Xmx160m", "compare", scenario(400, 4), "--policies=equal,round", "--link-scales=1")
-        .exitsWith(Lumen.OK);
+        .exitsWith(ExitStatus.OK);
 
     assertThat(folder.resolve("compare.html")).isNotEmptyFile();
   }

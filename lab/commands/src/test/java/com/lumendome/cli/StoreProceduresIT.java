@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
@@ -216,7 +217,7 @@ class StoreProceduresIT {
   }
 
   private synchronized void ended(String store, Process process) {
-    if (process.equals(processes.get(store)) && process.exitValue() == Lumen.OK) {
+    if (process.equals(processes.get(store)) && process.exitValue() == ExitStatus.OK) {
       start(store);
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.media.Digest;
@@ -120,10 +121,11 @@ class TraceStoresIT {
     assertThat(statusWithoutCredential("POST", "/v1/traces/delete")).isEqualTo(401);
 
     rig.kill("traces1");
-    assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(Lumen.OK);
+    assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(ExitStatus.OK);
     assertThat(save(chunk("bob", 1)).join()).isEqualTo(UploadResult.REFUSED);
     Path out = folder.resolve("out");
-    assertThat(lumen("traces", "export", cluster, "--out", out.toString())).isEqualTo(Lumen.OK);
+    assertThat(lumen("traces", "export", cluster, "--out", out.toString()))
+        .isEqualTo(ExitStatus.OK);
     assertThat(out.resolve(SHOW.toString()).toFile().list())
         .containsExactly("ann-0000000000000007.csv");
     Trace trace = new TraceSource.File(out.resolve(SHOW + "/ann-0000000000000007.csv")).load();
@@ -135,8 +137,8 @@ class TraceStoresIT {
     rig.kill("traces2");
     Path partial = folder.resolve("partial");
     assertThat(lumen("traces", "export", cluster, "--out", partial.toString()))
-        .isEqualTo(Lumen.FAILED);
-    assertThat(lumen("traces", "delete", cluster, "--viewer", "ann")).isEqualTo(Lumen.FAILED);
+        .isEqualTo(ExitStatus.FAILED);
+    assertThat(lumen("traces", "delete", cluster, "--viewer", "ann")).isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString()).contains("may be incomplete", "run it again");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThatThrownBy(() -> client.readStore("traces2", _ -> {}))
@@ -148,7 +150,8 @@ class TraceStoresIT {
   void aDeleteSaysHowMuchWentAndTakesATitleAndNoLookalikeOfAName() throws Exception {
     String cluster = rig.clusterFile().toString();
     for (String seconds : List.of("1", "2")) {
-      assertThat(lumen("publish", cluster, "encore", "--seconds", seconds)).isEqualTo(Lumen.OK);
+      assertThat(lumen("publish", cluster, "encore", "--seconds", seconds))
+          .isEqualTo(ExitStatus.OK);
     }
     try (Node origin = new Node(rig.clusterFile(), "origin1", Role.ORIGIN);
         OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
@@ -161,20 +164,21 @@ class TraceStoresIT {
       save(chunk("Zoe\u0308", 0)).join();
 
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë", "--show", "Encore"))
-          .isEqualTo(Lumen.BAD_INPUT);
+          .isEqualTo(ExitStatus.BAD_INPUT);
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zo\uFFFD"))
-          .isEqualTo(Lumen.BAD_INPUT);
+          .isEqualTo(ExitStatus.BAD_INPUT);
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë", "--show", "0".repeat(64)))
           .as("the id that stands for every show")
-          .isEqualTo(Lumen.BAD_INPUT);
+          .isEqualTo(ExitStatus.BAD_INPUT);
       assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8", "no show has");
       assertThat(said("traces", "delete", cluster, "--viewer", "zoë")).contains("Found 0 chunks");
-      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë")).isEqualTo(Lumen.FAILED);
+      assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë"))
+          .isEqualTo(ExitStatus.FAILED);
       assertThat(errors.toString()).contains("another name (Zoe%CC%88)");
       assertThat(viewers()).hasSize(3);
       output.getBuffer().setLength(0);
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoe\u0308", "--show", "encore"))
-          .isEqualTo(Lumen.FAILED);
+          .isEqualTo(ExitStatus.FAILED);
       assertThat(errors.toString()).contains("no node knows the title of show " + SHOW);
       assertThat(output.toString().lines())
           .filteredOn(line -> line.startsWith("Deleted 1 chunks"))
@@ -201,7 +205,7 @@ class TraceStoresIT {
       OriginServer.install(origin);
       origin.start();
       said("unpublish", cluster, title);
-      assertThat(lumen("traces", "delete", cluster)).isEqualTo(Lumen.BAD_INPUT);
+      assertThat(lumen("traces", "delete", cluster)).isEqualTo(ExitStatus.BAD_INPUT);
       rig.kill("traces1");
       assertThat(said("traces", "delete", cluster, "--show", title)).contains("Deleted 2 chunks");
     }
@@ -238,20 +242,21 @@ class TraceStoresIT {
 
     assertThat(said("traces", "export", newer, "--out", folder + "/whole")).contains("(20 chunks)");
     assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/half"))
-        .isEqualTo(Lumen.FAILED);
+        .isEqualTo(ExitStatus.FAILED);
     assertThat(folder.resolve("half/INCOMPLETE.txt")).content().contains("traces4,traces5,traces6");
     assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
-        .isEqualTo(Lumen.FAILED);
+        .isEqualTo(ExitStatus.FAILED);
     String[] forget = {"traces", "forget", older.toString(), "--group", "traces6,traces5,traces4"};
-    assertThat(lumen(forget)).as("while the stores still list it").isEqualTo(Lumen.FAILED);
+    assertThat(lumen(forget)).as("while the stores still list it").isEqualTo(ExitStatus.FAILED);
 
     rig.stores().forEach(rig::kill);
     Files.copy(older, rig.clusterFile(), StandardCopyOption.REPLACE_EXISTING);
     rig.start(rig.stores().subList(0, 3));
-    assertThat(lumen(forget)).isEqualTo(Lumen.OK);
-    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1")).isEqualTo(Lumen.OK);
+    assertThat(lumen(forget)).isEqualTo(ExitStatus.OK);
+    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
+        .isEqualTo(ExitStatus.OK);
     assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/rest"))
-        .isEqualTo(Lumen.OK);
+        .isEqualTo(ExitStatus.OK);
   }
 
   /** As a restore leaves it after a group has been added. */
@@ -307,7 +312,7 @@ class TraceStoresIT {
       rig.kill(store);
       Folders.delete(rig.cluster().dataFolder(store));
     }
-    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(ExitStatus.FAILED);
     rig.start(rig.stores());
     List.of(in(deletedBefore, "new1"), in(deletedAfter, "new2")).forEach(c -> save(c).join());
     assertThat(said("traces", "restore", cluster, backup, NO_SITES))
@@ -348,14 +353,14 @@ class TraceStoresIT {
     said("traces", "delete", cluster, "--show", SHOW.toString());
     deleteOverHttp(deletedTwice);
     List.of(chunk("ann", 0), in(deletedThere, "dan")).forEach(c -> save(c).join());
-    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString()).contains("2 of its deletes of viewers were not repeated");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThat(client.readAll().deletes().bans(SHOW, "eve")).isFalse();
     }
     errors.getBuffer().setLength(0);
     assertThat(lumen("traces", "restore", cluster, backup, NO_SITES, "--viewers", "same"))
-        .isEqualTo(Lumen.FAILED);
+        .isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString())
         .contains(
             "knows 'ann' as deleted",
@@ -368,7 +373,7 @@ class TraceStoresIT {
     assertThat(save(chunk("eve", 0)).join()).isEqualTo(UploadResult.REFUSED);
 
     errors.getBuffer().setLength(0);
-    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString()).as("a repeat").contains("knows a delete of show " + deletedThere);
     lumen(
         "traces",
@@ -392,7 +397,7 @@ class TraceStoresIT {
     Path log = folder.resolve("other/keys/operator/deletes");
     Folders.delete(log);
     Files.createFile(log);
-    assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(Lumen.FAILED);
+    assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString()).contains("a restore could undo it");
   }
 
@@ -407,7 +412,7 @@ class TraceStoresIT {
     loseEveryDisk();
 
     assertThat(lumen("traces", "restore", cluster, ours.toString(), NO_SITES))
-        .isEqualTo(Lumen.FAILED);
+        .isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString())
         .contains("--despite-delete " + SHOW, "--despite-delete " + foreign);
   }
@@ -530,9 +535,11 @@ class TraceStoresIT {
           .contains("did not answer");
 
       site = startSite();
-      assertThat(lumen("traces", "restore", cluster, folder + "/later")).isEqualTo(Lumen.FAILED);
+      assertThat(lumen("traces", "restore", cluster, folder + "/later"))
+          .isEqualTo(ExitStatus.FAILED);
       assertThat(errors.toString()).contains("knows a delete of show " + SHOW);
-      assertThat(lumen("traces", "restore", cluster, folder + "/backup")).isEqualTo(Lumen.FAILED);
+      assertThat(lumen("traces", "restore", cluster, folder + "/backup"))
+          .isEqualTo(ExitStatus.FAILED);
       assertThat(errors.toString()).contains("hold chunks of it from the backup");
     } finally {
       site.destroyForcibly().onExit().join();
@@ -598,7 +605,7 @@ class TraceStoresIT {
   private void assertNothingReturnsUnnoticed() throws Exception {
     loseEveryDisk();
     int status = lumen("traces", "restore", rig.clusterFile().toString(), folder + "/backup");
-    assertThat(status == Lumen.OK ? viewers() : List.<String>of())
+    assertThat(status == ExitStatus.OK ? viewers() : List.<String>of())
         .as("restored with success, though no site has answered")
         .isEmpty();
     assertThat(viewers()).isEmpty();
@@ -728,7 +735,7 @@ class TraceStoresIT {
 
   private String said(String... args) {
     output.getBuffer().setLength(0);
-    assertThat(lumen(args)).as("%s", errors).isEqualTo(Lumen.OK);
+    assertThat(lumen(args)).as("%s", errors).isEqualTo(ExitStatus.OK);
     return output.toString();
   }
 

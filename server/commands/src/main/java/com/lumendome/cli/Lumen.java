@@ -1,5 +1,26 @@
 package com.lumendome.cli;
 
+import com.lumendome.cli.access.KeysCommand;
+import com.lumendome.cli.access.RevokeCommand;
+import com.lumendome.cli.access.TicketCommand;
+import com.lumendome.cli.cluster.DrainCommand;
+import com.lumendome.cli.cluster.InitCommand;
+import com.lumendome.cli.cluster.RestartCommand;
+import com.lumendome.cli.cluster.StatusCommand;
+import com.lumendome.cli.cluster.UpCommand;
+import com.lumendome.cli.cluster.ValidateCommand;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.Extension;
+import com.lumendome.cli.nodes.DashboardCommand;
+import com.lumendome.cli.nodes.EdgeCommand;
+import com.lumendome.cli.nodes.OriginCommand;
+import com.lumendome.cli.nodes.RegistrarCommand;
+import com.lumendome.cli.shows.PublishCommand;
+import com.lumendome.cli.shows.ShowsCommand;
+import com.lumendome.cli.shows.UnpublishCommand;
+import com.lumendome.cli.shows.WarmCommand;
+import com.lumendome.cli.traces.TracesCommand;
+import com.lumendome.cli.viewings.ViewingsCommand;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.Causes;
@@ -41,19 +62,14 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CommandLine.HelpCommand.class,
     })
 public final class Lumen {
-  public static final int OK = 0;
-  public static final int PROMISE_BROKEN = 1;
-  public static final int BAD_INPUT = 2;
-  public static final int FAILED = 3;
-
   private Lumen() {}
 
   public static void main(String[] args) {
     HostDefaults.override();
     int status = run(commandLine(), args);
-    if (status == OK && System.out.checkError()) {
+    if (status == ExitStatus.OK && System.out.checkError()) {
       System.err.println("lumen: the output could not be written");
-      status = FAILED;
+      status = ExitStatus.FAILED;
     }
     System.exit(status);
   }
@@ -83,7 +99,7 @@ public final class Lumen {
     err.println("lumen: " + Excerpt.of(String.valueOf(e.getMessage())));
     UnmatchedArgumentException.printSuggestions(e, err);
     err.println("See '" + e.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
-    return BAD_INPUT;
+    return ExitStatus.BAD_INPUT;
   }
 
   private static int failed(Throwable e, CommandLine command) {
@@ -93,7 +109,7 @@ public final class Lumen {
     }
     return e instanceof BadInputException
             || Extension.installed().filter(more -> more.isBadInput(e)).isPresent()
-        ? BAD_INPUT
-        : FAILED;
+        ? ExitStatus.BAD_INPUT
+        : ExitStatus.FAILED;
   }
 }

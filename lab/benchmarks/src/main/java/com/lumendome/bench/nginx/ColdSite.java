@@ -4,7 +4,7 @@ import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
 import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.cache.machine.HealthPort;
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.net.URI;

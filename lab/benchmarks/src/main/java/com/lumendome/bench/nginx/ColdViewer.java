@@ -1,6 +1,6 @@
 package com.lumendome.bench.nginx;
 
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Grid;
 import java.util.Random;
 

@@ -1,6 +1,6 @@
 package com.lumendome.bench.nginx;
 
-import com.lumendome.bench.Bench;
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.lab.report.ReportJson;
 import com.lumendome.lab.run.os.Children;
 import java.io.BufferedReader;
@@ -28,7 +28,7 @@ record EdgeRun(ServerLoad load, String checked) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
-        List.of("--sun-misc-unsafe-memory-access=allow", "-jar", Bench.productJar().toString()));
+        List.of("--sun-misc-unsafe-memory-access=allow", "-jar", ProductJar.path().toString()));
     command.addAll(List.of("run", scenario.toString(), "--out=" + out));
     command.addAll(options);
     int fromS = Math.max(1, (runS - measuredS - 1) / PROGRESS_S) * PROGRESS_S;

@@ -3,7 +3,7 @@ package com.lumendome.bench.nginx;
 import static com.lumendome.bench.nginx.NginxSite.SITE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.lumendome.bench.Bench;
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.nginx.JoinLoad.Target;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Cores;
@@ -110,13 +110,14 @@ public final class Joins implements Callable<Integer> {
         OperatorClient operator = new OperatorClient(cluster, Duration.ofSeconds(60))) {
       for (Member node : cluster.members()) {
         if (!node.id().equals(SITE)) {
-          children.start(new ProcessBuilder(Bench.nodeCommand(cluster, file, node.id())));
+          children.start(new ProcessBuilder(ProductJar.nodeCommand(cluster, file, node.id())));
         }
       }
       awaitReady(operator, cluster.origins().getFirst().id());
       List<String> viewers = IntStream.range(0, 5 * FULL_SITE).mapToObj(i -> "v" + i).toList();
       List<String> tickets = new OriginClient(cluster, operator).tickets("joins", viewers, null);
-      List<String> command = Tool.concat(server.launcher(), Bench.nodeCommand(cluster, file, SITE));
+      List<String> command =
+          Tool.concat(server.launcher(), ProductJar.nodeCommand(cluster, file, SITE));
       Process edge = children.start(new ProcessBuilder(command));
       awaitReady(operator, SITE);
       Thread.sleep(Duration.ofSeconds(idleS));

@@ -3,8 +3,8 @@ package com.lumendome.bench.waits;
 import static com.lumendome.bench.waits.Stopwatch.require;
 import static com.lumendome.node.ops.Table.cell;
 
-import com.lumendome.bench.Bench;
-import com.lumendome.bench.TraceLoad;
+import com.lumendome.bench.load.ProductJar;
+import com.lumendome.bench.load.TraceLoad;
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.run.os.Usage;
@@ -38,7 +38,7 @@ record SavedTraces(Stopwatch watch, StoreRig rig, TraceLoad load, int viewers) {
 
   static void time(Stopwatch watch, Path folder, int scale) throws Exception {
     int viewers = VIEWERS * scale;
-    try (StoreRig rig = new StoreRig(folder, 1, 3, Bench.productJar().toString())) {
+    try (StoreRig rig = new StoreRig(folder, 1, 3, ProductJar.path().toString())) {
       SavedTraces saved = new SavedTraces(watch, rig, new TraceLoad(viewers), viewers);
       rig.start(rig.stores());
       saved.load.upload(rig, saved.chunks(), 0, IN_FLIGHT);

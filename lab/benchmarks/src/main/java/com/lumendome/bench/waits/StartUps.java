@@ -4,7 +4,7 @@ import static com.lumendome.bench.waits.Stopwatch.require;
 import static com.lumendome.node.ops.Table.cell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.bench.Bench;
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.bench.waits.Stopwatch.Ran;
 import com.lumendome.lab.run.os.Usage;
@@ -129,7 +129,8 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
         input,
         () -> {
           long startNs = System.nanoTime();
-          Process process = watch.start(new ProcessBuilder(Bench.nodeCommand(cluster, file, id)));
+          Process process =
+              watch.start(new ProcessBuilder(ProductJar.nodeCommand(cluster, file, id)));
           while (!operator.isReady(id)) {
             if (!process.isAlive() || System.nanoTime() - startNs > PATIENCE.toNanos()) {
               throw new IOException(id + " did not become ready:\n" + watch.errors());

@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.compare.Accuracy;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.ScenarioReader;
@@ -39,6 +39,6 @@ final class AccuracyCommand implements Callable<Integer> {
     List<Policy> policies = policyOptions.named(names);
     Accuracy accuracy = new Accuracy(TraceReview.checked(ScenarioReader.read(scenarioFile)));
     spec.commandLine().getOut().println(accuracy.text(policies));
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 }

@@ -2,7 +2,7 @@ package com.lumendome.lab.commands;
 
 import com.lumendome.check.Checker;
 import com.lumendome.check.Verdict;
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,14 +29,14 @@ final class CheckCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.print(verdict.summary());
     out.flush();
-    return status(verdict, Lumen.BAD_INPUT);
+    return status(verdict, ExitStatus.BAD_INPUT);
   }
 
   /** A record that leaves a case undecided lacks evidence, which is never a success. */
   static int status(Verdict verdict, int undecided) {
     if (!verdict.held()) {
-      return Lumen.PROMISE_BROKEN;
+      return ExitStatus.PROMISE_BROKEN;
     }
-    return verdict.proven() ? Lumen.OK : undecided;
+    return verdict.proven() ? ExitStatus.OK : undecided;
   }
 }

@@ -1,7 +1,7 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
-import com.lumendome.cli.Progress;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.Progress;
 import com.lumendome.lab.compare.Comparison;
 import com.lumendome.lab.compare.ComparisonFiles;
 import com.lumendome.lab.compare.Sweep;
@@ -83,7 +83,7 @@ final class CompareCommand implements Callable<Integer> {
     spec.commandLine().getOut().println(comparison.text());
     Path page = ComparisonFiles.write(comparison, out).toAbsolutePath().normalize();
     spec.commandLine().getOut().println("The promises were not checked. Plots: " + page);
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 
   private List<String> allNames() {

@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
 import com.lumendome.lab.crowd.CrowdRehearsal;
@@ -100,7 +100,7 @@ final class CrowdCommand implements Callable<Integer> {
     PrintWriter lines = spec.commandLine().getOut();
     lines.println(CrowdLines.READY);
     crowd.play(start(), loops, out, progress -> lines.println(CrowdLines.format(progress)));
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 
   private Scenario chosenViewers(Scenario all) {

@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.WatchLink;
+import com.lumendome.cli.access.WatchLink;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.report.Timeline;
 import com.lumendome.lab.run.RunListener;

@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
@@ -107,7 +107,7 @@ final class GenerateCommand implements Callable<Integer> {
         .printf(
             "%s: viewers %d, sites %d, shows %d%n",
             file, scenario.viewers().size(), scenario.sites().size(), scenario.shows().size());
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 
   private String block() {

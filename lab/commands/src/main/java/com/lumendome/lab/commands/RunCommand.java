@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.run.NetworkMode;
 import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
@@ -82,6 +82,6 @@ final class RunCommand implements Callable<Integer> {
   static int print(Outcome outcome, CommandSpec spec) {
     spec.commandLine().getOut().println();
     spec.commandLine().getOut().println(outcome.summary().stripTrailing());
-    return CheckCommand.status(outcome.verdict(), Lumen.FAILED);
+    return CheckCommand.status(outcome.verdict(), ExitStatus.FAILED);
   }
 }

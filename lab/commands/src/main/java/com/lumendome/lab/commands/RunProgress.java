@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Progress;
+import com.lumendome.cli.common.Progress;
 import com.lumendome.lab.run.RunListener;
 import com.lumendome.lab.scenario.Fault;
 import java.io.PrintWriter;

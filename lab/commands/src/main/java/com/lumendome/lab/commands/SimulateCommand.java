@@ -1,7 +1,7 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
-import com.lumendome.cli.Progress;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.Progress;
 import com.lumendome.lab.compare.Repeats;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Report;
@@ -166,7 +166,7 @@ final class SimulateCommand implements Callable<Integer> {
     if (variations.clusterFile != null) {
       console().println(fit(outcomes));
     }
-    return outcomes.stream().anyMatch(Outcome::broken) ? Lumen.PROMISE_BROKEN : Lumen.OK;
+    return outcomes.stream().anyMatch(Outcome::broken) ? ExitStatus.PROMISE_BROKEN : ExitStatus.OK;
   }
 
   private static String fit(List<Outcome> outcomes) {
@@ -220,7 +220,7 @@ final class SimulateCommand implements Callable<Integer> {
       results = new Trials(policy, out).run(firstSeed, count, done -> progress.show(done, count));
     }
     console().println(results.summary());
-    return results.failures().isEmpty() ? Lumen.OK : Lumen.PROMISE_BROKEN;
+    return results.failures().isEmpty() ? ExitStatus.OK : ExitStatus.PROMISE_BROKEN;
   }
 
   private PrintWriter console() {

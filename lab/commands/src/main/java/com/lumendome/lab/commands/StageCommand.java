@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.cli.Lumen;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.run.FleetPlacement;
 import com.lumendome.lab.run.Outcome;
@@ -93,7 +93,7 @@ final class StageCommand {
   int play(@Mixin Prepared prepared, @Parameters(index = "1", paramLabel = "HOST") String host)
       throws IOException, InterruptedException {
     Optional<Outcome> outcome = open(prepared).play(host);
-    return outcome.isPresent() ? RunCommand.print(outcome.get(), spec) : Lumen.OK;
+    return outcome.isPresent() ? RunCommand.print(outcome.get(), spec) : ExitStatus.OK;
   }
 
   @Command(name = "prepare", description = "1. Writes the folder for a run that you lead by steps.")
@@ -109,7 +109,7 @@ final class StageCommand {
                 TreeMap::new,
                 Collectors.mapping(Member::id, Collectors.joining(" "))))
         .forEach((host, nodes) -> spec.commandLine().getOut().println(host + ": " + nodes));
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 
   @Command(name = "start", description = "2. Runs this machine's nodes until it is stopped.")
@@ -117,7 +117,7 @@ final class StageCommand {
       @Mixin Prepared prepared,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "NODE|HOST") List<String> names)
       throws IOException {
-    return open(prepared).start(names) ? Lumen.OK : Lumen.FAILED;
+    return open(prepared).start(names) ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
   @Command(name = "warm-up", description = "3. Waits for the nodes, and uploads the history.")
@@ -141,7 +141,7 @@ final class StageCommand {
   @Command(name = "collect", description = "5. Reads the traces and the sites' figures back.")
   int collect(@Mixin Prepared prepared) throws InterruptedException {
     open(prepared).collect();
-    return Lumen.OK;
+    return ExitStatus.OK;
   }
 
   @Command(name = "finish", description = "6. Checks all machines' folders, and reports.")

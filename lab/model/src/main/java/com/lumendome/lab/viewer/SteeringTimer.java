@@ -1,6 +1,6 @@
 package com.lumendome.lab.viewer;
 
-import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.lab.report.SteeringTally.Kind;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.protocol.Ability;
@@ -134,6 +134,6 @@ final class SteeringTimer implements PlayerObserver {
 
   private static long tickAfter(Visit visit, long atUs) {
     long beatUs = visit.clock.at(visit.beatSiteUs);
-    return beatUs + Math.ceilDiv(atUs - beatUs, Site.TICK_US) * Site.TICK_US;
+    return beatUs + Math.ceilDiv(atUs - beatUs, LinkBudget.TICK_US) * LinkBudget.TICK_US;
   }
 }

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.site.TcpState;
+import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

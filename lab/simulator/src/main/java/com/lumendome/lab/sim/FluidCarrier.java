@@ -1,7 +1,7 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.site.Site;
-import com.lumendome.edge.site.TcpState;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.lab.sim.Outages.Way;
 import com.lumendome.lab.viewer.Line;
 import com.lumendome.lab.viewer.SimulatedViewer;
@@ -59,7 +59,7 @@ final class FluidCarrier implements Carrier {
     // One event hands over messages that are close in time. A cut can part them by seconds.
     int first = 0;
     for (int next = 1; next <= arrivalsUs.length; next++) {
-      if (next == arrivalsUs.length || arrivalsUs[next] - arrivalsUs[first] > Site.TICK_US) {
+      if (next == arrivalsUs.length || arrivalsUs[next] - arrivalsUs[first] > LinkBudget.TICK_US) {
         delivery.messages(burst.subList(first, next), Arrays.copyOfRange(arrivalsUs, first, next));
         first = next;
       }

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import static com.lumendome.edge.site.Site.TICK_US;
+import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.machine.PeerMachine;

@@ -2,7 +2,7 @@ package com.lumendome.lab.sim;
 
 import static com.lumendome.lab.link.AccessLink.LOST;
 
-import com.lumendome.edge.site.TcpState;
+import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.sim.Outages.Way;
 import com.lumendome.protocol.SiteCodec;

@@ -2,10 +2,10 @@ package com.lumendome.lab.sim;
 
 import static com.lumendome.lab.link.AccessLink.LOST;
 
-import com.lumendome.edge.site.Session;
 import com.lumendome.edge.site.Site;
-import com.lumendome.edge.site.TcpState;
-import com.lumendome.edge.site.ViewerLink;
+import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.lab.sim.Outages.Way;
 import com.lumendome.lab.viewer.Line;
 import com.lumendome.lab.viewer.Sockets;

@@ -2,12 +2,12 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.Answer;
 import com.lumendome.edge.cache.machine.Wanted;
-import com.lumendome.edge.server.SiteRecordWriter;
-import com.lumendome.edge.site.PortRule;
+import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.WirePlan;
+import com.lumendome.edge.site.link.WirePlan;
+import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.lab.link.SharedLink;

@@ -3,7 +3,7 @@ package com.lumendome.lab.sim;
 import static com.lumendome.lab.link.AccessLink.LOST;
 import static com.lumendome.lab.sim.BbrModel.SEGMENT_BYTES;
 
-import com.lumendome.edge.site.TcpState;
+import com.lumendome.edge.site.link.TcpState;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 

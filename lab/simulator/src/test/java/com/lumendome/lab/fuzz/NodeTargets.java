@@ -3,7 +3,7 @@ package com.lumendome.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.server.WarmedShowsDoor;
+import com.lumendome.edge.server.shows.WarmedShowsDoor;
 import com.lumendome.edge.viewings.ViewingsDoor;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.FolderStorage;

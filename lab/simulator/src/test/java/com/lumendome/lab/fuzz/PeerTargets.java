@@ -3,7 +3,7 @@ package com.lumendome.lab.fuzz;
 import static com.lumendome.lab.fuzz.ViewerTargets.CHUNK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;

@@ -6,7 +6,7 @@ import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.HealthPort;
 import com.lumendome.edge.cache.machine.Pieces;
 import com.lumendome.edge.cache.machine.Waiter;
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;

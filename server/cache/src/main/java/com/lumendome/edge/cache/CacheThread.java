@@ -3,7 +3,7 @@ package com.lumendome.edge.cache;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
-import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import io.netty.channel.DefaultEventLoop;
@@ -32,7 +32,7 @@ final class CacheThread implements Executor, AutoCloseable {
     loop.scheduleWithFixedDelay(
         Background.guarded(() -> started.tick(MachineLoop.nowUs())),
         0,
-        Site.TICK_US,
+        LinkBudget.TICK_US,
         TimeUnit.MICROSECONDS);
   }
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.cache.FakeSource.Manner;
 import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.cache.machine.HealthPort;
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;

@@ -5,7 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.cache.machine.HealthPort;
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server;
 
-import static com.lumendome.edge.server.Answers.await;
+import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.edge.site.Site;
 import com.lumendome.node.Causes;

@@ -1,14 +1,33 @@
 package com.lumendome.edge.server;
 
-import static com.lumendome.edge.server.Answers.await;
+import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
+import com.lumendome.edge.server.monitoring.CacheHealth;
+import com.lumendome.edge.server.monitoring.SiteHealth;
+import com.lumendome.edge.server.monitoring.SteeringReporter;
+import com.lumendome.edge.server.monitoring.ViewerMeters;
+import com.lumendome.edge.server.port.ViewerLimits;
+import com.lumendome.edge.server.port.ViewerPort;
+import com.lumendome.edge.server.rehearsal.WarmUp;
+import com.lumendome.edge.server.shows.NeighborRoutes;
+import com.lumendome.edge.server.shows.NodeSource;
+import com.lumendome.edge.server.shows.UnpublishedShows;
+import com.lumendome.edge.server.shows.WarmedShows;
+import com.lumendome.edge.server.shows.Warmer;
+import com.lumendome.edge.server.tick.EdgeStatus;
+import com.lumendome.edge.server.tick.SiteDriver;
+import com.lumendome.edge.server.tick.SiteRecordWriter;
+import com.lumendome.edge.server.tick.TappedInbox;
+import com.lumendome.edge.server.tick.TickPriority;
+import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.edge.viewings.ViewingDesk;
 import com.lumendome.edge.viewings.Viewings;
@@ -122,7 +141,7 @@ public final class EdgeServer {
           priority.follow(driver.site().hasCpuOnlyForBase());
         });
     node.start();
-    node.loop().start(driver, Site.TICK_US);
+    node.loop().start(driver, LinkBudget.TICK_US);
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(

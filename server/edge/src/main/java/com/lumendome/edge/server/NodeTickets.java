@@ -2,6 +2,8 @@ package com.lumendome.edge.server;
 
 import static com.lumendome.node.MachineLoop.nowUs;
 
+import com.lumendome.edge.server.port.TicketCheck;
+import com.lumendome.edge.server.port.TicketWatch;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.Denial;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.linesOf;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.server.port.TestViewer;
+import com.lumendome.edge.server.shows.Warmer;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.Part.Range;
+import com.lumendome.edge.server.port.TestViewer;
+import com.lumendome.edge.server.shows.NodeSource;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;

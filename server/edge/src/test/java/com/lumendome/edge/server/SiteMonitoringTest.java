@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.server.port.TestViewer;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;

@@ -1,8 +1,16 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.AdmissionState.Ground;
-import com.lumendome.edge.site.SiteReport.Offer;
-import com.lumendome.edge.site.SiteReport.Room;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.edge.site.load.Workload;
+import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.edge.site.session.AdmissionState;
+import com.lumendome.edge.site.session.AdmissionState.Ground;
+import com.lumendome.edge.site.session.MediaSession;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Goodbye;

@@ -1,5 +1,13 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.session.AdmissionState;
+import com.lumendome.edge.site.session.Paces;
+import com.lumendome.edge.site.session.ReportNotices;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.edge.site.session.Standbys;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.Steering;
 import com.lumendome.protocol.Ability;

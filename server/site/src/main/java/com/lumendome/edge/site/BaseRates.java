@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;

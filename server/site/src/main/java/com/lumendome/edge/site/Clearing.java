@@ -2,6 +2,11 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.auction.Market;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.edge.site.session.BaseDemand;
+import com.lumendome.edge.site.session.BaseSchedule;
+import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.media.Grid;
 import java.util.List;
 

@@ -1,5 +1,11 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.BurstBuilder;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.session.MediaSession;
+import com.lumendome.edge.site.session.Paces;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.protocol.SiteMessage.Grant;
 import java.util.ArrayList;
 import java.util.List;

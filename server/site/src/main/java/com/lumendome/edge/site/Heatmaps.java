@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.ViewerMessage.Bid;

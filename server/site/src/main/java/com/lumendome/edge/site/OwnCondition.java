@@ -1,8 +1,11 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.SiteReport.Condition;
-import com.lumendome.edge.site.SiteReport.Offer;
-import com.lumendome.edge.site.SiteReport.Room;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,6 +1,29 @@
 package com.lumendome.edge.site;
 
+import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
+
 import com.lumendome.auction.Allocator;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.NetworkRate;
+import com.lumendome.edge.site.link.SiteMeter;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.link.ViewerPath;
+import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.edge.site.load.HandshakeWait;
+import com.lumendome.edge.site.load.PortRule;
+import com.lumendome.edge.site.load.Workload;
+import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.session.Agenda;
+import com.lumendome.edge.site.session.BaseDemand;
+import com.lumendome.edge.site.session.MediaSession;
+import com.lumendome.edge.site.session.Paces;
+import com.lumendome.edge.site.session.ReportNotices;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.edge.site.session.SessionCounts;
+import com.lumendome.edge.site.session.Standbys;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.edge.steering.Steering;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
@@ -26,9 +49,6 @@ import java.util.stream.Stream;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
 public final class Site implements PeerMachine {
-  /** How often the site clears, and how long a grant lasts. */
-  public static final long TICK_US = 25_000;
-
   /** A drain asks this many more viewers to leave in each tick: 400 a second. */
   private static final int DRAIN_STEP = 10;
 
@@ -263,7 +283,7 @@ public final class Site implements PeerMachine {
     }
   }
 
-  /** Before a tick: how far ahead the {@link WirePlan} is booked. */
+  /** Before a tick: how far ahead the {@code WirePlan} is booked. */
   public void wireBehind(long backlogUs) {
     bookedUs = backlogUs;
   }
@@ -273,7 +293,7 @@ public final class Site implements PeerMachine {
     budget.spendOnOverhead(bytes);
   }
 
-  /** Call it, or its two halves, every {@link #TICK_US}, with a fresh clock reading. */
+  /** Call it, or its two halves, every {@link LinkBudget#TICK_US}, with a fresh clock reading. */
   @Override
   public void tick(long nowUs) {
     clear(nowUs);
@@ -331,7 +351,7 @@ public final class Site implements PeerMachine {
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / DRAIN_STEP, nowUs);
-    network.tick(roster.sessions(), clearing.baseBytesPerSecond(), nowUs);
+    network.tick(roster::paths, clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     paces.tick(capacity.limit(), counts.seated() > 0 && !cutOff, nowUs);
     standbys.tick(nowUs);

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.steering.SteeringStatus;
 
 /**

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.Steerable;
 import com.lumendome.media.Digest;

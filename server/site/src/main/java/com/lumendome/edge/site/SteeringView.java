@@ -1,5 +1,9 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.steering.Obstacle;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.SteeringSite;

@@ -1,5 +1,8 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.session.MediaSession;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.edge.site.session.UploadAllowance;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
 import com.lumendome.protocol.SiteMessage.Outcome;

@@ -6,9 +6,10 @@ import static com.lumendome.protocol.Hello.Need.NEWCOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
-import com.lumendome.edge.site.SiteReport.Condition;
-import com.lumendome.edge.site.SiteReport.Room;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.media.Bitrates;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Beat;

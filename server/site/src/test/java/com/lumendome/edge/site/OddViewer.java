@@ -1,5 +1,7 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;

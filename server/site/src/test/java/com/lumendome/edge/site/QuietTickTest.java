@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Beat;
@@ -59,7 +60,7 @@ class QuietTickTest {
     rig.run(25);
     assertThat(viewer.received).singleElement().isInstanceOf(Beat.class);
 
-    rig.site.writesBehind(4 * Site.TICK_US);
+    rig.site.writesBehind(4 * LinkBudget.TICK_US);
     rig.run(500);
     assertThat(rig.site.shortOfCpu()).isTrue();
     viewer.received.clear();

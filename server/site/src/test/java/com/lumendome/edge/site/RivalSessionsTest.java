@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.session.Roster;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;

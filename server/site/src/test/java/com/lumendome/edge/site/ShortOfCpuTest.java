@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Beat;
@@ -38,7 +39,7 @@ class ShortOfCpuTest {
     viewers.forEach(viewer -> viewer.received.clear());
 
     assertThat(sentShare(cpuShare, 10)).isBetween(0.85 * cpuShare, 1.01 * cpuShare);
-    assertThat(mostBehindUs).isLessThan(4.0 * Site.TICK_US);
+    assertThat(mostBehindUs).isLessThan(4.0 * LinkBudget.TICK_US);
     assertThat(viewers).allMatch(viewer -> viewer.got(Grant.class).size() >= 8);
     assertThat(rig.site.status().baseMisses()).isZero();
     assertThat(rig.site.status().shortTicks()).isPositive();
@@ -141,10 +142,10 @@ class ShortOfCpuTest {
     rig.ticks.clear();
     mostBehindUs = 0;
     for (int tick = 0; tick < seconds * 40; tick++) {
-      rig.site.writesBehind(behindUs > 0 ? Site.TICK_US + (long) behindUs : 0);
+      rig.site.writesBehind(behindUs > 0 ? LinkBudget.TICK_US + (long) behindUs : 0);
       rig.run(25);
       double workUs = rig.ticks.getLast().bytes() * 1e6 / (cpuShare * LINK_BYTES_PER_SECOND);
-      behindUs = Math.max(0, behindUs + workUs - Site.TICK_US);
+      behindUs = Math.max(0, behindUs + workUs - LinkBudget.TICK_US);
       mostBehindUs = Math.max(mostBehindUs, behindUs);
     }
     return rig.ticks.stream().mapToDouble(Tick::bytes).sum() / seconds / LINK_BYTES_PER_SECOND;

@@ -1,6 +1,11 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -40,7 +45,7 @@ import java.util.stream.IntStream;
  * A site for ten viewers on 50 Mbps, with one registrar, a store that saves at once, and viewers
  * played by the test.
  */
-final class SiteRig implements TileSource, TileSource.Show, SiteLog {
+public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   static final double WIRE_BYTES_PER_SECOND = 50e6 / 8;
   static final int SEGMENTS = 600;
 
@@ -58,9 +63,9 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   static final Digest SHOW = CATALOG.manifest().id();
   private static final Bytes BYTES = new Bytes(ByteBuffer.allocate(200_000));
 
-  final Site site;
+  public final Site site;
   final List<Tick> ticks = new ArrayList<>();
-  final List<byte[]> toNeighbors = new ArrayList<>();
+  public final List<byte[]> toNeighbors = new ArrayList<>();
   Set<Ability> abilities = Set.of();
   boolean startsPaused;
   boolean registrarUp = true;
@@ -78,12 +83,12 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   record Tick(long fromUs, long untilUs, long bytes) {}
 
-  final class Viewer implements ViewerLink {
+  public final class Viewer implements ViewerLink {
     final List<SiteMessage> received = new ArrayList<>();
     final Session session;
     boolean closed;
     boolean reading = true;
-    boolean bidding = true;
+    public boolean bidding = true;
     boolean paused = startsPaused;
     boolean wantsSharp = true;
     int bytesPerSecond = 10_000_000;
@@ -169,7 +174,7 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     }
   }
 
-  SiteRig(Allocator allocator) {
+  public SiteRig(Allocator allocator) {
     this(allocator, 10);
   }
 
@@ -221,18 +226,18 @@ final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     return new Viewer(name, 1, need);
   }
 
-  List<Viewer> join(int count) {
+  public List<Viewer> join(int count) {
     return IntStream.range(0, count)
         .mapToObj(_ -> join("v" + viewers.size(), Hello.Need.NEWCOMER))
         .toList();
   }
 
-  void run(int ms) {
-    for (int tick = 0; tick < ms * 1_000L / Site.TICK_US; tick++) {
-      if (nowUs / Site.TICK_US % 10 == 0) {
+  public void run(int ms) {
+    for (int tick = 0; tick < ms * 1_000L / LinkBudget.TICK_US; tick++) {
+      if (nowUs / LinkBudget.TICK_US % 10 == 0) {
         viewers.stream().filter(viewer -> viewer.bidding).forEach(viewer -> viewer.bid(false));
       }
-      nowUs += Site.TICK_US;
+      nowUs += LinkBudget.TICK_US;
       site.tick(nowUs);
       otherSites.values().forEach(keeper -> keeper.tick(nowUs));
       registrar.tick(nowUs);

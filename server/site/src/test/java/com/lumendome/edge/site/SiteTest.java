@@ -8,6 +8,7 @@ import com.lumendome.auction.Bidder;
 import com.lumendome.auction.Market;
 import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.session.Roster;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteCodec;

@@ -3,7 +3,12 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
-import com.lumendome.edge.site.SiteReport.Condition;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.edge.site.session.Standbys;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;

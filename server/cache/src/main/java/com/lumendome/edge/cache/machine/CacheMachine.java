@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.site.Site;
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -15,7 +15,7 @@ final class CachedShow implements TileSource.Show {
   /** Tiles are expected at each bid, and a player bids at least twice a second. */
   private static final long LEAD_MS = 800;
 
-  private static final long QUICK_FETCH_MS = 2 * Site.TICK_US / 1_000;
+  private static final long QUICK_FETCH_MS = 2 * LinkBudget.TICK_US / 1_000;
 
   /** What a fetch takes on a connection that has been idle. */
   private static final int LEAD_ROUND_TRIPS = 5;

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache.machine;
 import com.lumendome.edge.cache.machine.Answer.Failed;
 import com.lumendome.edge.cache.machine.Answer.Reason;
 import com.lumendome.edge.cache.machine.StoredFile.Name;
-import com.lumendome.edge.site.TokenBucket;
+import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;

@@ -5,7 +5,7 @@ import com.lumendome.edge.cache.TestShow;
 import com.lumendome.edge.cache.machine.Answer.Failed;
 import com.lumendome.edge.cache.machine.Answer.Reason;
 import com.lumendome.edge.cache.machine.StoredFile.Name;
-import com.lumendome.edge.site.TileSource;
+import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;

@@ -4,7 +4,7 @@ import static com.lumendome.edge.cache.machine.CacheRig.DENIED;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import org.junit.jupiter.api.Test;
 

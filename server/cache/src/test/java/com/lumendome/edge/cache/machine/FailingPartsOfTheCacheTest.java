@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.Answer.Failed;
 import com.lumendome.edge.cache.machine.Answer.Reason;
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.Showing.GROUPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Grid;
 import com.lumendome.testing.KnownBug;
 import java.util.function.Consumer;

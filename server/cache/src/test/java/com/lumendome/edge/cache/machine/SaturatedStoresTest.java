@@ -2,7 +2,7 @@ package com.lumendome.edge.cache.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Grid;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.TileSource.Show;
+import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,245 @@
+package com.lumendome.cli.access;
+
+import com.lumendome.cli.common.AccessReport;
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.FirstRegistrars;
+import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.NotedTraceGroups;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.tickets.AccessClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "keys",
+    description = "Makes and replaces keys. Running nodes take them up within a second.")
+public final class KeysCommand {
+  @Spec private CommandSpec spec;
+
+  @Command(
+      description =
+          "Makes the certificates and credentials that are missing, or all keys if there are none.")
+  void issue(@Mixin ClusterArgument clusterFile) throws IOException {
+    spec.commandLine()
+        .getOut()
+        .println("New certificates: " + ids(KeyMaker.issueMissing(clusterFile.read())));
+    sayWhatIsLeft(clusterFile.read());
+  }
+
+  @Command(
+      name = "rotate-nodes",
+      description = "Gives nodes new keys, and certificates for their present addresses.")
+  void rotateNodes(
+      @Mixin ClusterArgument clusterFile,
+      @Parameters(index = "1..*", paramLabel = "ID", description = "The nodes; by default, all.")
+          @Nullable List<String> only)
+      throws IOException {
+    ClusterFile cluster = clusterFile.read();
+    List<Member> members =
+        only == null ? cluster.members() : only.stream().map(cluster::member).toList();
+    if (members.stream()
+        .anyMatch(it -> it.role() == Role.TRACES && !NotedTraceGroups.hasKeys(cluster, it.id()))) {
+      NotedTraceGroups.checkBeforeIssuing(cluster);
+    }
+    for (Member member : members) {
+      maker(cluster).issue(member);
+    }
+    spec.commandLine().getOut().println("New certificates: " + ids(members));
+    sayWhatIsLeft(clusterFile.read());
+  }
+
+  @Command(
+      name = "rotate-tickets",
+      description = "Adds a ticket key. Tickets already issued stay valid.")
+  void rotateTickets(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--after-s",
+              defaultValue = "300",
+              paramLabel = "SECONDS",
+              description =
+                  "How long origins hold it before they sign with it, so that it reaches every edge first; default ${DEFAULT-VALUE}.")
+          int afterS)
+      throws IOException {
+    String id = ticketKeys(clusterFile.read()).add(seconds("--after-s", afterS));
+    spec.commandLine()
+        .getOut()
+        .println("Origins sign with ticket key " + id + " " + afterS + " s after it reaches them.");
+    sayWhatIsLeft(clusterFile.read());
+  }
+
+  @Command(
+      name = "retire-tickets",
+      description = "Retires the ticket keys that no longer sign, once their tickets have expired.")
+  void retireTickets(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--idle-s",
+              paramLabel = "SECONDS",
+              description =
+                  "Only keys that have not signed for this long; by default, ticket_life_s. 0 is for a leaked key: it ends their tickets and viewings at once.")
+          @Nullable Integer idleS)
+      throws IOException {
+    ClusterFile cluster = clusterFile.read();
+    Duration idle = seconds("--idle-s", idleS != null ? idleS : cluster.settings().ticketLifeS());
+    PrintWriter out = spec.commandLine().getOut();
+    if (idle.isZero()) {
+      out.println("Retired ticket keys: " + list(ticketKeys(cluster).dropIdle()));
+      sayWhatIsLeft(cluster);
+      return;
+    }
+    AccessClient.Survey survey;
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
+      survey = new AccessClient(cluster, client).survey();
+    }
+    TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
+    out.println("Retired ticket keys: " + list(done.retired()));
+    for (String key : done.keptForTickets()) {
+      out.println("Kept " + key + ": " + whyKept(key, survey) + ".");
+    }
+    sayWhatIsLeft(cluster);
+  }
+
+  private static String whyKept(String key, AccessClient.Survey survey) {
+    if (survey.originTime().isEmpty()) {
+      return "not every origin has answered how long its tickets last";
+    }
+    Optional<String> signer = survey.signerOf(key);
+    if (signer.isPresent()) {
+      return signer.get()
+          + " does not sign with a newer key yet; see that its machine has the new keys";
+    }
+    return survey.mayHaveTickets(key)
+        ? "its tickets last until "
+            + Instant.ofEpochSecond(survey.rules().keyUse(key).lastExpiryS())
+        : "version 0.2 may have sold tickets with it, which last up to 7 days";
+  }
+
+  @Command(
+      name = "rotate-operator",
+      description = "Replaces the operator credential, or that for metrics or tickets.")
+  void rotateOperator(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--credential",
+              defaultValue = "operator",
+              paramLabel = "WHICH",
+              description = "One of ${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}.")
+          Privilege privilege)
+      throws IOException {
+    spec.commandLine()
+        .getOut()
+        .println("The new credential is in " + maker(clusterFile.read()).replaceToken(privilege));
+    sayWhatIsLeft(clusterFile.read());
+  }
+
+  @Command(
+      name = "first-registrars",
+      description = "Lets the cluster file's first registrar group replace the former one.")
+  void firstRegistrars(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--former-group-is-stopped",
+              description = "Says that none of the former group's processes runs, or will again.")
+          boolean stopped)
+      throws IOException {
+    if (!stopped) {
+      throw new BadInputException(
+          "stop every registrar of the former first group, then add --former-group-is-stopped");
+    }
+    ClusterFile cluster = clusterFile.read();
+    FirstRegistrars.adopt(cluster);
+    spec.commandLine()
+        .getOut()
+        .println("The first registrars are " + ids(cluster.registrarGroups().getFirst()) + ".");
+    sayWhatIsLeft(clusterFile.read());
+  }
+
+  @Command(description = "Copies the keys that some nodes need, and no others, for their machine.")
+  void export(
+      @Mixin ClusterArgument clusterFile,
+      @Parameters(
+              index = "1..*",
+              paramLabel = "ID",
+              description = "The nodes. By default all, with a folder in FOLDER for each host.")
+          @Nullable List<String> only,
+      @Option(names = "--out", required = true, paramLabel = "FOLDER", description = "Where to.")
+          Path out)
+      throws IOException {
+    ClusterFile cluster = clusterFile.read();
+    if (only != null) {
+      export(cluster, only.stream().map(cluster::member).toList(), out);
+      return;
+    }
+    Map<String, List<Member>> byHost =
+        cluster.members().stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.address().host(), TreeMap::new, Collectors.toList()));
+    for (Map.Entry<String, List<Member>> host : byHost.entrySet()) {
+      export(cluster, host.getValue(), out.resolve(host.getKey()));
+    }
+  }
+
+  private void export(ClusterFile cluster, List<Member> members, Path out) throws IOException {
+    for (Path file : maker(cluster).export(members, out)) {
+      spec.commandLine().getOut().println("Deleted " + file + ", which these nodes do not need.");
+    }
+    spec.commandLine().getOut().println(out + " now holds the keys of " + ids(members));
+  }
+
+  private void sayWhatIsLeft(ClusterFile cluster) {
+    if (!cluster.members().stream().allMatch(node -> node.address().isLoopback())) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "Other machines keep their old keys until you run 'lumen keys export' and copy the new ones there.");
+    }
+  }
+
+  private static KeyMaker maker(ClusterFile cluster) {
+    return new KeyMaker(cluster, InstantSource.system());
+  }
+
+  private static TicketKeys ticketKeys(ClusterFile cluster) {
+    return new TicketKeys(new Keys(cluster.settings().keys()), InstantSource.system());
+  }
+
+  private static Duration seconds(String option, int value) {
+    if (value < 0) {
+      throw new BadInputException(option + " cannot be negative");
+    }
+    return Duration.ofSeconds(value);
+  }
+
+  private static String ids(List<Member> members) {
+    return list(members.stream().map(Member::id).toList());
+  }
+
+  private static String list(List<String> names) {
+    return names.isEmpty() ? "none" : String.join(", ", names);
+  }
+}

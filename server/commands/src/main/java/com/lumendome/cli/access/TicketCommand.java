@@ -1,0 +1,97 @@
+package com.lumendome.cli.access;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.origin.OriginClient;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "ticket", description = "Gets tickets from an origin, and prints one a line.")
+public final class TicketCommand implements Callable<Integer> {
+  /** Room for the largest batch on one core. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  @Mixin private ClusterArgument clusterFile;
+
+  @Parameters(index = "1", paramLabel = "SHOW", description = "A show's id, or its title.")
+  private String show;
+
+  @Parameters(index = "2..*", arity = "1..*", paramLabel = "VIEWER", description = "Their names.")
+  private List<String> viewers;
+
+  @Option(names = "--life-s", description = "How long they last; by default, ticket_life_s.")
+  private @Nullable Integer lifeS;
+
+  @Option(
+      names = "--opens",
+      paramLabel = "TIME",
+      description = "When their life begins, such as 2027-03-01T19:30:00+01:00; by default, now.")
+  private @Nullable OffsetDateTime opens;
+
+  @Option(
+      names = "--link",
+      paramLabel = "DASHBOARD",
+      description =
+          "Prints links to the browser viewer on that dashboard, such as http://127.0.0.1:7080.")
+  private @Nullable URI dashboard;
+
+  @Option(
+      names = "--site",
+      paramLabel = "ID",
+      description = "The links' home; by default, the first site.")
+  private @Nullable String site;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    UnaryOperator<String> form = form(cluster);
+    try (OperatorClient client = new OperatorClient(cluster, Privilege.TICKETS, TIMEOUT)) {
+      new OriginClient(cluster, client)
+          .tickets(show, viewers, lifeS, opens == null ? null : opens.toInstant())
+          .forEach(ticket -> spec.commandLine().getOut().println(form.apply(ticket)));
+    }
+    return ExitStatus.OK;
+  }
+
+  private UnaryOperator<String> form(ClusterFile cluster) {
+    if (dashboard == null) {
+      if (site != null) {
+        throw new BadInputException("--site goes with --link: a ticket is good at every site");
+      }
+      return UnaryOperator.identity();
+    }
+    if (!dashboard.toString().matches("https?://[^/].*")) {
+      throw new BadInputException("--link takes an http or https address, not '" + dashboard + "'");
+    }
+    WatchLink link =
+        site == null
+            ? new WatchLink(cluster, dashboard)
+            : new WatchLink(cluster, dashboard, cluster.site(site).id());
+    if (link.browsersDistrustHome()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "lumen: %s has no viewer certificate, so a browser must trust the cluster's authority; see docs/tasks/browser-viewer.md%n",
+              link.home());
+    }
+    return link::with;
+  }
+}

@@ -1,0 +1,71 @@
+package com.lumendome.cli.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.origin.OriginClient;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Links that open the browser viewer. The ticket is in the fragment, which a browser sends nowhere.
+ *
+ * @param dashboard the dashboard's address, with any path that a proxy serves it under
+ * @param home the id of the site to watch from
+ */
+public record WatchLink(ClusterFile cluster, URI dashboard, String home) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final String GUEST = "guest";
+
+  /** From the cluster's first site. */
+  public WatchLink(ClusterFile cluster, URI dashboard) {
+    this(cluster, dashboard, cluster.sites().getFirst().id());
+  }
+
+  /** Names home's neighbors too, so that the viewer can begin while home is down. */
+  public String with(String ticket) {
+    String scheme = cluster.settings().tls() ? "wss://" : "ws://";
+    return Stream.concat(Stream.of(home), cluster.site(home).neighbors().stream())
+        .map(id -> "&site=" + URLEncoder.encode(scheme + cluster.site(id).viewerAddress(), UTF_8))
+        .collect(joining("", page() + "#ticket=" + ticket, ""));
+  }
+
+  private String page() {
+    String path = dashboard.getRawPath().replaceFirst("(/viewer)?(/index\\.html|/*)$", "");
+    return dashboard.getScheme() + "://" + dashboard.getRawAuthority() + path + "/viewer/";
+  }
+
+  /** Whether home shows viewers a certificate from the cluster's own authority. */
+  public boolean browsersDistrustHome() {
+    Keys keys = new Keys(cluster.settings().keys());
+    return cluster.settings().tls() && !Files.exists(keys.viewerIdentityFile(home));
+  }
+
+  /** A line for the operator: a guest's link to the newest show, or why there is none. */
+  public String invitation() {
+    if (browsersDistrustHome()) {
+      return "To watch in a browser, set 'security: plain' in the cluster file (loopback only) and"
+          + " start again, or give the sites viewer certificates; see docs/tasks/browser-viewer.md.";
+    }
+    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
+      OriginClient origins = new OriginClient(cluster, client);
+      List<OriginClient.Holding> shows = origins.shows();
+      if (shows.isEmpty()) {
+        return "To watch in a browser, publish a show and run 'lumen ticket --link'.";
+      }
+      String newest = shows.getFirst().show().id();
+      return "Watch: " + with(origins.tickets(newest, List.of(GUEST), null).getFirst());
+    } catch (IOException e) {
+      // No reason to stop a cluster.
+      return "There is no link to watch in a browser: " + e.getMessage();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.Progress;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "drain",
+    description = "Moves a site's viewers to its neighbors, and waits until they have gone.")
+public final class DrainCommand implements Callable<Integer> {
+  private static final String PATH = "/v1/drain";
+  private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+
+  /** A site's answer. Release 0.2.0 gives no {@code staying}. */
+  record Draining(int viewers, @Nullable Integer staying) {}
+
+  @Mixin private ClusterArgument clusterFile;
+
+  @Parameters(index = "1", paramLabel = "SITE", description = "The site's id.")
+  private String site;
+
+  @Option(
+      names = "--timeout-s",
+      defaultValue = "60",
+      description = "How long to wait; default ${DEFAULT-VALUE}.")
+  private int timeoutS;
+
+  @Option(
+      names = "--undo",
+      description =
+          "Take viewers again. A stop by SIGTERM or by restart does that too, and a crash does not.")
+  private boolean undo;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    String id = cluster.site(site).id();
+    try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(10))) {
+      if (undo) {
+        client.call(id, "DELETE", PATH, new byte[0]);
+        spec.commandLine().getOut().println(id + " takes viewers again.");
+      } else {
+        int staying = drain(client, id);
+        spec.commandLine()
+            .getOut()
+            .println(
+                staying == 0
+                    ? id + " has no viewers, and can be stopped."
+                    : "%s can be stopped. That will cut off %d viewers, who ignore the request to leave or cannot reach a neighbor that has room."
+                        .formatted(id, staying));
+      }
+    }
+    return ExitStatus.OK;
+  }
+
+  /** Returns how many viewers stay. */
+  private int drain(OperatorClient client, String id) throws IOException, InterruptedException {
+    long deadlineNs = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
+    int most = 0;
+    try (Progress progress = new Progress("Draining")) {
+      while (true) {
+        Draining answer = client.post(id, PATH, Map.of(), Draining.class);
+        int left = answer.viewers();
+        most = Math.max(most, left);
+        if (most > 0) {
+          progress.show(most - left, most);
+        }
+        if (left == 0) {
+          return Objects.requireNonNullElse(answer.staying(), 0);
+        }
+        if (System.nanoTime() - deadlineNs > 0) {
+          throw new IOException(
+              "%s still has %d viewers, and goes on draining. Its neighbors are full, down or draining"
+                  .formatted(id, left));
+        }
+        Thread.sleep(POLL_PERIOD);
+      }
+    }
+  }
+}

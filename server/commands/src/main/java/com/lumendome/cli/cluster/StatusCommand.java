@@ -1,0 +1,177 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.node.Node;
+import com.lumendome.node.NodeStatus;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.Json;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.ops.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+    name = "status",
+    description =
+        "Shows how every node is. Exits with 3 unless all are ready, and have this file's settings.")
+public final class StatusCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int CERTIFICATE_WARNING_DAYS = 30;
+
+  /** The rest of a node's figures would not fit on a line; {@code --json} has them. */
+  private static final int FIGURES_SHOWN = 4;
+
+  @Mixin private ClusterArgument clusterFile;
+
+  @Option(names = "--json", description = "Print all that each node reports, as JSON.")
+  private boolean json;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    String settings = cluster.settingsDigest();
+    List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
+    if (!withOtherSettings(answers, settings).isEmpty() || !ignoringAnEdit(answers).isEmpty()) {
+      // The file may have been saved a moment ago.
+      Thread.sleep(Node.REFRESH_PERIOD.plusMillis(500));
+      answers = ask(cluster);
+    }
+    List<String> others = withOtherSettings(answers, settings);
+    long ready =
+        answers.stream().filter(a -> a.value() != null && a.value().problem() == null).count();
+    if (json) {
+      printJson(answers);
+    } else {
+      printTable(answers);
+      spec.commandLine().getOut().println(ready + " of " + answers.size() + " nodes are ready.");
+    }
+    if (!others.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "lumen: this file's settings are %s, but these nodes have another cluster file: %s%n",
+              settings, String.join(", ", others));
+    }
+    List<String> behind = ignoringAnEdit(answers);
+    if (!behind.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println("lumen: an edit is not in force at these nodes: " + String.join(", ", behind));
+    }
+    if (clusterFile.hasMistake()) {
+      return ExitStatus.BAD_INPUT;
+    }
+    return ready == answers.size() && others.isEmpty() && behind.isEmpty()
+        ? ExitStatus.OK
+        : ExitStatus.FAILED;
+  }
+
+  static List<NodePoll.Answer<NodeStatus>> ask(ClusterFile cluster) {
+    try (OperatorClient client = new OperatorClient(cluster, Privilege.METRICS, TIMEOUT)) {
+      return NodePoll.ask(
+          cluster.members(), id -> client.get(id, NodeStatus.PATH, NodeStatus.class));
+    }
+  }
+
+  private static List<String> withOtherSettings(
+      List<NodePoll.Answer<NodeStatus>> answers, String settings) {
+    return answers.stream()
+        .map(NodePoll.Answer::value)
+        .filter(Objects::nonNull)
+        .filter(status -> status.settings() != null && !status.settings().equals(settings))
+        .map(NodeStatus::id)
+        .toList();
+  }
+
+  private static List<String> ignoringAnEdit(List<NodePoll.Answer<NodeStatus>> answers) {
+    return answers.stream()
+        .map(NodePoll.Answer::value)
+        .filter(Objects::nonNull)
+        .filter(status -> status.ignoredEdit() != null)
+        .map(NodeStatus::id)
+        .toList();
+  }
+
+  private void printJson(List<NodePoll.Answer<NodeStatus>> answers) {
+    Map<String, Object> byId = new LinkedHashMap<>();
+    for (NodePoll.Answer<NodeStatus> answer : answers) {
+      NodeStatus status = answer.value();
+      byId.put(
+          answer.node().id(),
+          status != null ? status : Map.of("problem", String.valueOf(answer.failure())));
+    }
+    spec.commandLine()
+        .getOut()
+        .println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(byId));
+  }
+
+  private void printTable(List<NodePoll.Answer<NodeStatus>> answers) {
+    Table table = new Table("NODE", "ROLE", "STATE", "UP", "VERSION", "SETTINGS", "NOTES");
+    SteeringNotes steering =
+        new SteeringNotes(
+            answers.stream().map(NodePoll.Answer::value).filter(Objects::nonNull).toList());
+    for (NodePoll.Answer<NodeStatus> answer : answers) {
+      NodeStatus status = answer.value();
+      String role = answer.node().role().command();
+      if (status == null) {
+        table.row(
+            answer.node().id(), role, "DOWN", "-", "-", "-", String.valueOf(answer.failure()));
+      } else {
+        String state = status.problem() == null ? "ready" : "NOT READY";
+        table.row(
+            status.id(),
+            role,
+            state,
+            uptime(status.uptimeS()),
+            Objects.requireNonNullElse(status.version(), "older"),
+            Objects.requireNonNullElse(status.settings(), "-"),
+            notes(status, steering));
+      }
+    }
+    table.listing().lines().forEach(spec.commandLine().getOut()::println);
+  }
+
+  private static String notes(NodeStatus status, SteeringNotes steering) {
+    List<String> notes = new ArrayList<>();
+    if (status.problem() != null) {
+      notes.add(status.problem());
+    }
+    if (status.ignoredEdit() != null) {
+      notes.add("IGNORES AN EDIT: " + status.ignoredEdit());
+    }
+    Long daysLeft = status.certificateDaysLeft();
+    if (daysLeft != null && daysLeft < CERTIFICATE_WARNING_DAYS) {
+      notes.add("CERTIFICATE ENDS in " + daysLeft + " days");
+    }
+    if (status.warnings() != null) {
+      notes.addAll(status.warnings());
+    }
+    JsonNode detail = Json.MAPPER.valueToTree(status.detail());
+    detail.properties().stream()
+        .filter(figure -> figure.getValue().isIntegralNumber())
+        .limit(FIGURES_SHOWN)
+        .forEach(figure -> notes.add(figure.getKey() + " " + figure.getValue()));
+    notes.addAll(steering.of(status.id()));
+    return String.join(", ", notes);
+  }
+
+  private static String uptime(long seconds) {
+    return "%d:%02d:%02d".formatted(seconds / 3_600, seconds / 60 % 60, seconds % 60);
+  }
+}

@@ -1,0 +1,112 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Excerpt;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.keys.FirstRegistrars;
+import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.ops.Table;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "validate",
+    description =
+        "Checks a cluster file and its keys before they are rolled out. It needs no node.")
+public final class ValidateCommand implements Callable<Integer> {
+  @Mixin private ClusterArgument clusterFile;
+
+  @Spec private CommandSpec spec;
+
+  private final Set<String> mistakes = new LinkedHashSet<>();
+
+  private interface Check {
+    void run() throws IOException;
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    // A draft is not what the nodes run on, so it leaves no last good copy.
+    ClusterFile cluster = ClusterFile.read(clusterFile.path());
+    check(() -> FirstRegistrars.check(cluster));
+    for (Member member : cluster.members()) {
+      check(() -> StartChecks.checkFromAfar(cluster, member));
+    }
+    if (cluster.settings().tls()) {
+      KeyMaker keys = new KeyMaker(cluster, InstantSource.system());
+      for (Member member : cluster.members()) {
+        check(() -> keys.check(member));
+      }
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.print(sites(cluster).listing());
+    mistakes.forEach(
+        mistake -> spec.commandLine().getErr().println("lumen: " + Excerpt.of(mistake)));
+    out.println(
+        mistakes.isEmpty()
+            ? "The file can be rolled out. Its settings are " + cluster.settingsDigest() + "."
+            : "Do not roll the file out yet.");
+    return mistakes.isEmpty() ? ExitStatus.OK : ExitStatus.BAD_INPUT;
+  }
+
+  private void check(Check check) throws IOException {
+    try {
+      check.run();
+    } catch (BadInputException e) {
+      mistakes.add(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static Table sites(ClusterFile cluster) {
+    Map<String, SiteSpec> byId =
+        cluster.sites().stream().collect(Collectors.toMap(SiteSpec::id, site -> site));
+    Table table = new Table("SITE", "VIEWERS", "DISK HOLDS", "NOTES");
+    for (SiteSpec site : cluster.sites()) {
+      List<SiteSpec> neighbors =
+          site.neighbors().stream().map(id -> Objects.requireNonNull(byId.get(id))).toList();
+      List<String> notes = new ArrayList<>(List.of(afterItsLoss(site, neighbors)));
+      neighbors.stream()
+          .filter(other -> !other.neighbors().contains(site.id()))
+          .forEach(other -> notes.add("ONE-WAY: " + other.id() + " does not list it"));
+      double minutes =
+          ((long) site.cacheDiskMb() << 20) / cluster.bitratesAt(site.id()).segmentBytes() / 60;
+      table.row(
+          site.id(),
+          String.valueOf(site.viewers()),
+          (long) minutes + " min",
+          String.join("; ", notes));
+    }
+    return table;
+  }
+
+  /** Takes the site and its neighbors to be equally full. */
+  private static String afterItsLoss(SiteSpec site, List<SiteSpec> neighbors) {
+    if (neighbors.isEmpty()) {
+      return "NO NEIGHBOR: its loss cuts its viewers off";
+    }
+    double theirs = neighbors.stream().mapToLong(SiteSpec::viewers).sum();
+    double fullest = theirs * (1 + SiteSpec.FAILOVER_RESERVE) / (theirs + site.viewers());
+    return fullest >= 1
+        ? "neighbors absorb its loss"
+        : "neighbors absorb its loss only while all are at most "
+            + (int) (100 * fullest)
+            + "% full";
+  }
+}

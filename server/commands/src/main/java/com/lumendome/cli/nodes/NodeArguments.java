@@ -1,0 +1,38 @@
+package com.lumendome.cli.nodes;
+
+import com.lumendome.cli.cluster.RestartCommand;
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.node.Background;
+import com.lumendome.node.LogQueue;
+import com.lumendome.node.Node;
+import com.lumendome.node.NodeLauncher;
+import com.lumendome.node.config.Role;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The arguments of every command that runs a node. */
+public final class NodeArguments {
+  @Mixin private ClusterArgument clusterFile;
+
+  @Parameters(index = "1", paramLabel = "ID", description = "This node's id in it.")
+  private String id;
+
+  List<String> jvmOptions() {
+    return NodeLauncher.options(clusterFile.read(), id);
+  }
+
+  Node open(Role role) {
+    return open(clusterFile.path(), id, role);
+  }
+
+  /** For a node that has this process to itself. */
+  public static Node open(Path file, String id, Role role) {
+    LogQueue.install();
+    Background.endProcessOnBug();
+    Node node = new Node(file, id, role);
+    RestartCommand.addRoute(node, file);
+    return node;
+  }
+}

@@ -1,0 +1,32 @@
+package com.lumendome.cli.nodes;
+
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.Role;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.store.S3Storage;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "origin", description = "Runs an origin, which serves shows and issues tickets.")
+public final class OriginCommand implements Callable<Integer> {
+  @Mixin private NodeArguments arguments;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Node node = arguments.open(Role.ORIGIN)) {
+      node.cluster()
+          .settings()
+          .store()
+          .s3()
+          .ifPresentOrElse(
+              bucket -> OriginServer.install(node, node.own(S3Storage.quick(bucket, node.keys()))),
+              () -> OriginServer.install(node));
+      node.start();
+      node.awaitStop();
+    }
+    return ExitStatus.OK;
+  }
+}

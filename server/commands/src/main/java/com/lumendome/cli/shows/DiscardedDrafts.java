@@ -1,0 +1,45 @@
+package com.lumendome.cli.shows;
+
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.origin.LocalLeftovers;
+import com.lumendome.origin.OriginClient;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine;
+
+/**
+ * What became of a show's interrupted publishes, on this machine and on the origins'.
+ *
+ * @param folders those in which one was deleted
+ * @param failures those in which one may be left, with the cause
+ */
+record DiscardedDrafts(List<String> folders, List<String> failures) {
+  static DiscardedDrafts of(OriginClient origins, ShowVersions versions, String idOrTitle) {
+    DiscardedDrafts all = new DiscardedDrafts(new ArrayList<>(), new ArrayList<>());
+    all.add(new LocalLeftovers(origins.cluster()).discard(idOrTitle), "");
+    for (NodePoll.Answer<LocalLeftovers.Search> answer : origins.discardDrafts(idOrTitle)) {
+      LocalLeftovers.Search far = answer.value();
+      if (far != null) {
+        all.add(far, answer.node().id() + "'s ");
+      } else if (!versions.unsearched().containsKey(answer.node().id())) {
+        all.failures.add(String.valueOf(answer.failure()));
+      }
+    }
+    return all;
+  }
+
+  boolean isEmpty() {
+    return folders.isEmpty() && failures.isEmpty();
+  }
+
+  void print(CommandLine command) {
+    folders.forEach(at -> command.getOut().println("Deleted its unfinished copy in " + at + "."));
+    failures.forEach(
+        why -> command.getErr().println("lumen: an unfinished copy may be left in " + why));
+  }
+
+  private void add(LocalLeftovers.Search search, String whose) {
+    search.found().forEach(gone -> folders.add(whose + gone.folder()));
+    search.unreadable().forEach(why -> failures.add(whose + why));
+  }
+}

@@ -1,0 +1,115 @@
+package com.lumendome.cli.shows;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.Excerpt;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.ops.Table;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.LocalLeftovers;
+import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.UnfinishedShow;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(name = "shows", description = "Lists the shows that origins serve, the newest first.")
+public final class ShowsCommand implements Callable<Integer> {
+  @Mixin private ClusterArgument clusterFile;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    Table table = new Table("TITLE", "SECONDS", "PUBLISHED", "ORIGINS", "ID");
+    try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
+      OriginClient origins = new OriginClient(cluster, client);
+      PrintWriter err = spec.commandLine().getErr();
+      LocalLeftovers.Search local = new LocalLeftovers(cluster).find();
+      print(local, "");
+      CompletableFuture<List<NodePoll.Answer<LocalLeftovers.Search>>> drafts =
+          CompletableFuture.supplyAsync(origins::drafts, Thread::startVirtualThread);
+      CompletableFuture<OriginClient.Unfinished> unfinished =
+          CompletableFuture.supplyAsync(origins::unfinished, Thread::startVirtualThread);
+      CompletableFuture<AccessClient.Survey> survey =
+          CompletableFuture.supplyAsync(
+              new AccessClient(cluster, client)::survey, Thread::startVirtualThread);
+      OriginClient.Holdings holdings = origins.holdings();
+      SoldVersion.among(holdings.shows(), survey.join())
+          .forEach(sold -> err.println(sold.notice()));
+      holdings
+          .silent()
+          .values()
+          .forEach(cause -> err.println("lumen: this lacks the shows of " + cause));
+      unfinished
+          .join()
+          .shows()
+          .forEach(show -> err.println(unfinished(show, "the origins' storage")));
+      unfinished.join().silent().entrySet().stream()
+          .filter(origin -> !holdings.silent().containsKey(origin.getKey()))
+          .forEach(
+              origin ->
+                  err.println("lumen: this lacks the unfinished shows of " + origin.getValue()));
+      for (NodePoll.Answer<LocalLeftovers.Search> answer : drafts.join()) {
+        LocalLeftovers.Search far = answer.value();
+        if (far == null && !holdings.silent().containsKey(answer.node().id())) {
+          err.println("lumen: this lacks the unfinished shows of " + answer.failure());
+        } else if (far != null && !far.equals(local)) {
+          print(far, answer.node().id() + "'s ");
+        }
+      }
+      for (OriginClient.Holding holding : holdings.shows()) {
+        FolderStorage.Show show = holding.show();
+        table.row(
+            show.title(),
+            String.valueOf(show.seconds()),
+            show.published().truncatedTo(ChronoUnit.SECONDS).toString(),
+            String.join(",", holding.origins()),
+            show.id().toString());
+      }
+    }
+    table.listing().lines().forEach(spec.commandLine().getOut()::println);
+    return ExitStatus.OK;
+  }
+
+  private void print(LocalLeftovers.Search search, String whose) {
+    PrintWriter err = spec.commandLine().getErr();
+    search
+        .unreadable()
+        .forEach(why -> err.println("lumen: this lacks the unfinished shows in " + whose + why));
+    search.found().forEach(left -> err.println(unfinished(left.show(), whose + left.folder())));
+  }
+
+  private static String unfinished(UnfinishedShow show, String place) {
+    String title = show.title().isEmpty() ? "a show" : "'" + Excerpt.of(show.title()) + "'";
+    String advice =
+        show.title().isEmpty() && show.id().isEmpty()
+            ? "The next publish there removes it"
+            : "Publish it again, or unpublish it";
+    return "lumen: %s%s is %s. %s"
+        .formatted(
+            title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place), advice);
+  }
+
+  private static String state(UnfinishedShow show, String place) {
+    if (Boolean.TRUE.equals(show.heldBack())) {
+      return "kept off sale in %s, since it may have been published before it was unpublished or after"
+          .formatted(place);
+    }
+    return show.damage() == null
+        ? "unfinished in " + place
+        : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
+  }
+}

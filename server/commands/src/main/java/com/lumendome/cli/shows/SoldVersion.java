@@ -1,0 +1,39 @@
+package com.lumendome.cli.shows;
+
+import com.lumendome.media.Excerpt;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.OriginClient;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A version that a newer one of its title has replaced, and that still has tickets. A ticket names
+ * its version, since the player checks every tile against that.
+ *
+ * @param until no ticket of it expires later
+ */
+record SoldVersion(String id, String title, Instant until) {
+  static List<SoldVersion> among(
+      List<OriginClient.Holding> newestFirst, AccessClient.Survey survey) {
+    Instant now = survey.originTime().orElseGet(Instant::now);
+    Set<String> titles = new HashSet<>();
+    List<SoldVersion> sold = new ArrayList<>();
+    for (OriginClient.Holding holding : newestFirst) {
+      FolderStorage.Show show = holding.show();
+      Instant until = Instant.ofEpochSecond(survey.rules().keyUse(show.id()).lastExpiryS());
+      if (!titles.add(show.title()) && until.isAfter(now)) {
+        sold.add(new SoldVersion(show.id(), show.title(), until));
+      }
+    }
+    return sold;
+  }
+
+  String notice() {
+    return "lumen: tickets that were sold for '%s' play its earlier version %s, until %s at the latest. To move their holders, sell them new ones and unpublish that id"
+        .formatted(Excerpt.of(title), id, until);
+  }
+}

@@ -1,0 +1,46 @@
+package com.lumendome.cli.traces;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.Progress;
+import com.lumendome.traces.operator.Backup;
+import com.lumendome.traces.operator.TraceClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code lumen traces backup}. */
+@Command(
+    name = "backup",
+    description = "Copies every saved trace, and the deletes, while the stores run.")
+final class TracesBackupCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Mixin ClusterArgument clusterFile;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new or empty folder.")
+  Path out;
+
+  @Override
+  public Integer call() throws IOException {
+    Backup.Summary made;
+    try (TraceClient client = new TraceClient(clusterFile.read());
+        Progress progress = new Progress("Chunks")) {
+      made = Backup.write(client, Instant.now(), out, chunks -> progress.show(chunks, -1));
+    }
+    spec.commandLine()
+        .getOut()
+        .printf("Wrote %d chunks and %d deletes to %s%n", made.chunks(), made.deletes(), out);
+    return ExitStatus.OK;
+  }
+}

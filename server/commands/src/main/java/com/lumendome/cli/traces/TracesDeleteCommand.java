@@ -1,0 +1,168 @@
+package com.lumendome.cli.traces;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.shows.ShowVersions;
+import com.lumendome.cli.viewings.RemovedSites;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.server.DeleteRequest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code lumen traces delete}. */
+@Command(
+    name = "delete",
+    description =
+        "Deletes a viewer's traces and refuses its later ones, or deletes a show's. It cannot be undone.")
+final class TracesDeleteCommand implements Callable<Integer> {
+  private static final Duration ORIGIN_TIMEOUT = Duration.ofSeconds(5);
+
+  @Spec CommandSpec spec;
+
+  @Mixin ClusterArgument clusterFile;
+
+  @Option(
+      names = "--viewer",
+      paramLabel = "NAME",
+      description =
+          "As in its tickets. Without it, everybody's traces of --show go, and nobody is banned.")
+  @Nullable String viewer;
+
+  @Option(
+      names = "--show",
+      paramLabel = "SHOW",
+      description = "Only this show: an id, or a title for all its versions. Default: every show.")
+  @Nullable String show;
+
+  /** Why the delete may have missed something that the operator meant. */
+  private final List<String> doubts = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    if (viewer == null && show == null) {
+      throw new ParameterException(spec.commandLine(), "give --viewer, --show or both");
+    }
+    // It is what Java makes of a letter that the shell's locale lacks.
+    if (viewer != null && viewer.indexOf('\uFFFD') >= 0) {
+      throw new BadInputException("the viewer's name did not arrive as UTF-8; set LC_ALL=C.UTF-8");
+    }
+    ClusterFile cluster = clusterFile.read();
+    CompletableFuture<List<String>> removedSites =
+        viewer == null
+            ? CompletableFuture.completedFuture(List.of())
+            : new RemovedSites(cluster).describe();
+    try (TraceClient client = new TraceClient(cluster)) {
+      if (show != null) {
+        for (String id : ids(cluster, client, show)) {
+          if (viewer == null) {
+            reportShow(client.deleteShow(id, Instant.now()), id);
+          } else {
+            delete(client, new DeleteRequest(viewer, id), "show " + id);
+          }
+        }
+      } else if (viewer != null) {
+        delete(client, new DeleteRequest(viewer, null), "all shows");
+      }
+    }
+    doubts.addAll(removedSites.join());
+    doubts.forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
+    return doubts.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
+  }
+
+  /** One keyboard writes an accented letter as one character, and another as two. */
+  private void delete(TraceClient client, DeleteRequest request, String where) throws IOException {
+    OptionalLong chunks = client.delete(request);
+    report(chunks, where);
+    if (chunks.equals(OptionalLong.of(0))) {
+      for (DeleteRequest other : request.lookalikes()) {
+        if (client.count(other) > 0) {
+          doubts.add(
+              "'%s' looks the same, but is another name (%s), and keeps its chunks in %s"
+                  .formatted(other.viewer(), URLEncoder.encode(other.viewer(), UTF_8), where));
+        }
+      }
+    }
+  }
+
+  /** An id needs no origin, since traces outlast their show. */
+  private Set<String> ids(ClusterFile cluster, TraceClient stores, String idOrTitle)
+      throws IOException {
+    Set<String> held = stores.shows();
+    String asId = idOrTitle.toLowerCase(Locale.ROOT);
+    if (held.contains(asId)) {
+      return Set.of(asId);
+    }
+    try (OperatorClient client = new OperatorClient(cluster, ORIGIN_TIMEOUT)) {
+      ShowVersions versions = ShowVersions.ask(cluster, client);
+      Set<String> ids = versions.named(idOrTitle).keySet();
+      if (ids.isEmpty()) {
+        throw new BadInputException(
+            "no origin that answers has a show titled '%s', and an id is 64 hex digits; see 'lumen shows'"
+                .formatted(idOrTitle));
+      }
+      if (!ids.contains(asId)) {
+        doubtUntitled(stores, held, versions);
+      }
+      return ids;
+    }
+  }
+
+  /** Traces can outlast every record of their show's title, as when a backup is restored. */
+  private void doubtUntitled(TraceClient stores, Set<String> held, ShowVersions versions)
+      throws IOException {
+    for (String id : held) {
+      if (versions.titles().getOrDefault(id, "").isEmpty()
+          && (viewer == null || stores.count(new DeleteRequest(viewer, id)) > 0)) {
+        doubts.add(
+            "no node knows the title of show %s, whose chunks were kept. If it is a version of '%s', delete it by that id"
+                .formatted(id, show));
+      }
+    }
+  }
+
+  private void reportShow(long chunks, String id) {
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Deleted %s%d chunks of show %s. Nobody is banned, so later uploads are saved.%n",
+            chunks >= Ledger.MOST_COUNTED_IN_SHOW ? "at least " : "", chunks, id);
+  }
+
+  private void report(OptionalLong chunks, String where) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (chunks.isEmpty()) {
+      out.printf(
+          "Whatever '%s' had in %s is gone; a store is too old to count it.%n", viewer, where);
+    } else if (chunks.getAsLong() == 0) {
+      out.printf(
+          "Found 0 chunks of '%s' in %s. Check the spelling and the case, unless this is a repeat.%n",
+          viewer, where);
+    } else {
+      out.printf("Deleted %d chunks of '%s' in %s.%n", chunks.getAsLong(), viewer, where);
+    }
+    out.println("Later uploads under that name will be refused there.");
+  }
+}

@@ -1,0 +1,42 @@
+package com.lumendome.cli.traces;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.traces.operator.TraceClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code lumen traces forget}. */
+@Command(
+    name = "forget",
+    description = "Gives up a group that has left the cluster file, and its traces. Stop it first.")
+final class TracesForgetCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Mixin ClusterArgument clusterFile;
+
+  @Option(
+      names = "--group",
+      required = true,
+      split = ",",
+      paramLabel = "ID",
+      description = "Its three stores.")
+  List<String> stores;
+
+  @Override
+  public Integer call() throws IOException {
+    try (TraceClient client = new TraceClient(clusterFile.read())) {
+      client.forget(stores);
+    }
+    spec.commandLine()
+        .getOut()
+        .printf("Export and delete no longer need the group %s%n", String.join(",", stores));
+    return ExitStatus.OK;
+  }
+}

@@ -1,0 +1,136 @@
+package com.lumendome.cli.viewings;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.edge.viewings.FoundViewings;
+import com.lumendome.edge.viewings.ViewingQuery;
+import com.lumendome.edge.viewings.ViewingRecord;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code lumen viewings}. */
+@Command(
+    name = "viewings",
+    description =
+        "Says what viewers got: start-up time, stalls and quality, by show or for one viewer.")
+public final class ViewingsCommand implements Callable<Integer> {
+  /** A site may read all its records before it finds one. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Pattern AGO = Pattern.compile("([0-9]{1,6})([mhd])");
+
+  @Spec private CommandSpec spec;
+
+  @Mixin private ClusterArgument clusterFile;
+
+  @Option(
+      names = "--viewer",
+      paramLabel = "NAME",
+      description = "Lists this viewer's viewings. The name is as in its tickets.")
+  private @Nullable String viewer;
+
+  @Option(names = "--show", paramLabel = "SHOW", description = "Only this show: an id or a title.")
+  private String show = "";
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "Such as 90m, 12h or 7d ago, or 2027-03-01T19:30+01:00. Default: 24h, or with --viewer all that is kept.")
+  private @Nullable String since;
+
+  @Option(names = "--until", paramLabel = "TIME", description = "Default: now.")
+  private @Nullable String until;
+
+  @Option(names = "--json", description = "Prints one line of JSON for each viewing.")
+  private boolean json;
+
+  @Option(
+      names = "--forget-site",
+      paramLabel = "ID",
+      description =
+          "Lists nothing, but says that you have erased the records of a site that you removed.")
+  private @Nullable String forgotten;
+
+  @Override
+  public Integer call() throws IOException {
+    if (forgotten != null) {
+      new RemovedSites(clusterFile.read()).forget(forgotten);
+      spec.commandLine().getOut().println("Commands no longer miss " + forgotten + ".");
+      return ExitStatus.OK;
+    }
+    if ("".equals(viewer)) {
+      throw new BadInputException("--viewer needs a name");
+    }
+    ViewingQuery query =
+        new ViewingQuery(
+            Objects.requireNonNullElse(viewer, ""),
+            show,
+            since == null && viewer != null ? 0 : timeMs(since == null ? "24h" : since),
+            until == null ? Long.MAX_VALUE : timeMs(until));
+    if (query.sinceMs() > query.untilMs()) {
+      throw new BadInputException("--since, which is 24h by default, must come before --until");
+    }
+    ClusterFile cluster = clusterFile.read();
+    CompletableFuture<List<String>> removed = new RemovedSites(cluster).describe();
+    FoundViewings found;
+    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
+      found =
+          FoundViewings.ask(client, cluster.sites().stream().map(SiteSpec::member).toList(), query);
+    }
+    print(found);
+    List<String> missing =
+        Stream.concat(found.failures().stream(), removed.join().stream()).toList();
+    for (String why : missing) {
+      spec.commandLine().getErr().println("lumen: records are missing: " + why);
+    }
+    return missing.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
+  }
+
+  private void print(FoundViewings found) {
+    PrintWriter out = spec.commandLine().getOut();
+    List<ViewingRecord> records = found.records();
+    if (json) {
+      found.jsonLines().forEach(line -> out.append(line).append('\n'));
+    } else if (records.isEmpty()) {
+      out.println("No viewings were found. Names and titles are case-sensitive; see also --since.");
+    } else {
+      out.print(viewer == null ? ViewingTables.summary(records) : ViewingTables.list(records));
+    }
+    out.flush();
+  }
+
+  private static long timeMs(String text) {
+    Matcher ago = AGO.matcher(text);
+    if (ago.matches()) {
+      Duration span = Duration.parse((text.endsWith("d") ? "P" : "PT") + text);
+      return System.currentTimeMillis() - span.toMillis();
+    }
+    try {
+      return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new BadInputException(
+          "a time looks like 90m, 12h, 7d or 2027-03-01T19:30+01:00, not '" + text + "'", e);
+    }
+  }
+}

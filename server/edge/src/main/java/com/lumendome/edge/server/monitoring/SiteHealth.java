@@ -1,0 +1,119 @@
+package com.lumendome.edge.server.monitoring;
+
+import com.lumendome.edge.site.Site;
+import com.lumendome.node.Background;
+import com.lumendome.node.MachineLoop;
+import com.lumendome.node.Node;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.SharedAccess;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Says when a site lacks the registrars or the ticket key that it needs to serve viewers. */
+public final class SiteHealth implements AutoCloseable {
+  /** It looks once a second. A key that is being rolled out, or a short pause, is no news. */
+  private static final int LASTING_LOOKS = 3;
+
+  private static final String KEYS = "the file of ticket keys";
+
+  private record Contact(List<List<String>> unreachable, boolean neighborIsCutOff, long atUs) {}
+
+  private final Node node;
+  private final SharedAccess access;
+  private final long judgedFromUs;
+  private final ScheduledExecutorService timer = Background.timer("health");
+
+  // The timer's.
+  private final Map<String, Integer> badLooks = new HashMap<>();
+  private boolean hasHadRegistrars;
+
+  /** For a site whose loop runs. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public // It ends with the timer.
+  SiteHealth(Node node, Site site, SharedAccess access) {
+    this.node = node;
+    this.access = access;
+    // No group counts as unreachable in a site's first lease.
+    judgedFromUs = MachineLoop.nowUs() + node.cluster().settings().leaseUs();
+    timer.scheduleWithFixedDelay(
+        () ->
+            node.loop()
+                .call(
+                    nowUs ->
+                        new Contact(
+                            site.unreachableRegistrars(nowUs), site.neighborIsCutOff(), nowUs))
+                .thenAccept(contact -> timer.execute(() -> look(contact))),
+        1,
+        1,
+        TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  private void look(Contact contact) {
+    lookAtKeys();
+    List<List<String>> groups = node.cluster().registrarIds();
+    hasHadRegistrars |=
+        contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
+    for (List<String> group : groups) {
+      String part = "the registrar group " + String.join(", ", group);
+      if (!failsLong(part, contact.unreachable().contains(group))) {
+        continue;
+      }
+      boolean first = group.equals(groups.getFirst());
+      String why =
+          "no majority answers, so %s viewers get only base layer"
+              .formatted(first ? "all" : "some");
+      // If the registrars themselves are down, a balancer must still have a site to send viewers
+      // to.
+      if (first && hasHadRegistrars && !contact.neighborIsCutOff()) {
+        node.parts().isSilentAndStopsNode(part, why);
+      } else {
+        node.parts().isSilent(part, why);
+      }
+    }
+  }
+
+  /** It goes by what origins have told the cluster, since anybody can name a key in a ticket. */
+  private void lookAtKeys() {
+    Tickets held = node.tickets();
+    AccessRules rules = access.rules();
+    List<String> ids =
+        rules.keys().keySet().stream().filter(id -> TicketKeys.number(id) > 0).toList();
+    long nowS = held.now().getEpochSecond();
+    Optional<String> lacking =
+        ids.stream()
+            .filter(id -> held.isNewer(id) && rules.keyUse(id).lastExpiryS() > nowS)
+            .findAny();
+    if (failsLong(KEYS, lacking.isPresent())) {
+      String why = "it lacks the key " + lacking.orElseThrow() + ", whose tickets it must refuse";
+      // A new keys folder numbers its keys anew, so a higher number may be that of an abandoned
+      // key.
+      if (ids.stream().map(TicketKeys::number).distinct().count() == ids.size()) {
+        node.parts().failsAndStopsNode(KEYS, why);
+      } else {
+        node.parts().fails(KEYS, why);
+      }
+    }
+  }
+
+  /** Also says so if the part works. */
+  private boolean failsLong(String part, boolean failsNow) {
+    if (!failsNow) {
+      badLooks.remove(part);
+      node.parts().works(part);
+      return false;
+    }
+    return badLooks.merge(part, 1, (before, one) -> Math.min(LASTING_LOOKS, before + one))
+        == LASTING_LOOKS;
+  }
+}

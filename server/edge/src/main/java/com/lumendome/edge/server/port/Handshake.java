@@ -1,0 +1,205 @@
+package com.lumendome.edge.server.port;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.edge.server.monitoring.ViewerMeters;
+import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
+import com.lumendome.edge.server.port.TicketCheck.Holder;
+import com.lumendome.edge.server.write.Bursts;
+import com.lumendome.edge.server.write.SocketLink;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.tickets.Denial;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.ViewerCodec;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Takes a connection from its upgrade request to the site. TLS and the ticket's signature are paid
+ * for on the handshake threads, and only then does the socket move to a thread that serves viewers,
+ * so that no rush of newcomers can silence those who are watching.
+ */
+final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final WebSocketDecoderConfig FRAMES =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(ViewerCodec.MAX_MESSAGE_BYTES)
+          .closeOnProtocolViolation(false)
+          .build();
+
+  /** What every handshake of a port needs. */
+  record Shared(
+      SiteInbox lobby,
+      TicketCheck tickets,
+      ViewerLimits limits,
+      ViewerMeters meters,
+      HandshakeLimit doorway,
+      EventLoopGroup serving) {}
+
+  private final Shared port;
+  private final long queuedUs;
+  private boolean asked;
+
+  /** Takes how long the connection has waited in the kernel's queue. */
+  Handshake(Shared port, long queuedUs) {
+    this.queuedUs = queuedUs;
+    this.port = port;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    Channel channel = context.channel();
+    if (asked) {
+      return;
+    }
+    asked = true;
+    QueryStringDecoder target = new QueryStringDecoder(request.uri());
+    if (request.decoderResult().isFailure()) {
+      answer(channel, BAD_REQUEST, "the request is malformed or too long");
+    } else if (!target.rawPath().equals(ViewerCodec.PATH)) {
+      answer(channel, NOT_FOUND, "this port serves a WebSocket at " + ViewerCodec.PATH);
+    } else {
+      try {
+        new WebSocketServerHandshaker13(ViewerCodec.PATH, null, FRAMES)
+            .handshake(channel, request)
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+            .addListener(_ -> channel.eventLoop().execute(() -> check(channel, target)));
+        // The first bid waits in the socket until the handler that takes it is in place.
+        channel.config().setAutoRead(false);
+      } catch (WebSocketHandshakeException e) {
+        answer(channel, BAD_REQUEST, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+
+  /** A browser cannot read a refused upgrade, so from here on a refusal is a goodbye. */
+  private void check(Channel channel, QueryStringDecoder target) {
+    if (!channel.isActive()) {
+      return;
+    }
+    SocketLink link =
+        new SocketLink(channel, port.lobby.outbox(), port.limits.queuedBytes(), port.meters);
+    Holder holder;
+    Hello hello;
+    try {
+      holder = port.tickets.check(parameter(target, "ticket"));
+    } catch (Denial denial) {
+      if (denial.kind() == Denial.Kind.SITE) {
+        List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
+        channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
+      }
+      Goodbye goodbye = TicketWatch.goodbye(denial);
+      denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
+      link.cut(Cut.BAD_TICKET, goodbye);
+      return;
+    } catch (BadInputException e) {
+      link.cut(Cut.BAD_TICKET, Goodbye.of(Reason.BAD_TICKET, String.valueOf(e.getMessage())));
+      return;
+    }
+    try {
+      hello = ViewerCodec.decodeHello(parameter(target, "hello")).with(abilities(target));
+    } catch (BadInputException e) {
+      refuse(
+          link,
+          holder,
+          Cut.BAD_MESSAGE,
+          Goodbye.of(Reason.BAD_MESSAGE, String.valueOf(e.getMessage())));
+      return;
+    }
+    if (!port.doorway.pass(channel)) {
+      refuse(
+          link, holder, Cut.TOO_MANY_CONNECTIONS, Goodbye.of(Reason.FULL, "too many connections"));
+      return;
+    }
+    port.lobby.waited(queuedUs);
+    channel
+        .deregister()
+        .addListener(
+            _ ->
+                port.serving
+                    .register(channel)
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                    .addListener(_ -> enter(channel, link, holder, hello)));
+  }
+
+  private void refuse(SocketLink link, Holder holder, Cut cut, Goodbye goodbye) {
+    port.lobby.refused(holder.viewer(), holder.show(), goodbye);
+    link.cut(cut, goodbye);
+  }
+
+  private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
+    if (channel.isActive()) {
+      SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
+      ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher());
+      channel
+          .pipeline()
+          .remove(this)
+          .addFirst(new ReadLimit(link::hasEnded, port.meters))
+          .addLast(new FrameLimit(link, port.limits.framesPerSecond(), port.meters))
+          .addLast(new WebSocketFrameAggregator(ViewerCodec.MAX_MESSAGE_BYTES))
+          .addLast(handler);
+      if (hello.can(Ability.STANDBY)) {
+        holder.toBegin().ifPresent(handler::closeUnlessStartedWithin);
+      }
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  private static Set<Ability> abilities(QueryStringDecoder target) {
+    return Ability.parse(String.join(",", target.parameters().getOrDefault("can", List.of())));
+  }
+
+  private static String parameter(QueryStringDecoder target, String name) {
+    List<String> values;
+    try {
+      values = target.parameters().getOrDefault(name, List.of());
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException("the URL has a bad escape", e);
+    }
+    if (values.size() != 1) {
+      throw new BadInputException("the URL needs one " + name);
+    }
+    return values.getFirst();
+  }
+
+  private void answer(Channel channel, HttpResponseStatus status, String cause) {
+    port.meters.count(Cut.BAD_REQUEST);
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(cause + "\n", UTF_8));
+    response.headers().set(CONTENT_TYPE, "text/plain; charset=utf-8");
+    // By this a page tells a living site from a proxy that answers for a dead one.
+    response.headers().set(ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    response.headers().setInt(CONTENT_LENGTH, response.content().readableBytes());
+    channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+}

@@ -1,0 +1,37 @@
+package com.lumendome.edge.server.port;
+
+import com.lumendome.media.Digest;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Neighbor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Says who may watch, and for how long. Any thread may call it. */
+public interface TicketCheck {
+  /**
+   * A viewer whose ticket or pass is good.
+   *
+   * @param toBegin for how long a ticket may still begin a viewing; empty for a pass
+   */
+  record Holder(String viewer, Digest show, Optional<Duration> toBegin, Watcher watcher) {}
+
+  /** Follows one connection's ticket. */
+  interface Watcher {
+    /**
+     * Returns what to run when the connection closes. The consumers may be called on any thread.
+     *
+     * @param renewed takes what the viewer should show from now on, in place of its ticket
+     */
+    Runnable start(Consumer<String> renewed, Consumer<Goodbye> ended);
+  }
+
+  /** Throws {@link com.lumendome.node.tickets.Denial}. */
+  Holder check(String ticket);
+
+  /** Where to send a viewer whose ticket this site cannot judge. */
+  default List<Neighbor> neighbors() {
+    return List.of();
+  }
+}

@@ -1,0 +1,102 @@
+package com.lumendome.edge.server.shows;
+
+import static java.util.stream.Collectors.toMap;
+
+import com.lumendome.edge.cache.Failures;
+import com.lumendome.edge.cache.Part;
+import com.lumendome.edge.cache.Refusal;
+import com.lumendome.edge.cache.Source;
+import com.lumendome.media.Grid;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.NodeClient;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An origin or a neighbor, over HTTP.
+ *
+ * @param origin only an origin takes several ranges in one request
+ */
+public record NodeSource(NodeClient client, String node, boolean origin) implements Source {
+  /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
+  private static final int STALL_MS = 1_500;
+
+  /** By node id. */
+  public static Map<String, Source> all(NodeClient client, List<String> nodes, boolean origins) {
+    return nodes.stream().collect(toMap(id -> id, id -> new NodeSource(client, id, origins)));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> get(Part part) {
+    return ask(NeighborRoutes.SHOWS + part.show() + "/", part)
+        .exceptionallyCompose(NodeSource::translated);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> getStriped(Part file, int count, int stripeBytes) {
+    String path = NeighborRoutes.SHOWS + file.show() + "/" + file.path();
+    CompletableFuture<ByteArrayOutputStream> all =
+        CompletableFuture.completedFuture(new ByteArrayOutputStream(count * stripeBytes));
+    for (int i = 0; i < count; i++) {
+      int length = i < count - 1 ? stripeBytes : Integer.MAX_VALUE;
+      CompletableFuture<byte[]> stripe =
+          client
+              .get(node, path, (long) i * stripeBytes, length, STALL_MS)
+              .exceptionallyCompose(NodeSource::emptyIfPastTheEnd);
+      all = all.thenCompose(out -> stripe.thenAccept(out::writeBytes).thenApply(_ -> out));
+    }
+    return all.thenApply(ByteArrayOutputStream::toByteArray);
+  }
+
+  private static CompletableFuture<byte[]> emptyIfPastTheEnd(Throwable failure) {
+    return Failures.causeOf(failure) instanceof HttpError error && error.status() == 416
+        ? CompletableFuture.completedFuture(new byte[0])
+        : translated(failure);
+  }
+
+  @Override
+  public CompletableFuture<?> ping() {
+    return client.get(node, "/health", STALL_MS).exceptionallyCompose(NodeSource::translated);
+  }
+
+  private static CompletableFuture<byte[]> translated(Throwable failure) {
+    return CompletableFuture.failedFuture(translate(Failures.causeOf(failure)));
+  }
+
+  private CompletableFuture<byte[]> ask(String folder, Part part) {
+    if (part.isWhole()) {
+      return client.get(node, folder + part.path(), STALL_MS);
+    }
+    if (origin) {
+      StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
+      part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
+      return part.ranges().getFirst().level() == Grid.BASE_LEVEL
+          ? client.get(node, ranges.toString(), STALL_MS)
+          : client.getBulk(node, ranges.toString(), STALL_MS);
+    }
+    CompletableFuture<ByteArrayOutputStream> all =
+        CompletableFuture.completedFuture(new ByteArrayOutputStream(part.length()));
+    for (Part.Range range : part.ranges()) {
+      String pack = folder + part.pack(range);
+      all =
+          all.thenCompose(
+              out ->
+                  client
+                      .get(node, pack, range.offset(), range.length(), STALL_MS)
+                      .thenAccept(out::writeBytes)
+                      .thenApply(_ -> out));
+    }
+    return all.thenApply(ByteArrayOutputStream::toByteArray);
+  }
+
+  private static Throwable translate(Throwable failure) {
+    if (failure instanceof HttpError error) {
+      String cause = error.status() + " " + error.getMessage();
+      return error.status() == 404 ? Refusal.missing(cause) : Refusal.unavailable(cause);
+    }
+    return failure;
+  }
+}

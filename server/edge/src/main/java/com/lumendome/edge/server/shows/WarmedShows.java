@@ -1,0 +1,77 @@
+package com.lumendome.edge.server.shows;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.node.Causes;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.http.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which shows have been warmed here, in a small file so that a restart forgets none. Any thread may
+ * use it.
+ */
+public final class WarmedShows {
+  /** The catalogue, and more than a disk holds. */
+  private static final int MOST = 200;
+
+  private static final Logger LOG = LoggerFactory.getLogger(WarmedShows.class);
+
+  /**
+   * One finished warming.
+   *
+   * @param bytes what the show then took on disk
+   * @param whole true if that was all of it. Version 0.4.0 did not check
+   */
+  record Warmed(String id, String title, long bytes, Instant at, @Nullable Boolean whole) {
+    Warmed {
+      Json.requirePresent(id, title, at);
+      Digest.parse(id);
+    }
+  }
+
+  private final Path file;
+  private @Nullable List<Warmed> oldestFirst;
+
+  /** Does not touch the disk, which may hang. */
+  public WarmedShows(Path file) {
+    this.file = file;
+  }
+
+  synchronized List<Warmed> all() {
+    if (oldestFirst == null) {
+      try {
+        oldestFirst =
+            Stream.of(Json.read(Files.readAllBytes(file), Warmed[].class))
+                .filter(Objects::nonNull)
+                .toList();
+      } catch (IOException | BadInputException e) {
+        LOG.debug("{} counts as empty", file, e);
+        oldestFirst = List.of();
+      }
+    }
+    return oldestFirst;
+  }
+
+  synchronized void add(Warmed latest) {
+    List<Warmed> all = new ArrayList<>(all());
+    all.removeIf(earlier -> earlier.id.equals(latest.id));
+    all.add(latest);
+    oldestFirst = List.copyOf(all.subList(Math.max(0, all.size() - MOST), all.size()));
+    try {
+      AtomicFiles.write(file, Json.write(oldestFirst));
+    } catch (IOException e) {
+      LOG.warn("a restart will forget that show {} is warm: {}", latest.id, Causes.describe(e));
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package com.lumendome.edge.server.tick;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.lumendome.edge.server.monitoring.Timings;
+import com.lumendome.edge.server.write.TcpControl;
+import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.viewings.ExperienceTotals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An edge's part of {@code GET /v1/status}: the site's own fields, and totals since the start.
+ *
+ * @param overload viewers that were admitted past the limit for a failover
+ * @param sentBytes WebSocket frames to viewers, before TLS
+ * @param fetchedBytes what the cache has had from origins and neighbors
+ * @param clearingMs from taking in a tick's bids until its grants are ready
+ * @param recentClearingMs the longest clearing of the last second; 0 if the site had no viewers
+ * @param regrantInSiteMs from an urgent bid's arrival at the machine until its answer is written
+ * @param tickGapMs from the start of one tick to that of the next, which shows any pause
+ */
+public record EdgeStatus(
+    @JsonUnwrapped SiteStatus site,
+    ExperienceTotals experience,
+    int peakViewers,
+    long overload,
+    long sentBytes,
+    long fetchedBytes,
+    Timings.@Nullable Summary clearingMs,
+    double recentClearingMs,
+    Timings.@Nullable Summary regrantInSiteMs,
+    Timings.@Nullable Summary tickGapMs,
+    TcpControl.Status transport) {}

@@ -1,0 +1,86 @@
+package com.lumendome.edge.server.tick;
+
+import static com.lumendome.node.MachineLoop.nowUs;
+
+import com.lumendome.edge.server.monitoring.ViewerMeters;
+import com.lumendome.edge.server.port.SiteInbox;
+import com.lumendome.edge.server.write.WriteDispatcher;
+import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.load.PortRule;
+import com.lumendome.edge.viewings.ExperienceTotals;
+import com.lumendome.machine.PeerMachine;
+import com.lumendome.node.MachineLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs a site's ticks on the node's loop, between its {@link Intake} and its writers. */
+public final class SiteDriver implements PeerMachine {
+  private final LongAdder neighborBytes = new LongAdder();
+  private final WriteDispatcher outbox;
+  private final SiteFigures figures;
+  private final Site site;
+  private final Intake intake;
+  private Consumer<PortRule> port = _ -> {};
+
+  /** Takes a way to make the site from its log. */
+  public SiteDriver(
+      Function<SiteLog, Site> sites,
+      MachineLoop loop,
+      WriteDispatcher outbox,
+      SiteLog record,
+      MeterRegistry meters) {
+    this.outbox = outbox;
+    figures = new SiteFigures(record, meters);
+    site = sites.apply(figures);
+    intake = new Intake(site, loop, outbox, meters);
+  }
+
+  /** On the site's thread. */
+  public Site site() {
+    return site;
+  }
+
+  /** Call it before the first tick. The port then hears after each what to do with newcomers. */
+  public void direct(Consumer<PortRule> viewerPort) {
+    port = viewerPort;
+  }
+
+  public SiteInbox inbox() {
+    return intake;
+  }
+
+  /** On the site's thread. */
+  public EdgeStatus status(ViewerMeters port, long fetchedBytes, ExperienceTotals experience) {
+    return figures.status(site.status(), experience, port, fetchedBytes, outbox.tcp.status());
+  }
+
+  /** Any thread may call it. The next tick pays. */
+  public void sentToNeighbor(int bytes) {
+    neighborBytes.add(bytes);
+  }
+
+  /** The clock is read afresh, here and in a tick, so that the site never sees it step back. */
+  @Override
+  public void receive(String from, byte[] message, long queuedUs) {
+    site.receive(from, message, nowUs());
+  }
+
+  @Override
+  public void tick(long dueUs) {
+    figures.startTick(site.viewers() > 0, dueUs);
+    outbox.naps.ticked(dueUs);
+    site.writesBehind(outbox.behindUs(dueUs));
+    site.wireBehind(outbox.bookedUs(dueUs));
+    site.sentToNeighbor(neighborBytes.sumThenReset());
+    intake.takeIn();
+    long nowUs = nowUs();
+    site.clear(nowUs);
+    outbox.dispatch();
+    site.keepUp(nowUs);
+    port.accept(site.portRule());
+    intake.takeWaitingUploads();
+  }
+}

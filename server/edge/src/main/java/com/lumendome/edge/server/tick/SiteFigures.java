@@ -1,0 +1,85 @@
+package com.lumendome.edge.server.tick;
+
+import static com.lumendome.node.MachineLoop.nowUs;
+
+import com.lumendome.edge.server.monitoring.Timings;
+import com.lumendome.edge.server.monitoring.ViewerMeters;
+import com.lumendome.edge.server.write.TcpControl;
+import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.viewings.ExperienceTotals;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Times a site's ticks and counts its admissions, for the status. It is the site's log, and the
+ * record hears it in turn. The site's thread only.
+ */
+final class SiteFigures implements SiteLog {
+  private final Timings clearings = new Timings();
+  private final Timings tickGaps = new Timings();
+  private final Timer clearingTimer;
+  private final SiteLog record;
+  private int peakViewers;
+  private long overloaded;
+  private long tickStartUs;
+  private boolean timed;
+
+  SiteFigures(SiteLog record, MeterRegistry meters) {
+    this.record = record;
+    clearingTimer = meters.timer("lumen.site.clearing");
+  }
+
+  /** An empty site's ticks would flatter the percentiles, so they are not timed. */
+  void startTick(boolean hasViewers, long nowUs) {
+    timed = hasViewers;
+    if (timed) {
+      tickGaps.add(nowUs - tickStartUs);
+    }
+    tickStartUs = nowUs;
+  }
+
+  EdgeStatus status(
+      SiteStatus site,
+      ExperienceTotals experience,
+      ViewerMeters port,
+      long fetchedBytes,
+      TcpControl.Status transport) {
+    return new EdgeStatus(
+        site,
+        experience,
+        peakViewers,
+        overloaded,
+        (long) port.sentBytes.count(),
+        fetchedBytes,
+        clearings.summary(),
+        clearings.recentMaxMs(),
+        port.answers.summary(),
+        tickGaps.summary(),
+        transport);
+  }
+
+  @Override
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+    if (timed) {
+      long tookUs = nowUs() - tickStartUs;
+      clearings.add(tookUs);
+      clearingTimer.record(tookUs, TimeUnit.MICROSECONDS);
+    } else {
+      clearings.skip();
+    }
+    record.tick(fromUs, untilUs, baseBytes, grantedBytes);
+  }
+
+  @Override
+  public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
+    record.grant(viewer, number, fromUs, untilUs, bytes);
+  }
+
+  @Override
+  public void admitted(String viewer, boolean overload, int viewers, long nowUs) {
+    peakViewers = Math.max(peakViewers, viewers);
+    overloaded += overload ? 1 : 0;
+  }
+}

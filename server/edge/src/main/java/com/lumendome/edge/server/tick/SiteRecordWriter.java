@@ -1,0 +1,134 @@
+package com.lumendome.edge.server.tick;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.edge.site.SiteLog;
+import java.io.IOException;
+import java.io.Writer;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a site's part of a run's record (docs/reference/record.md). Each tick goes to the kernel
+ * at once, so a kill loses at most the last. After a tick that cannot be written the file stops, as
+ * if the site had been killed: it never has a gap.
+ */
+public final class SiteRecordWriter implements SiteLog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteRecordWriter.class);
+
+  /** A minute of ticks. */
+  private static final int MAX_QUEUED_TICKS = 2_400;
+
+  private final Writer out;
+  private final @Nullable ExecutorService writer;
+  private final StringBuilder text = new StringBuilder(); // the writer only
+  private List<Grant> grants = new ArrayList<>(); // the site's thread only
+  private volatile boolean broken;
+
+  private record Grant(String viewer, long number, long untilUs, int bytes) {}
+
+  private SiteRecordWriter(Path folder, String site, long incarnation, boolean background)
+      throws IOException {
+    String name = URLEncoder.encode(site, UTF_8);
+    String hex = Long.toHexString(incarnation);
+    Path file = Files.createDirectories(folder).resolve(name + "-" + hex + ".site");
+    out = Files.newBufferedWriter(file, US_ASCII);
+    out.append("lumen-record 1\nsite " + name + " " + hex + "\n").flush();
+    writer =
+        !background
+            ? null
+            : new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MAX_QUEUED_TICKS),
+                Thread.ofPlatform().name("record").daemon().factory(),
+                (_, _) -> stop("the disk is too slow"));
+  }
+
+  /** Writes on a thread of its own, so that the disk never holds up a tick. */
+  public static SiteRecordWriter inBackground(Path folder, String site, long incarnation)
+      throws IOException {
+    return new SiteRecordWriter(folder, site, incarnation, true);
+  }
+
+  /** Writes on the caller's thread, for a site that runs in virtual time. */
+  public static SiteRecordWriter inline(Path folder, String site, long incarnation)
+      throws IOException {
+    return new SiteRecordWriter(folder, site, incarnation, false);
+  }
+
+  @Override
+  public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
+    grants.add(new Grant(viewer, number, untilUs, bytes));
+  }
+
+  @Override
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+    List<Grant> granted = grants;
+    grants = new ArrayList<>(granted.size());
+    if (baseBytes == 0 && granted.isEmpty()) {
+      return;
+    }
+    if (writer == null) {
+      write(fromUs, untilUs, baseBytes, granted);
+    } else {
+      writer.execute(() -> write(fromUs, untilUs, baseBytes, granted));
+    }
+  }
+
+  private void write(long fromUs, long untilUs, long baseBytes, List<Grant> granted) {
+    text.append("tick ").append(fromUs).append(' ').append(untilUs);
+    text.append(' ').append(baseBytes).append('\n');
+    for (Grant grant : granted) {
+      text.append("grant ").append(grant.number).append(' ');
+      text.append(URLEncoder.encode(grant.viewer, UTF_8)).append(' ').append(grant.bytes);
+      if (grant.untilUs != untilUs) {
+        text.append(' ').append(grant.untilUs);
+      }
+      text.append('\n');
+    }
+    flush();
+  }
+
+  private void flush() {
+    try {
+      if (!broken) {
+        out.append(text).flush();
+      }
+    } catch (IOException e) {
+      stop(e.toString());
+    }
+    text.setLength(0);
+  }
+
+  private void stop(String cause) {
+    if (!broken) {
+      broken = true;
+      LOG.error("the record stops here: {}", cause);
+    }
+  }
+
+  /** Call it after the site's last tick. */
+  @Override
+  public void close() throws IOException {
+    if (writer != null) {
+      writer.close();
+    }
+    text.append("end\n");
+    flush();
+    out.close();
+  }
+}

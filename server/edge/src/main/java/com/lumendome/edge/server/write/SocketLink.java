@@ -1,0 +1,189 @@
+package com.lumendome.edge.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.lumendome.edge.server.monitoring.ViewerMeters;
+import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
+import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The way out to one viewer. The site's thread makes the {@link ViewerLink} calls. */
+public final class SocketLink implements ViewerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketLink.class);
+
+  /** A few beats and receipts on their way to the socket do not hold media back. */
+  private static final int WRITABLE_BYTES = 2_048;
+
+  /**
+   * The viewer gets this long to read a goodbye: closing on unread input would reset the socket.
+   */
+  private static final long LINGER_MS = 1_000;
+
+  public final AnswerTimer answers;
+
+  private final Channel channel;
+  private final WriteDispatcher outbox;
+  private final int maxQueuedBytes;
+  private final ViewerMeters meters;
+  private final BurstWriter writer;
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicInteger unwrittenBursts = new AtomicInteger();
+  private final TcpWatch watch;
+  private volatile boolean ended; // set by the event loop
+  private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
+
+  // The site's thread only.
+  private long sentBytes;
+  private WriteQueue.@Nullable Write lastWrite;
+
+  public SocketLink(
+      Channel channel, WriteDispatcher outbox, int maxQueuedBytes, ViewerMeters meters) {
+    this.channel = channel;
+    this.outbox = outbox;
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.meters = meters;
+    writer = new BurstWriter(channel, meters);
+    answers = new AnswerTimer(channel, meters.answers);
+    watch = new TcpWatch(channel, outbox);
+  }
+
+  @Override
+  public void send(List<SiteMessage> burst) {
+    send(burst, false);
+  }
+
+  @Override
+  public void sendFirst(List<SiteMessage> burst) {
+    send(burst, true);
+  }
+
+  private void send(List<SiteMessage> burst, boolean first) {
+    int bound = Bursts.bound(burst);
+    unwrittenBursts.incrementAndGet();
+    sentBytes += bound;
+    lastWrite = new WriteQueue.Write(bound, lastWrite, () -> write(burst, bound));
+    outbox.add(
+        channel.eventLoop(), fromUs -> outbox.plan.place(bound, tcp(), fromUs), lastWrite, first);
+  }
+
+  @Override
+  public @Nullable TcpState tcp() {
+    return watch.latest(sentBytes);
+  }
+
+  @Override
+  public void probeAgain() {
+    outbox.add(channel.eventLoop(), watch::probeAgain);
+  }
+
+  @Override
+  public boolean writable() {
+    // The last tick's burst may still be waiting for its turn on the wire.
+    return !ended && queuedBytes.get() <= WRITABLE_BYTES && unwrittenBursts.get() <= 1;
+  }
+
+  @Override
+  public void close() {
+    outbox.add(channel.eventLoop(), this::end);
+  }
+
+  /** On the event loop, as are the calls of the listener. */
+  public void tellOfGoodbyes(Consumer<Goodbye> listener) {
+    goodbyes = listener;
+  }
+
+  /** On the event loop. */
+  public boolean hasEnded() {
+    return ended;
+  }
+
+  /** On the event loop: ends the connection without the site, and reads no more of it. */
+  public void cut(Cut cut, Goodbye goodbye) {
+    if (!ended) {
+      meters.count(cut);
+      goodbyes.accept(goodbye);
+      channel.config().setAutoRead(false);
+      List<SiteMessage> last = List.of(goodbye);
+      channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
+      end();
+    }
+  }
+
+  /** On the event loop. */
+  public void end() {
+    if (!ended) {
+      ended = true;
+      channel.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+      channel.eventLoop().schedule(this::drop, LINGER_MS, MILLISECONDS);
+    }
+  }
+
+  /** Closes below TLS, which would first wait for a viewer that does not read. */
+  private void drop() {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
+  }
+
+  private void abandon() {
+    ended = true;
+    drop();
+  }
+
+  private void write(List<SiteMessage> burst, int bound) {
+    try {
+      if (!ended && channel.isActive()) {
+        writeOrDrop(burst, bound);
+        if (burst.getLast() instanceof Goodbye goodbye) {
+          goodbyes.accept(goodbye);
+        }
+      }
+    } finally {
+      unwrittenBursts.decrementAndGet();
+    }
+  }
+
+  private void writeOrDrop(List<SiteMessage> burst, int bound) {
+    if (queuedBytes.get() + bound > maxQueuedBytes) {
+      meters.count(Cut.NOT_READING);
+      abandon();
+      return;
+    }
+    boolean behindOthers = queuedBytes.get() > 0;
+    ChannelFuture queued;
+    try {
+      queued = writer.write(burst, bound);
+      if (queued != null) {
+        queuedBytes.addAndGet(bound);
+        queued.addListener(_ -> queuedBytes.addAndGet(-bound));
+      }
+    } catch (IOException gone) {
+      abandon();
+      return;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The other viewers of this batch must still get theirs, and this one must not get a gap.
+      LOG.error("a viewer is dropped, since its burst cannot be written", e);
+      abandon();
+      return;
+    }
+    watch.written(bound);
+    if (behindOthers && queued != null) {
+      queued.addListener(_ -> answers.written(burst));
+    } else {
+      answers.written(burst);
+    }
+  }
+}

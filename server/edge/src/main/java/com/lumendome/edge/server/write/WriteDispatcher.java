@@ -1,0 +1,120 @@
+package com.lumendome.edge.server.write;
+
+import com.lumendome.edge.server.write.WriteQueue.Write;
+import com.lumendome.edge.site.link.WirePlan;
+import com.lumendome.node.MachineLoop;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers what the site writes, gives each write its time on the wire, and hands each network
+ * thread a whole tick at once. The site's thread only, but for {@link #afterWrites}.
+ */
+public final class WriteDispatcher {
+  public final BatchedReads naps = new BatchedReads();
+  final WirePlan plan;
+  public final TcpControl tcp;
+  private final WireGate gate;
+
+  /** Every thread that has ever had a viewer stays in it. */
+  private final Map<EventLoop, WriteQueue> queues = new ConcurrentHashMap<>();
+
+  private final List<Gathered> gathered = new ArrayList<>();
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+
+  private record Gathered(
+      WriteQueue queue, @Nullable LongUnaryOperator turn, Write write, boolean passes) {}
+
+  public WriteDispatcher(double wireBytesPerSecond) {
+    this(wireBytesPerSecond, new TcpControl(TcpControl.BBR, wireBytesPerSecond));
+  }
+
+  public WriteDispatcher(double wireBytesPerSecond, TcpControl tcp) {
+    this.tcp = tcp;
+    gate = new WireGate(wireBytesPerSecond);
+    plan = new WirePlan(wireBytesPerSecond);
+  }
+
+  /** How long the oldest write that is due and not done has waited; 0 if there is none. */
+  public long behindUs(long nowUs) {
+    return queues.values().stream().mapToLong(queue -> queue.behindUs(nowUs)).max().orElse(0);
+  }
+
+  /** How far ahead the wire is booked. Writes that are late for want of room on it count too. */
+  public long bookedUs(long nowUs) {
+    return plan.backlogUs(nowUs)
+        + (gate.shutSince(nowUs - WireGate.CREDIT_US) ? behindUs(nowUs) : 0);
+  }
+
+  /** Any thread may ask. */
+  WriteQueue queueOf(EventLoop loop) {
+    return queues.computeIfAbsent(loop, _ -> new WriteQueue(loop, naps, gate));
+  }
+
+  /** Adds a write that needs no time on the wire. It follows those before it on its thread. */
+  void add(EventLoop loop, Runnable write) {
+    gathered.add(new Gathered(queueOf(loop), null, new Write(0, null, write), false));
+  }
+
+  /**
+   * Takes a function from the earliest time of the write to its actual time, which books it in the
+   * plan.
+   *
+   * @param passes whether it need not wait for what earlier cycles have booked, or left unwritten
+   */
+  void add(EventLoop loop, LongUnaryOperator turn, Write write, boolean passes) {
+    gathered.add(new Gathered(queueOf(loop), turn, write, passes));
+  }
+
+  /**
+   * Runs a task once the site's cycle has ended and every burst so far has been copied out of the
+   * cache, which may then overwrite what it had lent.
+   */
+  public void afterWrites(Runnable task) {
+    waiting.add(task);
+  }
+
+  /** Call it at the end of each of the site's cycles. */
+  public void dispatch() {
+    for (Runnable task = waiting.poll(); task != null; task = waiting.poll()) {
+      addToAll(task);
+    }
+    if (gathered.isEmpty()) {
+      return;
+    }
+    long fromUs = MachineLoop.nowUs();
+    long backlogUs = plan.backlogUs(fromUs);
+    for (Gathered each : gathered) {
+      long atUs = each.turn == null ? WriteQueue.UNTIMED : each.turn.applyAsLong(fromUs);
+      each.queue.add(each.write, atUs);
+      if (each.passes) {
+        each.queue.letPass(each.write, atUs - backlogUs);
+      }
+    }
+    gathered.clear();
+    queues.values().forEach(WriteQueue::wake);
+    naps.wake();
+  }
+
+  /** The last thread to come to the task runs it. */
+  private void addToAll(Runnable task) {
+    List<EventLoop> loops = List.copyOf(queues.keySet());
+    AtomicInteger left = new AtomicInteger(loops.size() + 1);
+    Runnable arrive =
+        () -> {
+          if (left.decrementAndGet() == 0) {
+            task.run();
+          }
+        };
+    loops.forEach(loop -> add(loop, arrive));
+    arrive.run();
+  }
+}

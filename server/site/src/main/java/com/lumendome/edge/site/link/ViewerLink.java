@@ -1,0 +1,35 @@
+package com.lumendome.edge.site.link;
+
+import com.lumendome.protocol.SiteMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The way to one viewer. No call blocks or calls back into the site. */
+public interface ViewerLink {
+  /**
+   * Writes the messages with one flush. The list is the link's to keep; payloads it must retain.
+   */
+  void send(List<SiteMessage> burst);
+
+  /**
+   * The same for an answer or a sign of life, which may pass what waits to go to other viewers. It
+   * never passes this viewer's own bursts.
+   */
+  default void sendFirst(List<SiteMessage> burst) {
+    send(burst);
+  }
+
+  /** False while earlier bursts are still queued above the socket. The site then adds no media. */
+  boolean writable();
+
+  /** What TCP knew of the connection a moment ago, or null if that cannot be had. */
+  default @Nullable TcpState tcp() {
+    return null;
+  }
+
+  /** Has the congestion control search for the path's rate anew, from the window that it has. */
+  default void probeAgain() {}
+
+  /** Closes after what has been sent, or soon if that does not drain. */
+  void close();
+}

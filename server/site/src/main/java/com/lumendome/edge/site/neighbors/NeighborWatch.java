@@ -1,0 +1,297 @@
+package com.lumendome.edge.site.neighbors;
+
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.machine.Peers;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges {@link SiteReport}s with this site's neighbors and with the sites whose neighbor it is.
+ * It alone decides that another site is lost. See journal/one-report.md.
+ *
+ * <p>A site of release 0.3.0 or earlier takes a report for a question, and answers {@code 'n' |
+ * places u32}. It asks with a bare {@code 'N'}, and gets the same answer.
+ */
+public final class NeighborWatch {
+  private static final long REPORT_EVERY_US = 100_000;
+
+  /** Three reports are missing. A player asks its standby after as long a silence. */
+  private static final long LOST_US = 350_000;
+
+  /** Longer than a viewer looks for a site after it was last heard. */
+  private static final long VIEWERS_KEPT_US = 6_000_000;
+
+  /** A site that is not a neighbor is no longer written to after so long a silence. */
+  private static final long FORGET_US = 60_000_000;
+
+  /** The viewers of a site that fails have all found another by then, a drained one's too. */
+  private static final long FAILOVER_US = 10_000_000;
+
+  /**
+   * A site that comes and goes, or is itself at its limit, has room for less than this at a time.
+   */
+  private static final long STEADY_US = 5_000_000;
+
+  /** A site's largest audience is remembered for one to two of these. */
+  private static final long AUDIENCE_PERIOD_US = 300_000_000;
+
+  private static final byte OLD_ANSWER = 'n';
+  private static final int OLD_ANSWER_BYTES = 5;
+
+  private final Peers peers;
+  private final Map<String, Watched> sites = new TreeMap<>();
+  private Set<String> neighbors = Set.of();
+  private int ownPlaces;
+  private long reportAtUs;
+  private long tickedAtUs;
+  private long heldUpUs;
+
+  /**
+   * The time for which this site has been running. A site that was held up blames nobody for it.
+   */
+  private long awakeUs;
+
+  private record Roll(SiteReport report, long atUs) {}
+
+  private final class Watched {
+    /** The recent reports that name its viewers, newest first. */
+    final ArrayDeque<Roll> rolls = new ArrayDeque<>();
+
+    @Nullable SiteReport last;
+    boolean earlierRelease;
+    long heardAtUs = awakeUs;
+    long wellAtUs = Long.MIN_VALUE / 2;
+    long roomSinceUs = Long.MIN_VALUE / 2;
+
+    /** The most viewers that it has heard, in this period and in the one before. */
+    int most;
+
+    int mostBefore;
+    long periodEndsUs = awakeUs + AUDIENCE_PERIOD_US;
+
+    void count(int heardViewers) {
+      if (awakeUs >= periodEndsUs) {
+        periodEndsUs = awakeUs + AUDIENCE_PERIOD_US;
+        mostBefore = most;
+        most = 0;
+      }
+      most = Math.max(most, heardViewers);
+    }
+
+    /** Those whom it has stopped hearing, or has room for and may never have heard. */
+    int unheard(SiteReport report) {
+      return Math.max(Math.max(most, mostBefore), report.offer.capacity()) - report.heardViewers;
+    }
+
+    boolean lost() {
+      return awakeUs - heardAtUs > LOST_US;
+    }
+
+    @Nullable SiteReport latest() {
+      return lost() ? null : last;
+    }
+
+    boolean offers(Predicate<Room> test) {
+      return last != null && well() && test.test(last.offer.room());
+    }
+
+    boolean takesNewcomers() {
+      return offers(room -> room == Room.NEWCOMERS);
+    }
+
+    boolean well() {
+      return last != null && !lost() && last.condition == Condition.WELL;
+    }
+  }
+
+  public NeighborWatch(Peers peers, long nowUs) {
+    this.peers = peers;
+    reportAtUs = nowUs;
+    tickedAtUs = nowUs;
+  }
+
+  public static boolean handles(byte[] message) {
+    return message.length > 0 && (message[0] == SiteReport.TYPE || message[0] == OLD_ANSWER);
+  }
+
+  void change(Set<String> latest) {
+    neighbors = Set.copyOf(latest);
+    latest.forEach(this::watched);
+  }
+
+  public void receive(String from, byte[] message) {
+    if (message.length == 1 && message[0] == SiteReport.TYPE) {
+      watched(from).heardAtUs = awakeUs;
+      peers.send(
+          from, ByteBuffer.allocate(OLD_ANSWER_BYTES).put(OLD_ANSWER).putInt(ownPlaces).array());
+    } else if (message.length == OLD_ANSWER_BYTES && message[0] == OLD_ANSWER) {
+      int places = ByteBuffer.wrap(message).getInt(1);
+      Offer offer = new Offer(places > 0 ? Room.DISPLACED : Room.NOBODY, places, 0);
+      take(from, SiteReport.brief(Condition.WELL, offer, 0), true);
+    } else {
+      take(from, SiteReport.decode(message), false);
+    }
+  }
+
+  /** Moves the time on, and says whether this site's own report is due. */
+  public boolean tick(long nowUs) {
+    long stepUs = Math.min(nowUs - tickedAtUs, 2 * LinkBudget.TICK_US);
+    awakeUs += stepUs;
+    heldUpUs = nowUs - tickedAtUs - stepUs;
+    tickedAtUs = nowUs;
+    return nowUs >= reportAtUs;
+  }
+
+  /** For how long this site did not run before the present tick. */
+  public long heldUpUs() {
+    return heldUpUs;
+  }
+
+  public void report(SiteReport own, long nowUs) {
+    reportAtUs = nowUs + REPORT_EVERY_US - LinkBudget.TICK_US / 2;
+    ownPlaces = own.offer.places();
+    sites
+        .entrySet()
+        .removeIf(
+            it ->
+                awakeUs - it.getValue().heardAtUs > FORGET_US && !neighbors.contains(it.getKey()));
+    byte[] message = own.encode();
+    sites.keySet().forEach(site -> peers.send(site, message));
+  }
+
+  /** Whether any site could lose its viewers to this one. */
+  public boolean any() {
+    return !sites.isEmpty();
+  }
+
+  /** Its neighbors, and the sites whose neighbor it is. */
+  public List<String> all() {
+    return where(_ -> true);
+  }
+
+  /** The sites that this one hears, and whose viewers can reach them as far as it knows. */
+  public List<String> vouchedFor() {
+    return where(
+        site ->
+            site.last != null && !site.lost() && site.last.condition != Condition.LOST_ITS_CROWD);
+  }
+
+  /**
+   * The room at a neighbor. One that has yet to speak is worth a try.
+   *
+   * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing, and
+   *     only a player can find out whether its viewer plays there too
+   */
+  int placesAt(String id, boolean cutOff) {
+    Watched site = watched(id);
+    int places = site.last == null ? 1 : Math.max(0, site.last.offer.places());
+    if (site.lost()) {
+      return cutOff ? Math.max(1, places) : 0;
+    }
+    return places;
+  }
+
+  /** The sites that have had this viewer lately. One that names none may have had anybody. */
+  public List<String> lateSitesOf(String viewer) {
+    return where(
+        site -> site.earlierRelease || site.rolls.stream().anyMatch(it -> it.report.lists(viewer)));
+  }
+
+  public boolean anyInTrouble(List<String> ids) {
+    return ids.stream()
+        .map(sites::get)
+        .anyMatch(site -> site == null || site.earlierRelease || !site.well());
+  }
+
+  public boolean failoverUnderWay() {
+    return sites.values().stream()
+        .anyMatch(site -> !site.well() && awakeUs - site.wellAtUs < FAILOVER_US);
+  }
+
+  /** Whether a neighbor would admit a viewer on its word alone. */
+  public boolean roomForNewcomers() {
+    return anyNeighbor(Watched::takesNewcomers);
+  }
+
+  /** The same, of a neighbor that has said so for a while, and so may be relied on. */
+  public boolean steadyRoomForNewcomers() {
+    return anyNeighbor(site -> site.takesNewcomers() && awakeUs - site.roomSinceUs > STEADY_US);
+  }
+
+  public boolean neighborIsCutOff() {
+    return anyNeighbor(
+        site -> site.last != null && !site.lost() && site.last.condition == Condition.CUT_OFF);
+  }
+
+  /** Whether this site's own viewers have somewhere to go. */
+  public boolean roomForDisplaced() {
+    return anyNeighbor(site -> site.offers(room -> room != Room.NOBODY));
+  }
+
+  /**
+   * How many viewers may be unable to reach a neighbor that seems well, and so have to come here:
+   * all whom the neighbors could have and do not hear. Nothing tells them from false claims.
+   */
+  public long unprovenCapacity() {
+    long unheard = 0;
+    for (String id : neighbors) {
+      Watched site = watched(id);
+      SiteReport report = site.latest();
+      unheard += report == null ? 0 : site.unheard(report);
+    }
+    return unheard;
+  }
+
+  public boolean servedByDrainingSite(String viewer) {
+    for (Watched site : sites.values()) {
+      SiteReport report = site.latest();
+      Roll roll = site.rolls.peekFirst();
+      if (report != null
+          && report.condition == Condition.DRAINING
+          && roll != null
+          && roll.report.lists(viewer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void take(String from, SiteReport report, boolean earlierRelease) {
+    Watched site = watched(from);
+    site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
+    site.last = report;
+    site.count(report.heardViewers);
+    site.earlierRelease = earlierRelease;
+    site.heardAtUs = awakeUs;
+    site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;
+    if (report.namesViewers()) {
+      site.rolls.addFirst(new Roll(report, awakeUs));
+      // Counted from its last report, so that a dead site's viewers stay known.
+      site.rolls.removeIf(roll -> awakeUs - roll.atUs > VIEWERS_KEPT_US);
+    }
+  }
+
+  private boolean anyNeighbor(Predicate<Watched> test) {
+    return neighbors.stream().map(this::watched).anyMatch(test);
+  }
+
+  private List<String> where(Predicate<Watched> test) {
+    return sites.entrySet().stream()
+        .filter(it -> test.test(it.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Watched watched(String id) {
+    return sites.computeIfAbsent(id, _ -> new Watched());
+  }
+}

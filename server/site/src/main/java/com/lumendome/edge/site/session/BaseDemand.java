@@ -1,0 +1,95 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.media.Grid;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a site's viewers need of the base layer, in all. A viewer's part is as of its last visit.
+ */
+public final class BaseDemand {
+  /** A full buffer. Whole numbers keep the sums exact. */
+  private static final int FULL = 1_000;
+
+  private static final int NOT_FILLING = -1;
+
+  private final List<Part> wanting = new ArrayList<>();
+  private int stale;
+  private long bytesPerSecond;
+  private long filled;
+  private int filling;
+
+  /** One viewer's part. */
+  final class Part {
+    private final MediaSession stream;
+    private long ownBytesPerSecond;
+    private int ownFill = NOT_FILLING;
+    private boolean wants;
+    private boolean listed;
+
+    Part(MediaSession stream) {
+      this.stream = stream;
+    }
+
+    void update() {
+      boolean needs = stream.needsBase();
+      double rate =
+          needs && stream.mayDrawDueBase() ? stream.session.place().baseBytesPerSecond : 0;
+      // A buffer that may not be filled must not make the auction fill the others instead.
+      int fill = needs && stream.mayFillBuffer() ? fillOf(stream) : NOT_FILLING;
+      set(Math.round(rate), fill, stream.baseWanted() > 0);
+    }
+
+    void remove() {
+      set(0, NOT_FILLING, false);
+    }
+
+    private void set(long rate, int fill, boolean wanted) {
+      bytesPerSecond += rate - ownBytesPerSecond;
+      filled += Math.max(0, fill) - Math.max(0, ownFill);
+      filling += (fill == NOT_FILLING ? 0 : 1) - (ownFill == NOT_FILLING ? 0 : 1);
+      ownBytesPerSecond = rate;
+      ownFill = fill;
+      stale += wants && !wanted ? 1 : 0;
+      wants = wanted;
+      if (wants && !listed) {
+        listed = true;
+        wanting.add(this);
+      }
+      if (stale > wanting.size() / 2) {
+        tidy();
+      }
+    }
+  }
+
+  /** How fast the viewers are using up base layer. */
+  public double bytesPerSecond() {
+    return (double) bytesPerSecond;
+  }
+
+  /** 0 if all buffers hold only what is due, and 1 if all are full. */
+  public double fill() {
+    return filling == 0 ? 1 : (double) filled / FULL / filling;
+  }
+
+  /** The viewers that have room for more. */
+  List<MediaSession> wanting() {
+    tidy();
+    List<MediaSession> streams = new ArrayList<>(wanting.size());
+    wanting.forEach(part -> streams.add(part.stream));
+    return streams;
+  }
+
+  private void tidy() {
+    wanting.forEach(part -> part.listed = part.wants);
+    wanting.removeIf(part -> !part.listed);
+    stale = 0;
+  }
+
+  private static int fillOf(MediaSession stream) {
+    long spanUs =
+        (stream.session.hello.bufferSegments() - 1) * Grid.SEGMENT_US - BaseSchedule.DUE_US;
+    long heldUs = stream.baseSlackUs() - BaseSchedule.DUE_US - Grid.SEGMENT_US;
+    return Math.clamp(FULL * heldUs / spanUs, 0, FULL);
+  }
+}

@@ -1,0 +1,271 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.auction.Bidder;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import org.jspecify.annotations.Nullable;
+
+/** The media side of a welcomed session, and the guard between an allocator and the link. */
+public final class MediaSession implements Bidder {
+  /** A player bids twice a second or more, so an older bid is from a viewer that has gone. */
+  private static final long BID_LIFE_US = 1_000_000;
+
+  /** The cache reads ahead of each arrival, so endless seeks must not pass for a crowd. */
+  private static final long ANNOUNCE_US = 500_000;
+
+  public final Session session;
+  final TileSource.Show show;
+  public final BaseFeed base;
+  public final TileFeed tiles;
+  public final int segments;
+  public final ReportNotices reports;
+
+  /** Which of the coming segments' crowd maps have been sent; see {@code TraceDesk}. */
+  public final int[] mapsSent = {-1, -1, -1, -1, -1};
+
+  public long mapsCheckedUs = Long.MIN_VALUE / 2;
+
+  private final LinkBudget budget;
+  private final BaseDemand.Part demand;
+  private int playing = -1;
+  private int announced = -1;
+  private long announceAtUs = Long.MIN_VALUE;
+  private long nowUs;
+  private int fedTo = -1;
+  private long fedAtUs;
+  private long putOffUntilUs = Long.MIN_VALUE;
+  private boolean dueBaseOnly;
+  private @Nullable Bid liveBid;
+  private @Nullable Bid reviewedBid;
+  private Listener listener = _ -> Long.MAX_VALUE;
+
+  MediaSession(
+      Session session, TileSource.Show show, BaseAllowance allowance, Session.Shared site) {
+    this.session = session;
+    this.show = show;
+    this.budget = site.budget();
+    this.demand = site.baseDemand().new Part(this);
+    this.segments = show.catalog().manifest().segments();
+    int first = session.playhead().baseFrom();
+    // The bytes in hand are of the hello's segment, and the playhead may have moved since.
+    long held = first == session.hello.playhead().baseFrom() ? session.hello.baseOffset() : 0;
+    this.base = new BaseFeed(show, session.outbox, allowance, first, held);
+    this.tiles = new TileFeed(show, session.outbox);
+    this.reports = new ReportNotices(this);
+  }
+
+  void follow(Playhead last, Playhead latest) {
+    if (latest.epoch() != last.epoch()) {
+      base.moveTo(latest.baseFrom());
+      tiles.forget();
+      putOffUntilUs = Long.MIN_VALUE;
+    } else if (latest.baseFrom() > base.next()) {
+      base.moveTo(latest.baseFrom());
+    }
+  }
+
+  /** Brings the stream up to a time: a tick for which the seat has been checked, or a message. */
+  void advance(long toUs) {
+    dueBaseOnly = session.place().baseOnly;
+    nowUs = toUs;
+    ViewerClock clock = session.clock;
+    boolean live =
+        session.standing() == Standing.SEATED
+            && !dueBaseOnly
+            && !(clock.paused() && (session.bid() == null || session.bid().windows().isEmpty()))
+            && session.bidAgeUs(nowUs) < BID_LIFE_US;
+    liveBid = live ? session.bid() : null;
+    playing = clock.segment(nowUs);
+    if (playing != announced && playing < segments && nowUs >= announceAtUs) {
+      announced = playing;
+      announceAtUs = nowUs + ANNOUNCE_US;
+      show.playing(playing);
+    }
+  }
+
+  /**
+   * Tells the allocator and the site's totals how the viewer stands, and returns when it needs a
+   * tick next. It must not be called from within the allocator.
+   */
+  long review() {
+    if (base.next() != fedTo) {
+      fedTo = base.next();
+      fedAtUs = nowUs;
+    }
+    demand.update();
+    reviewedBid = liveBid;
+    long atUs = listener.review(nowUs);
+    if (baseWanted() > 0) {
+      atUs = Math.min(atUs, Math.max(putOffUntilUs, nowUs + BaseSchedule.dueInUs(this)));
+    }
+    return tiles.underWay() ? nowUs : atUs;
+  }
+
+  /** A viewer that has just won its seat or its stream takes part in the same tick. */
+  public void beforeClearing() {
+    if (reviewedBid == null) {
+      long _ = review();
+    }
+  }
+
+  /** Base layer that is due calls for no visit before then. */
+  void putOffUntil(long atUs) {
+    putOffUntilUs = atUs;
+  }
+
+  void end() {
+    liveBid = null;
+    demand.remove();
+  }
+
+  /** How many more segments of base layer the viewer can hold. */
+  int baseWanted() {
+    int limit = playing + session.hello.bufferSegments();
+    if (!base.started()) {
+      // Even a full buffer gets one, to show that the site serves. This must not rest on a guess.
+      int reported = session.playhead().positionMs() / Grid.SEGMENT_MS;
+      limit = reported + session.hello.bufferSegments() + Hello.SPARE_SEGMENTS;
+    }
+    return Math.min(segments, limit) - base.next();
+  }
+
+  /** Whether it has been sent nothing beyond the segment on screen. */
+  boolean lacksNextSegment() {
+    return base.next() <= playing + 1 && base.next() < segments;
+  }
+
+  boolean mayDrawDueBase() {
+    return base.allowance().allowsDue(nowUs);
+  }
+
+  boolean mayReadAhead() {
+    return baseWanted() > 0 && !tiles.underWay() && mayFillBuffer();
+  }
+
+  boolean mayFillBuffer() {
+    return !dueBaseOnly && base.allowance().allowsReadAhead(nowUs);
+  }
+
+  long baseSlackUs() {
+    return session.clock.slackUs(base.next(), Math.max(nowUs, budget.nowUs()));
+  }
+
+  /** How long ago the viewer last gained a segment of base layer. */
+  long unfedUs() {
+    return base.next() == fedTo ? nowUs - fedAtUs : 0;
+  }
+
+  public boolean needsBase() {
+    return !session.clock.paused() && base.next() < segments;
+  }
+
+  /** Goes on with the tile under way, and returns false if it had to be dropped. */
+  public boolean continueTile() {
+    if (tiles.underWay() && (liveBid == null || tiles.stale(reachUs()))) {
+      tiles.abandon();
+      return false;
+    }
+    if (tiles.underWay()) {
+      tiles.proceed(tickUs());
+    }
+    return true;
+  }
+
+  @Override
+  public boolean listen(Listener latest) {
+    listener = latest;
+    return true;
+  }
+
+  @Override
+  public String viewer() {
+    return session.viewer;
+  }
+
+  @Override
+  public @Nullable Bid bid() {
+    session.visit();
+    return liveBid;
+  }
+
+  @Override
+  public long reachUs() {
+    session.visit();
+    // A still picture gains from any tile of its segment, however late that comes.
+    return session.clock.paused()
+        ? playing * Grid.SEGMENT_US
+        : session.clock.reachUs(nowUs) + session.path.queuedUs();
+  }
+
+  @Override
+  public double bytesPerSecond() {
+    session.visit();
+    return session.path.bytesPerSecond();
+  }
+
+  @Override
+  public long marginUs() {
+    return session.path.marginUs();
+  }
+
+  @Override
+  public @Nullable SegmentIndex index(int segment) {
+    session.visit();
+    return forSale(segment) ? show.index(segment) : null;
+  }
+
+  @Override
+  public int maxLevel(int segment) {
+    return show.maxLevel(segment, leadUs(segment));
+  }
+
+  @Override
+  public int level(int segment, int tile) {
+    return tiles.level(segment, tile);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    session.visit();
+    return liveBid != null
+        && budget.startsTiles()
+        && !tiles.underWay()
+        && session.outbox.roomBytes(tickUs()) > 0;
+  }
+
+  @Override
+  public boolean send(int segment, int tile, int level) {
+    return hasRoom()
+        && liveBid != null
+        && forSale(segment)
+        && level > level(segment, tile)
+        && level <= liveBid.maxLevel()
+        && tiles.start(segment, tile, level, tickUs());
+  }
+
+  @Override
+  public void expect(int segment, int tile, int level) {
+    if (forSale(segment) && level <= Grid.TOP_LEVEL && leadUs(segment) < show.expectLeadUs()) {
+      show.expect(segment, tile, level);
+    }
+  }
+
+  private long leadUs(int segment) {
+    return segment * Grid.SEGMENT_US - reachUs();
+  }
+
+  private boolean forSale(int segment) {
+    return segment >= playing
+        && segment <= playing + SEGMENTS_AHEAD
+        && segment < Math.min(segments, base.next());
+  }
+
+  private long tickUs() {
+    return budget.untilUs() - budget.fromUs();
+  }
+}

@@ -1,0 +1,70 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Slowness;
+
+/**
+ * Tells the viewers that ask for it why the site is slow, so that they do not try every other. A
+ * site that is short of CPU also has them bid and hear from it less often.
+ */
+public final class Paces {
+  /** Fewer messages and dials may end the shortage, so they stay few for this long after it. */
+  private static final long THRIFT_US = 5_000_000;
+
+  private static final Pace THRIFTY =
+      new Pace(Slowness.SHORT_OF_CPU, Pace.MAX_CALM_BID_MS, Pace.MAX_BEAT_MS);
+
+  private final TileSource source;
+  private boolean inCluster;
+  private long thriftUntilUs = Long.MIN_VALUE;
+  private Pace pace = Pace.USUAL;
+
+  public Paces(TileSource source) {
+    this.source = source;
+  }
+
+  /**
+   * Chooses the pace that viewers are told.
+   *
+   * @param reachesCluster false for a site that is cut off, whose want of a source says nothing of
+   *     other sites
+   */
+  public void tick(Capacity.Limit limit, boolean reachesCluster, long nowUs) {
+    thriftUntilUs = limit == Capacity.Limit.CPU ? nowUs + THRIFT_US : thriftUntilUs;
+    pace = nowUs < thriftUntilUs ? THRIFTY : Pace.USUAL;
+    inCluster = reachesCluster;
+  }
+
+  /** By this the client knows that the site can hedge. */
+  public void greet(Session session) {
+    if (session.hedges) {
+      isNews(session);
+      session.outbox.sendNow(session.pace());
+    }
+  }
+
+  /** For a viewer that gets no bursts. */
+  public void tellNow(Session session) {
+    if (isNews(session)) {
+      session.outbox.sendNow(session.pace());
+    }
+  }
+
+  /** Adds any change to the burst that is about to leave, so that it costs no write. */
+  public void addTo(Session session) {
+    if (isNews(session)) {
+      session.outbox.addNotice(session.pace());
+    }
+  }
+
+  private boolean isNews(Session session) {
+    if (!session.hedges) {
+      return false;
+    }
+    return session.keepPace(
+        inCluster && source.lacksSource(session.show)
+            ? new Pace(Slowness.NO_SOURCE, pace.calmBidMs(), pace.beatMs())
+            : pace);
+  }
+}

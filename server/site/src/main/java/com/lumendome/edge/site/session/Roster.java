@@ -1,0 +1,203 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.auction.Allocator;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.ViewerPath;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.seats.Seat;
+import com.lumendome.seats.SeatKeeper;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The site's sessions, one for a viewer, and what each holds until it ends. */
+public final class Roster {
+  /** Players bid twice a second, even when paused. */
+  private static final long IDLE_US = 4_000_000;
+
+  /** Viewers whose allowances are remembered after they leave, so reconnecting gains nothing. */
+  private static final int MAX_REMEMBERED = 50_000;
+
+  private final LinkBudget budget;
+  private final SeatKeeper seats;
+  private final Allocator allocator;
+  private final Map<String, Session> byViewer = new HashMap<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<MediaSession> streams = new ArrayList<>();
+  private final LinkedHashMap<String, Allowances> allowances = new LinkedHashMap<>();
+  private final HeldGoodbyes goodbyes = new HeldGoodbyes();
+  private boolean untidy;
+
+  public record Allowances(BaseAllowance base, UploadAllowance uploads) {}
+
+  public Roster(LinkBudget budget, SeatKeeper seats, Allocator allocator) {
+    this.budget = budget;
+    this.seats = seats;
+    this.allocator = allocator;
+  }
+
+  public int size() {
+    return byViewer.size();
+  }
+
+  public @Nullable Session of(String viewer) {
+    return byViewer.get(viewer);
+  }
+
+  public void add(Session session) {
+    byViewer.put(session.viewer, session);
+    sessions.add(session);
+    session.visitBy(Long.MIN_VALUE);
+  }
+
+  public Allowances allowances(Session session, long nowUs) {
+    Allowances known = allowances.get(session.viewer);
+    Allowances held =
+        known == null
+            ? new Allowances(new BaseAllowance(nowUs), new UploadAllowance(nowUs))
+            : known;
+    allowances.putLast(session.viewer, held);
+    if (allowances.size() > MAX_REMEMBERED) {
+      allowances.pollFirstEntry();
+    }
+    return held;
+  }
+
+  public void startStream(Session session, TileSource.Show show, long nowUs) {
+    BaseAllowance allowance = allowances(session, nowUs).base();
+    if (!session.rested()) {
+      allowance.connected(session.playhead(), nowUs);
+    }
+    MediaSession stream = session.startStream(show, allowance);
+    streams.add(stream);
+    allocator.join(stream);
+    stream.advance(nowUs);
+  }
+
+  /** Ends a session that the tick has visited, or sets its next visit. */
+  public void review(Session session, long nowUs) {
+    if (!session.open()) {
+      return;
+    }
+    Seat seat = session.seat();
+    if (seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session))) {
+      handOver(session);
+      dismiss(session, displaced(seat.supersededBy(), seat.isOutlasted()));
+    } else if (session.clock.silentUs(nowUs) > IDLE_US) {
+      dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
+    } else if (session.stream() != null && session.stream().show.gone()) {
+      dismiss(session, unknownShow(session));
+    } else {
+      session.review(nowUs);
+    }
+  }
+
+  /** Asks so many more viewers to move to another site. */
+  public void askToLeave(int count) {
+    sessions().stream()
+        .filter(session -> !session.askedToLeave())
+        .limit(count)
+        .forEach(Session::askToLeave);
+  }
+
+  /** Ends a session whose connection has ended. */
+  public void release(Session session) {
+    if (isSent(session)) {
+      handOver(session);
+    }
+    end(session);
+  }
+
+  /** Ends a session that its viewer has given up, to bid elsewhere. */
+  public void rest(Session session) {
+    session.outbox.sendConfirmations();
+    handOver(session);
+    end(session);
+  }
+
+  public void dismiss(Session session, Goodbye goodbye) {
+    if (session.open()) {
+      session.outbox.sendConfirmations();
+      session.sayGoodbye(goodbye);
+      end(session);
+    }
+  }
+
+  /** Ends a session for another of its viewer, which has just come. */
+  public void displace(Session loser, Session winner, long nowUs) {
+    loser.outbox.sendConfirmations();
+    end(loser);
+    goodbyes.add(loser, winner, nowUs);
+  }
+
+  public void tick(long nowUs) {
+    goodbyes.tick(nowUs);
+  }
+
+  private void end(Session session) {
+    if (!session.open()) {
+      return;
+    }
+    session.end();
+    untidy = true;
+    byViewer.remove(session.viewer, session);
+    if (session.seat() != null) {
+      seats.drop(session.seat());
+    }
+    if (session.stream() != null) {
+      allocator.leave(session.stream());
+    }
+  }
+
+  /** The open sessions, oldest first. Ending one does not disturb a walk over this list. */
+  public List<Session> sessions() {
+    tidy();
+    return sessions;
+  }
+
+  public List<ViewerPath> paths() {
+    return sessions().stream().map(session -> session.path).toList();
+  }
+
+  public List<MediaSession> streams() {
+    tidy();
+    return streams;
+  }
+
+  public static Goodbye unknownShow(Session session) {
+    return Goodbye.of(Reason.UNKNOWN_SHOW, "the origins have no show " + session.show);
+  }
+
+  /** A player stops when it is superseded, so that is said only of a winner that is watched. */
+  public static Goodbye displaced(long winningCounter, boolean watched) {
+    return watched
+        ? new Goodbye(Reason.SUPERSEDED, winningCounter, "this viewer has a newer connection")
+        : new Goodbye(Reason.IDLE, winningCounter, "this viewer has another connection");
+  }
+
+  private static boolean isSent(Session session) {
+    return session.askedToLeave() || session.residence().isMoving();
+  }
+
+  /**
+   * A viewer that goes to another site need not wait for its seat to lapse. The tick's margin after
+   * its last grant lets a viewer's record show that two sites' grants were apart.
+   */
+  private void handOver(Session session) {
+    if (session.open() && session.seat() != null) {
+      seats.handOver(session.seat(), budget.untilUs() + LinkBudget.TICK_US / 2);
+    }
+  }
+
+  private void tidy() {
+    if (untidy) {
+      sessions.removeIf(session -> !session.open());
+      streams.removeIf(stream -> !stream.session.open());
+      untidy = false;
+    }
+  }
+}

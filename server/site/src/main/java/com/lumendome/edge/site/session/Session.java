@@ -1,0 +1,416 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.edge.site.link.BurstBuilder;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TokenBucket;
+import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.link.ViewerPath;
+import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.steering.Residence;
+import com.lumendome.edge.steering.UsableRate;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.Beat;
+import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
+import com.lumendome.seats.Seat;
+import com.lumendome.seats.SeatKeeper;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One viewer's connection to a site. It alone changes its own state. */
+public final class Session {
+  /** Two bids are missing after this, so the session may be one that its player has lost. */
+  private static final long LIVE_US = 1_000_000;
+
+  /**
+   * What comes after such a silence may have waited on its way, from a player that has died since.
+   * A backlog arrives within this time, and a living player's next bid after it.
+   */
+  private static final long BACKLOG_US = 400_000;
+
+  /** What all sessions of a site have in common. */
+  public record Shared(
+      LinkBudget budget,
+      SeatKeeper seats,
+      Agenda agenda,
+      SessionCounts counts,
+      BaseDemand baseDemand) {}
+
+  public final String viewer;
+  public final Digest show;
+  public final Hello hello;
+  private final ViewerLink link;
+  public final BurstBuilder outbox;
+  final ViewerPath path;
+
+  /** It belongs to the connection, and passes on to the session that follows. */
+  TokenBucket starts;
+
+  /** When to ask for a report, if it has not been welcomed by then. */
+  long reportWantedAtUs;
+
+  private final MissWatch misses;
+  public final ViewerClock clock = new ViewerClock();
+
+  /** Null until the show's catalog is here and the viewer has been welcomed. */
+  private @Nullable MediaSession stream;
+
+  /** Null until the first bid. */
+  private @Nullable Seat seat;
+
+  /** Whether the client named {@link Ability#HEDGE}, and the pace that it was last told. */
+  public final boolean hedges;
+
+  private Pace pace = Pace.USUAL;
+
+  /** Whether an earlier session on this connection has been sent base layer. */
+  private boolean rested;
+
+  /** What has taken this one's place on its connection, at a start or a rest. */
+  private @Nullable Session next;
+
+  /** The pass that the viewer has yet to be sent. It belongs to the connection too. */
+  private @Nullable SiteMessage owedPass;
+
+  private @Nullable Bid bid;
+  private AdmissionState place;
+  private Residence residence;
+  public final UsableRate usableRate;
+  private Playhead playhead;
+  private Standing standing = Standing.WAITING;
+  private boolean open = true;
+  private boolean askedToLeave;
+  private int neighborsVersion;
+
+  /** When its head last left a bid behind. */
+  private long turnedAtUs = Long.MIN_VALUE / 2;
+
+  private final Shared site;
+  private final Agenda.Entry entry;
+  private long bidAtUs;
+
+  /** When its last long silence ended. */
+  private long backAtUs = Long.MIN_VALUE / 2;
+
+  /** Until when its last word, that it plays, holds. */
+  private long playsUntilUs;
+
+  /** Whether that word is known to be fresh. A hello's is not, nor a backlog's. */
+  private boolean proven;
+
+  public Session(
+      String viewer,
+      Digest show,
+      Hello hello,
+      ViewerLink link,
+      Shared site,
+      ViewerPath path,
+      long nowUs) {
+    this.viewer = viewer;
+    this.show = show;
+    this.hello = hello;
+    this.link = link;
+    this.site = site;
+    this.entry = site.agenda().new Entry(this);
+    this.usableRate = new UsableRate(nowUs);
+    this.residence = Residence.of(hello.can(Ability.STEER));
+    this.path = path;
+    this.starts = Standbys.startsOfAConnection(nowUs);
+    this.hedges = hello.can(Ability.HEDGE);
+    this.outbox = new BurstBuilder(link, site.budget(), path);
+    this.playhead = hello.playhead();
+    this.misses = new MissWatch(playhead, nowUs);
+    this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
+    this.bidAtUs = nowUs;
+    this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
+    this.playsUntilUs = playhead.paused() ? nowUs : nowUs + LIVE_US;
+    clock.report(playhead, hello.link(), nowUs);
+    // A hello does not say what has been received, so it shows no queue.
+    LinkReport report = hello.link();
+    path.report(
+        new LinkReport(report.bytesPerSecond(), report.roundTripMs(), Long.MAX_VALUE), nowUs);
+  }
+
+  /** The session that has this one's connection now. */
+  public Session inUse() {
+    while (next != null && next.next != null) {
+      next = next.next;
+    }
+    return next == null ? this : next;
+  }
+
+  /** Hands the connection, and what is known of its path, to a session with another hello. */
+  public Session followedBy(Hello latest, long nowUs) {
+    Session following = new Session(viewer, show, latest, link, site, path, nowUs);
+    following.pace = pace;
+    following.starts = starts;
+    following.owedPass = owedPass;
+    following.rested = rested || stream != null;
+    next = following;
+    return following;
+  }
+
+  public void admit(AdmissionState given) {
+    place = given;
+  }
+
+  public void reside(Residence kept) {
+    residence = kept;
+  }
+
+  MediaSession startStream(TileSource.Show opened, BaseAllowance allowance) {
+    stream = new MediaSession(this, opened, allowance, site);
+    return stream;
+  }
+
+  /** Counts as sent the tiles that the viewer has brought, if it has not bid yet. */
+  public void hold(HeldTiles held) {
+    if (stream != null && bid == null) {
+      stream.tiles.hold(held);
+    }
+  }
+
+  void askToLeave() {
+    askedToLeave = true;
+    prompt();
+  }
+
+  public void letStay() {
+    askedToLeave = false;
+  }
+
+  /** Returns whether the viewer has yet to be told of this pace. */
+  boolean keepPace(Pace latest) {
+    boolean news = !latest.equals(pace);
+    pace = latest;
+    outbox.beatEvery(pace.beatMs());
+    return news;
+  }
+
+  /** Adds the list of neighbors to the next burst, if it has changed since the viewer had it. */
+  public void tellOf(Neighborhood neighborhood) {
+    if (neighborsVersion != neighborhood.version()) {
+      neighborsVersion = neighborhood.version();
+      outbox.addNotice(neighborhood.message());
+    }
+  }
+
+  public void owePass(SiteMessage pass) {
+    owedPass = pass;
+  }
+
+  /** Call it just before a burst leaves, since a notice that waits ends with its session. */
+  public void addOwedPass() {
+    if (owedPass != null && outbox.addNotice(owedPass)) {
+      owedPass = null;
+    }
+  }
+
+  /** Takes the viewer's word on its playhead and its link. */
+  public void follow(Playhead latest, LinkReport report, long nowUs) {
+    if (stream != null) {
+      stream.follow(playhead, latest);
+    }
+    playhead = latest;
+    backAtUs = clock.silentUs(nowUs) >= LIVE_US ? nowUs : backAtUs;
+    playsUntilUs = latest.paused() ? nowUs : nowUs + LIVE_US;
+    proven = bid != null && nowUs - backAtUs >= BACKLOG_US;
+    if (seat != null) {
+      seat.watchedUntil(isWatched(nowUs) ? playsUntilUs : nowUs);
+    }
+    clock.report(playhead, report, nowUs);
+    path.report(report, nowUs);
+  }
+
+  /**
+   * Takes the viewer's latest bid.
+   *
+   * @param answers whether a turn of the head is worth a burst of its own
+   */
+  public void take(Bid latest, boolean answers, long nowUs) {
+    if (seat == null && !(latest.playhead().paused() && latest.windows().isEmpty())) {
+      seat = site.seats().claim(viewer, hello.counter(), hello.nonce(), nowUs);
+    }
+    bid = latest;
+    follow(latest.playhead(), latest.link(), nowUs);
+    bidAtUs = nowUs;
+    if (latest.link().bytesPerSecond() > 0) {
+      usableRate.report(latest.link().bytesPerSecond() / place.baseBytesPerSecond, nowUs);
+    }
+    if (latest.urgent() && answers) {
+      turnedAtUs = nowUs;
+      prompt();
+    }
+  }
+
+  /** Has the next tick send the viewer a burst, ahead of those that only carry media. */
+  public void prompt() {
+    if (!outbox.prompted()) {
+      outbox.prompt();
+      entry.visitFirst();
+    }
+  }
+
+  /** Must come before a tick sends the viewer anything. Between ticks it does nothing. */
+  void visit() {
+    entry.visit();
+  }
+
+  void visitBy(long atUs) {
+    entry.visitBy(atUs);
+  }
+
+  /** The agenda calls it, at a tick's first visit. */
+  void startTick(long nowUs) {
+    checkSeat(site.budget(), nowUs);
+    if (misses.missed(this, nowUs)) {
+      site.counts().missedBase();
+    }
+    outbox.startTick(nowUs);
+    if (stream != null) {
+      stream.advance(nowUs);
+    }
+  }
+
+  /** Sets the next visit, after a tick or a message has changed anything. */
+  public void review(long nowUs) {
+    long atUs = nowUs;
+    if (stream != null) {
+      stream.advance(nowUs);
+      atUs = Math.min(stream.review(), outbox.dueAtUs());
+    }
+    // A seat that may be won, lost or handed over before then is watched at every tick.
+    boolean settled =
+        seat == null
+            || (standing == Standing.SEATED
+                && seat.covers(nowUs, atUs + 2 * LinkBudget.TICK_US)
+                && !askedToLeave
+                && !residence.isMoving());
+    entry.visitBy(settled && !path.busy() ? atUs : nowUs);
+  }
+
+  void sayGoodbye(SiteMessage.Goodbye goodbye) {
+    outbox.sendNow(goodbye);
+    outbox.close();
+  }
+
+  void end() {
+    open = false;
+    site.counts().move(standing, Standing.WAITING);
+    if (stream != null) {
+      stream.end();
+    }
+  }
+
+  /** Decides whether this tick may grant to the viewer, and tells it of a change at once. */
+  private void checkSeat(LinkBudget tick, long nowUs) {
+    Standing latest = Standing.WAITING;
+    if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
+      latest = Standing.SEATED;
+    } else if (seat != null && seat.unreachable(nowUs)) {
+      latest = Standing.CUT_OFF;
+    }
+    if (latest != standing) {
+      site.counts().move(standing, latest);
+      standing = latest;
+      outbox.prompt();
+    }
+  }
+
+  public Beat beat(long nowUs) {
+    return new Beat(nowUs, bidNumber(), bidAtUs, standing, askedToLeave || place.overstayed(nowUs));
+  }
+
+  public @Nullable MediaSession stream() {
+    return stream;
+  }
+
+  @Nullable Seat seat() {
+    return seat;
+  }
+
+  public @Nullable Bid bid() {
+    return bid;
+  }
+
+  public AdmissionState place() {
+    return place;
+  }
+
+  public Residence residence() {
+    return residence;
+  }
+
+  public Playhead playhead() {
+    return playhead;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+
+  public boolean open() {
+    return open;
+  }
+
+  public boolean askedToLeave() {
+    return askedToLeave;
+  }
+
+  boolean rested() {
+    return rested;
+  }
+
+  public long turnedAtUs() {
+    return turnedAtUs;
+  }
+
+  Pace pace() {
+    return pace;
+  }
+
+  /** Whether its head has just left its bid behind. */
+  public boolean awaitsRegrant(long nowUs) {
+    return nowUs - turnedAtUs < 2 * LinkBudget.TICK_US;
+  }
+
+  long bidAgeUs(long nowUs) {
+    return nowUs - bidAtUs;
+  }
+
+  public int bidNumber() {
+    return bid == null ? 0 : bid.number();
+  }
+
+  public Pose pose() {
+    return bid == null ? Pose.FRONT : bid.pose();
+  }
+
+  /** Whether it is neither paused nor silent. */
+  boolean plays(long nowUs) {
+    return nowUs < playsUntilUs;
+  }
+
+  /** Whether its player has shown that it is alive and playing now. */
+  public boolean isWatched(long nowUs) {
+    return plays(nowUs) && proven;
+  }
+
+  /** One that plays beats one that is paused or silent. Counters decide only between equals. */
+  public boolean outranks(Hello other, long nowUs) {
+    if (plays(nowUs) == other.playhead().paused()) {
+      return plays(nowUs);
+    }
+    return hello.counter() != other.counter()
+        ? hello.counter() > other.counter()
+        : hello.nonce() >= other.nonce();
+  }
+}

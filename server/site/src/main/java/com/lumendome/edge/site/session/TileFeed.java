@@ -1,0 +1,121 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.edge.site.link.BurstBuilder;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.protocol.SiteCodec;
+import com.lumendome.protocol.SiteMessage.TilePiece;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sends one viewer's sharp tiles, one at a time and in pieces, and remembers what it has sent. */
+public final class TileFeed {
+  /** More than a bid can span. */
+  private static final int SLOTS = 8;
+
+  private static final int NONE = -1;
+
+  private final TileSource.Show show;
+  private final BurstBuilder outbox;
+  private final int[] slotSegments = new int[SLOTS];
+  private final byte[] levels = new byte[SLOTS * Grid.TILES];
+
+  // The tile under way.
+  private int segment = NONE;
+  private int tile;
+  private int level;
+  private int replacedLevel;
+  private int offset;
+
+  TileFeed(TileSource.Show show, BurstBuilder outbox) {
+    this.show = show;
+    this.outbox = outbox;
+    forget();
+  }
+
+  void forget() {
+    Arrays.fill(slotSegments, NONE);
+    segment = NONE;
+  }
+
+  int level(int ofSegment, int ofTile) {
+    int slot = Math.floorMod(ofSegment, SLOTS);
+    return slotSegments[slot] == ofSegment ? levels[slot * Grid.TILES + ofTile] : Grid.BASE_LEVEL;
+  }
+
+  /** Counts as sent what the viewer has brought from another site. */
+  void hold(HeldTiles held) {
+    for (int i = 0; i < HeldTiles.SEGMENTS; i++) {
+      int slot = (held.segment() + i) % SLOTS;
+      slotSegments[slot] = held.segment() + i;
+      System.arraycopy(held.levels(), i * Grid.TILES, levels, slot * Grid.TILES, Grid.TILES);
+    }
+  }
+
+  public boolean underWay() {
+    return segment != NONE;
+  }
+
+  /** Whether the tile under way could no longer be displayed. */
+  boolean stale(long reachUs) {
+    return reachUs >= (segment + 1) * Grid.SEGMENT_US;
+  }
+
+  void abandon() {
+    setLevel(replacedLevel);
+    segment = NONE;
+  }
+
+  boolean start(int newSegment, int newTile, int newLevel, long tickUs) {
+    if (show.tile(newSegment, newTile, newLevel) == null) {
+      return false;
+    }
+    replacedLevel = level(newSegment, newTile);
+    segment = newSegment;
+    tile = newTile;
+    level = newLevel;
+    offset = 0;
+    setLevel(level);
+    proceed(tickUs);
+    return true;
+  }
+
+  /** Sends as much of the tile under way as both links take in this tick. */
+  void proceed(long tickUs) {
+    SegmentIndex index = show.index(segment);
+    Payload payload = show.tile(segment, tile, level);
+    while (underWay() && index != null && payload != null) {
+      int head = SiteCodec.tileHeadBytes(offset);
+      long room = outbox.roomBytes(tickUs);
+      // On a link so slow that a tick cannot hold a head, one byte follows it.
+      int left = Math.min(payload.length() - offset, SiteCodec.MAX_PIECE_BYTES);
+      int length = Math.clamp(room - head, 1, left);
+      if (room <= (offset == 0 ? 0 : head) || !outbox.siteHasRoom(head + length)) {
+        return;
+      }
+      outbox.addSharp(
+          new TilePiece(
+              outbox.grantNumber(),
+              segment,
+              tile,
+              level,
+              payload.length(),
+              offset,
+              offset == 0 ? index.proof(tile, level) : List.of(),
+              payload.slice(offset, length)));
+      offset += length;
+      segment = offset == payload.length() ? NONE : segment;
+    }
+  }
+
+  private void setLevel(int to) {
+    int slot = segment % SLOTS;
+    if (slotSegments[slot] != segment) {
+      slotSegments[slot] = segment;
+      Arrays.fill(levels, slot * Grid.TILES, (slot + 1) * Grid.TILES, (byte) Grid.BASE_LEVEL);
+    }
+    levels[slot * Grid.TILES + tile] = (byte) to;
+  }
+}

@@ -1,0 +1,80 @@
+package com.lumendome.edge.site.session;
+
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's cache. Calls come on the site's thread and never block: what is not at hand is null and
+ * starts to load, and the site asks again at its next tick. All that it returns has been verified.
+ */
+public interface TileSource {
+  @Nullable Show show(Digest id);
+
+  /** A viewer waits for the show, and will then want this segment. */
+  default void prepare(Digest id, int segment) {}
+
+  /** Whether the origins have said that there is no such show. */
+  boolean unknown(Digest id);
+
+  /**
+   * Whether a viewer of this show, which need not be open, waits for a base layer that no source
+   * gives: the stores and origins are down or refuse it, and no neighbor has answered with it.
+   */
+  default boolean lacksSource(Digest id) {
+    return false;
+  }
+
+  /**
+   * The bytes a second of sharp tiles that the site can send, as far as its sources decide it. It
+   * is infinite while they keep up. It is cheap, and any thread may ask.
+   *
+   * @param sendingBytesPerSecond the sharp tiles that the site has sent lately. A bound is always
+   *     above that, so a site that keeps to it still finds out when the sources recover
+   */
+  default double sharpBytesPerSecond(double sendingBytesPerSecond) {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * One show, which the site holds while it has viewers of it. A payload need only stay valid until
+   * the tick ends: the site asks again for each piece.
+   */
+  interface Show {
+    Catalog catalog();
+
+    /**
+     * Whether it has been taken down since it was opened. The site asks several times a second,
+     * which is also how the cache knows that the show is held.
+     */
+    default boolean gone() {
+      return false;
+    }
+
+    @Nullable SegmentIndex index(int segment);
+
+    /** The whole pack of level 0. */
+    @Nullable Payload base(int segment);
+
+    @Nullable Payload tile(int segment, int tile, int level);
+
+    /** The highest level that is likely to be here in time for a segment that starts so soon. */
+    default int maxLevel(int segment, long leadUs) {
+      return Grid.TOP_LEVEL;
+    }
+
+    /** A viewer has come to this segment. Called at most twice a second for a viewer. */
+    void playing(int segment);
+
+    /** How long before its segment starts a tile should be expected. Any sooner is mostly waste. */
+    default long expectLeadUs() {
+      return Long.MAX_VALUE;
+    }
+
+    /** This tile is likely to be sent soon. Called very often. */
+    void expect(int segment, int tile, int level);
+  }
+}

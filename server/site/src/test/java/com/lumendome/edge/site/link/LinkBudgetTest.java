@@ -1,0 +1,28 @@
+package com.lumendome.edge.site.link;
+
+import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LinkBudgetTest {
+  @Test
+  void theWholeLinkIsBookedAgainSoonAfterAnyTwoLateCalls() {
+    for (long firstLateUs = 0; firstLateUs < TICK_US; firstLateUs += 500) {
+      for (long secondLateUs = 0; secondLateUs < TICK_US; secondLateUs += 500) {
+        LinkBudget budget = new LinkBudget(1e9);
+        budget.open(0);
+        budget.open(TICK_US + firstLateUs);
+        budget.open(2 * TICK_US + secondLateUs);
+        for (int tick = 3; tick < 7; tick++) {
+          budget.open(tick * TICK_US);
+        }
+
+        assertThat(budget.open(7 * TICK_US)).isTrue();
+        assertThat(budget.untilUs() - budget.fromUs())
+            .as("after calls %d and %d us late", firstLateUs, secondLateUs)
+            .isEqualTo(TICK_US);
+      }
+    }
+  }
+}
