@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.catalogue.ShowCatalogue;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ public final class ControlParts {
     // Who may watch.
 
     // What there is to watch.
+    kinds.add(ShowCatalogue.KIND);
 
     return kinds;
   }

@@ -1,0 +1,137 @@
+package com.lumendome.node.catalogue;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.lumendome.media.Digest;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Proposer;
+import com.lumendome.node.http.Json;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+/** What the log commits to the {@link ShowCatalogue}. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
+@JsonSubTypes({
+  @JsonSubTypes.Type(value = CatalogueChange.Ask.class, name = "ask"),
+  @JsonSubTypes.Type(value = CatalogueChange.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = CatalogueChange.Found.class, name = "found"),
+  @JsonSubTypes.Type(value = CatalogueChange.Unpublish.class, name = "unpublish"),
+  @JsonSubTypes.Type(value = CatalogueChange.Import.class, name = "import")
+})
+public sealed interface CatalogueChange {
+  /** So many shows fit in a change, with the longest titles. */
+  int BATCH = 150;
+
+  /** Changes nothing. It is how a command reads what an id or a title stands for. */
+  record Ask(String show) implements CatalogueChange {
+    public Ask {
+      Json.requirePresent(show);
+    }
+  }
+
+  /** A whole copy of a show in a folder or a bucket. */
+  record Copy(String id, String title, int seconds, double byteScale, Instant date, String folder) {
+    public Copy {
+      Json.requirePresent(id, title, date, folder);
+      Digest.parse(id);
+    }
+  }
+
+  /**
+   * The operator has stored this copy, which becomes its title's newest version.
+   *
+   * @param inBucket if so, it is refused in a folder at which a delete may still be aimed
+   */
+  record Publish(Copy copy, boolean inBucket) implements CatalogueChange {
+    public Publish {
+      Json.requirePresent(copy);
+    }
+  }
+
+  /**
+   * A copy that an origin has come upon.
+   *
+   * @param follows the serial of an unpublishing that its storage shows it to follow, or 0
+   */
+  record Offer(Copy copy, long follows) {
+    public Offer {
+      Json.requirePresent(copy);
+    }
+  }
+
+  /** They take their places among their titles' versions by their dates. */
+  record Found(List<Offer> offers) implements CatalogueChange {
+    public Found {
+      offers = List.copyOf(offers);
+    }
+  }
+
+  /**
+   * What an origin stores of a show, and cannot offer, since it is unfinished or damaged.
+   *
+   * @param dates none if it has no date
+   */
+  record Remnant(String id, String title, List<Instant> dates) {
+    public Remnant {
+      Json.requirePresent(id, title, dates);
+      Digest.parse(id);
+    }
+  }
+
+  /** Takes down a version by its id, or all by their title, with these remnants of them. */
+  record Unpublish(String show, List<Remnant> remnants) implements CatalogueChange {
+    public Unpublish {
+      Json.requirePresent(show, remnants);
+    }
+  }
+
+  /** A show as the {@code access.json} of version 0.5.0 or earlier lists it. */
+  record OldListing(long serial, boolean unpublished, String title) {}
+
+  /** An {@link OldListing}, with its date and the stamps of the copies that were unpublished. */
+  record OldShow(String id, OldListing listing, Instant date, List<Long> stamps) {
+    public OldShow {
+      Json.requirePresent(id, listing, date, stamps);
+      Json.requirePresent(listing.title());
+      Digest.parse(id);
+    }
+  }
+
+  /** One node's records from before the log. Imports may come in any order, and more than once. */
+  record Import(List<OldShow> shows) implements CatalogueChange {
+    public Import {
+      shows = List.copyOf(shows);
+    }
+  }
+
+  default CompletableFuture<Outcome> proposeTo(Proposer log) {
+    return log.propose(ShowCatalogue.KIND, Json.write(this));
+  }
+
+  /** {@code numbers} are the old file's {@code keys}, each with its {@code last_expiry_s}. */
+  static List<CatalogueChange> imports(Map<String, OldListing> shows, Map<String, Long> numbers) {
+    Map<String, List<Long>> stamps = new HashMap<>();
+    numbers.forEach(
+        (key, stamp) -> {
+          if (key.startsWith("unpublished/")) {
+            stamps.computeIfAbsent(key.split("/", -1)[1], _ -> new ArrayList<>()).add(stamp);
+          }
+        });
+    return shows.entrySet().stream()
+        .map(
+            show ->
+                new OldShow(
+                    show.getKey(),
+                    show.getValue(),
+                    Instant.ofEpochMilli(numbers.getOrDefault("published/" + show.getKey(), 0L)),
+                    stamps.getOrDefault(show.getKey(), List.of())))
+        .gather(Gatherers.windowFixed(BATCH))
+        .<CatalogueChange>map(Import::new)
+        .toList();
+  }
+}

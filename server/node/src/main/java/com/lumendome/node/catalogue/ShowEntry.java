@@ -1,0 +1,60 @@
+package com.lumendome.node.catalogue;
+
+import com.lumendome.media.Digest;
+import com.lumendome.node.http.Json;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * What the catalogue knows of one version of a show. A stored copy is known by its date, which each
+ * publish writes anew.
+ *
+ * @param title empty if nobody has read it
+ * @param seconds 0 until a copy has been offered
+ * @param published orders the versions of a title
+ * @param serial rises at each unpublishing and return. A ticket carries that of its sale
+ * @param folder where the show lies. While it is unpublished, where a bucket must take it next
+ * @param copies those that the next unpublishing withdraws. While the show is unpublished, these
+ *     may have come before that or after, and so are neither sold nor deleted
+ * @param withdrawn the copies that origins may delete
+ * @param withdrawnStamps those that version 0.5.0 has withdrawn, which knew a copy by its stamp
+ */
+public record ShowEntry(
+    String id,
+    String title,
+    int seconds,
+    double byteScale,
+    Instant published,
+    long serial,
+    boolean unpublished,
+    String folder,
+    List<Instant> copies,
+    List<Instant> withdrawn,
+    List<Long> withdrawnStamps) {
+  public static final Comparator<ShowEntry> NEWEST_FIRST =
+      Comparator.comparing(ShowEntry::published).thenComparing(ShowEntry::id).reversed();
+
+  public ShowEntry {
+    Json.requirePresent(id, title, published, folder, copies, withdrawn, withdrawnStamps);
+    Digest.parse(id);
+  }
+
+  public static ShowEntry unknown(String id) {
+    return new ShowEntry(
+        id, "", 0, 0, Instant.EPOCH, 0, false, id, List.of(), List.of(), List.of());
+  }
+
+  /** The prefix in a bucket for a show that returns after the unpublishing with this serial. */
+  public static String folderAfter(String id, long serial) {
+    return serial == 0 ? id : id + "." + serial;
+  }
+
+  public boolean isPublished() {
+    return !unpublished && !title.isEmpty();
+  }
+
+  public boolean knows(Instant copy) {
+    return copies.contains(copy) || withdrawn.contains(copy);
+  }
+}
