@@ -2,6 +2,7 @@ package com.lumendome.seats;
 
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
+import com.lumendome.node.control.ControlServer;
 import com.lumendome.seats.Registrar.Status;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -39,6 +40,8 @@ public final class RegistrarServer {
     count("lumen.registrar.claims", "handed_over", Status::handovers);
     count("lumen.registrar.bad.requests", "other_map", Status::mapMismatches);
     count("lumen.registrar.bad.requests", "malformed", Status::malformed);
+
+    ControlServer.holdIfInFirstGroup(node);
 
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();

@@ -1,22 +1,91 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The control log as the operator's commands reach it, with the operator credential. */
+/**
+ * The control log as the operator's commands reach it, with the operator credential. Any thread may
+ * call it, and nothing blocks.
+ */
 public final class ControlClient implements Proposer, AutoCloseable {
-  public ControlClient(ClusterFile cluster) {}
+  /** Longer than a node's, since a command's first request also loads its code. */
+  private static final int READ_MS = 5_000;
+
+  private static final Duration SILENCE = Duration.ofSeconds(8);
+
+  private final OperatorClient client;
+  private final ThreadHost host;
+  private final LogCaller caller;
+
+  public ControlClient(ClusterFile cluster) {
+    client = new OperatorClient(cluster, SILENCE);
+    host =
+        new ThreadHost(() -> cluster) {
+          @Override
+          CompletableFuture<byte[]> post(String node, String path, byte[] body, int timeoutMs) {
+            return CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    return client.call(node, "POST", path, body);
+                  } catch (IOException e) {
+                    throw new CompletionException(e);
+                  }
+                },
+                Thread::startVirtualThread);
+          }
+
+          @Override
+          public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
+            throw new UnsupportedOperationException("a command has no port");
+          }
+        };
+    caller = new LogCaller(host, READ_MS);
+  }
 
   @Override
   public CompletableFuture<Outcome> propose(PartKind<?> part, byte[] change) {
-    return CompletableFuture.completedFuture(new Outcome.NotCommitted("no control log runs"));
+    return host.submit(() -> caller.propose(caller.read(), part, change));
   }
 
   /** The index of a linearizable read. It fails like {@link ControlLog#read}. */
   public CompletableFuture<Long> readIndex() {
-    return CompletableFuture.failedFuture(new LogUnavailableException("no control log runs"));
+    return host.submit(caller::read).thenApply(LogPosition::index);
+  }
+
+  /**
+   * Completes once an origin or a site has applied the index. Fails with {@link HttpError} if the
+   * node has not within 3 s, and with {@link IOException} if it does not answer.
+   */
+  public CompletableFuture<Long> awaitAt(String node, long index) {
+    return host.ask(node, LogCall.AWAIT, index, READ_MS);
+  }
+
+  /** What a member, an origin or a site says of its copy. The metrics credential will do. */
+  public static LogStanding standing(OperatorClient client, String node) throws IOException {
+    return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);
+  }
+
+  /**
+   * Has a member begin the log anew from the best copy that any node has, and says from which.
+   *
+   * @param from the node whose copy to take instead, also if the log works
+   */
+  public static String rebuild(
+      OperatorClient client, String member, @Nullable String from, boolean skipSilent)
+      throws IOException {
+    return client.post(
+        member, LogCall.REBUILD.path(), new LogCall.Rebuild(from, skipSilent), String.class);
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    host.close();
+    client.close();
+  }
 }

@@ -14,10 +14,16 @@ public interface ControlLog extends Proposer {
   /** Of the last change in this copy. It never falls. */
   long index();
 
+  /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
+  String clusterId();
+
+  /** How long ago any node last answered this one about the log. */
+  long silentMs();
+
   /**
-   * Whether this copy may be acted on. It is false from the start until the copy has everything
-   * that was committed by then. If the log is out of reach, a copy that is provably the one which
-   * this node left will do. It is false for a copy from another cluster.
+   * Whether this copy may be acted on. It is false from the start until the copy has all that was
+   * committed by then or, if the log is out of reach, all that a caught-up origin or site has. It
+   * is false for a copy that the log does not continue, such as another cluster's.
    */
   boolean caughtUp();
 

@@ -1,13 +1,148 @@
 package com.lumendome.node.control;
 
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
+import com.lumendome.node.FailingParts;
 import com.lumendome.node.Node;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.files.Boot;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.keys.FirstRegistrars;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
-/** Runs the control log on a node's sockets and disk. */
-public final class ControlServer {
-  private ControlServer() {}
+/** Runs the control log on a node's sockets and disk, and reports on it. */
+public final class ControlServer extends ThreadHost {
+  private static final String PART = "the control log";
+  private static final String DISK = "the control log's disk";
+  private static final int REPORT_MS = 100;
+
+  /** Longer than any asker waits. */
+  private static final int ANSWER_S = 60;
+
+  private final Node node;
+  private volatile LogHealth health = new LogHealth(0, false, false, null, false, null);
+
+  private ControlServer(Node node) {
+    super(node::cluster);
+    this.node = node;
+  }
 
   /** For an origin or a site, once, before {@link Node#start}. The node closes it. */
   public static ControlLog follow(Node node) {
-    return new MemoryLog();
+    LogFile file = open(node, "");
+    ControlServer host = node.own(new ControlServer(node));
+    LogHistory found = file.load().history();
+    return host.run(
+        new LogFollower(node.id(), host, file, found, ControlParts.all(), host::relays));
+  }
+
+  /** For a registrar, before {@link Node#start}. Only those of the first group hold the log. */
+  public static Optional<ControlLog> holdIfInFirstGroup(Node node) throws IOException {
+    if (!node.cluster().registrarIds().getFirst().contains(node.id())) {
+      return Optional.empty();
+    }
+    try {
+      FirstRegistrars.check(node.cluster());
+    } catch (BadInputException e) {
+      node.parts().fails(PART, Causes.describe(e));
+      return Optional.empty();
+    }
+    // A disk from before a change of the group has missed what the group between has done.
+    LogFile file = open(node, FirstRegistrars.lastChange(node.cluster()).orElse(""));
+    ControlServer host = node.own(new ControlServer(node));
+    return Optional.of(
+        host.run(new LogMember(node.id(), host, file, file.load(), ControlParts.all())));
+  }
+
+  /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
+  private static Path folderOf(Node node) {
+    Member self = node.membership().self();
+    Path usual = node.cluster().settings().data().resolve(self.id());
+    return switch (self.role()) {
+      case EDGE -> node.dataFolder().resolve("control");
+      // Earlier releases let a registrar name another node's folder.
+      case REGISTRAR ->
+          self.data() == null
+              ? usual.resolve("control")
+              : self.data().resolve(self.id() + "-control");
+      case ORIGIN, TRACES -> usual.resolve("control");
+    };
+  }
+
+  private static LogFile open(Node node, String groupChange) {
+    return node.own(new LogFile(folderOf(node), node.id() + groupChange, Boot.id()));
+  }
+
+  private List<String> relays() {
+    List<String> relays = new ArrayList<>(origins());
+    if (sites().contains(node.id())) {
+      relays.addAll(node.cluster().site(node.id()).neighbors());
+    }
+    relays.remove(node.id());
+    return relays;
+  }
+
+  private ControlLog run(LogReplica replica) {
+    Gauge.builder("lumen.control.index", () -> health.index()).register(node.metrics());
+    Gauge.builder("lumen.control.hears.leader", () -> health.hearsLeader() ? 1 : 0)
+        .register(node.metrics());
+    Gauge.builder("lumen.control.leads", () -> health.leads() ? 1 : 0).register(node.metrics());
+    after(0, replica::start);
+    after(0, () -> keepReporting(replica));
+    return replica;
+  }
+
+  private void keepReporting(LogReplica replica) {
+    LogHealth now = replica.health();
+    health = now;
+    FailingParts parts = node.parts();
+    if (now.trouble() == null) {
+      parts.works(PART);
+    } else if (now.refuses()) {
+      parts.isSilentAndStopsNode(PART, now.trouble());
+    } else {
+      parts.isSilent(PART, now.trouble());
+    }
+    if (now.diskFailure() == null) {
+      parts.works(DISK);
+    } else {
+      parts.fails(DISK, now.diskFailure());
+    }
+    after(REPORT_MS, () -> keepReporting(replica));
+  }
+
+  @Override
+  CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
+    return node.client().post(to, path, body, timeoutMs);
+  }
+
+  @Override
+  public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
+    node.routes()
+        .post(
+            call.path(),
+            call.access(),
+            request -> {
+              Q question = Json.read(request.body(), call.question());
+              try {
+                return Response.json(
+                    submit(() -> handler.apply(question)).get(ANSWER_S, TimeUnit.SECONDS));
+              } catch (ExecutionException | TimeoutException e) {
+                int status = e.getCause() instanceof BadInputException ? 400 : 503;
+                throw new HttpError(status, Causes.describe(e));
+              }
+            });
   }
 }

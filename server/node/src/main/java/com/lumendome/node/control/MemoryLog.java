@@ -55,6 +55,16 @@ public final class MemoryLog implements ControlLog {
   }
 
   @Override
+  public String clusterId() {
+    return "0123456789abcdef";
+  }
+
+  @Override
+  public long silentMs() {
+    return 0;
+  }
+
+  @Override
   public boolean caughtUp() {
     return caughtUp;
   }

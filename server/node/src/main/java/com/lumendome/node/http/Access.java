@@ -13,6 +13,7 @@ public enum Access {
   METRICS(false, Privilege.METRICS),
   TICKETS(false, Privilege.TICKETS),
   NODE(true, null),
+  REGISTRAR(false, null),
   /** Any node, and also a trace store that has left the cluster file but has its certificate. */
   NODE_OR_FORMER_STORE(true, null),
   NODE_OR_OPERATOR(true, Privilege.OPERATOR),

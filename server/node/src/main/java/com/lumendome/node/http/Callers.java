@@ -18,6 +18,7 @@ final class Callers {
     Privilege needed = access.needed;
     return access == Access.PUBLIC
         || (access.forNodes && known.isNode(channel))
+        || (access == Access.REGISTRAR && known.isNodeWithRole(channel, Role.REGISTRAR))
         || (access == Access.NODE_OR_FORMER_STORE && known.isCertifiedAs(channel, Role.TRACES))
         || (needed != null
             && privilege(known, headers).filter(held -> held.allows(needed)).isPresent());

@@ -94,6 +94,11 @@ public final class Membership {
     return !cluster.settings().tls() || certified(channel).isPresent();
   }
 
+  /** As {@link #isNode(Channel)}, for a node of this role. */
+  public boolean isNodeWithRole(Channel channel, Role role) {
+    return !cluster.settings().tls() || (isNode(channel) && isCertifiedAs(channel, role));
+  }
+
   /** Whether the other end has a certificate for this role, whatever the cluster file says. */
   public boolean isCertifiedAs(Channel channel, Role role) {
     return subject(channel).filter(subject -> subject.endsWith(Tls.unit(role))).isPresent();

@@ -1,0 +1,110 @@
+package com.lumendome.node.control;
+
+import com.lumendome.node.Background;
+import com.lumendome.node.MachineLoop;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.http.Json;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A {@link LogHost} on a thread of its own, with the machine's clock. */
+abstract class ThreadHost implements LogHost, AutoCloseable {
+  private final ScheduledExecutorService thread = Background.timer("control-log");
+  private final Random random = new SecureRandom();
+  private final Supplier<ClusterFile> cluster;
+
+  ThreadHost(Supplier<ClusterFile> cluster) {
+    this.cluster = cluster;
+  }
+
+  /** May complete on any thread. */
+  abstract CompletableFuture<byte[]> post(String node, String path, byte[] body, int timeoutMs);
+
+  @Override
+  public long nowMs() {
+    return MachineLoop.nowUs() / 1_000;
+  }
+
+  @Override
+  public void after(long delayMs, Runnable task) {
+    try {
+      thread.schedule(task, delayMs, TimeUnit.MILLISECONDS);
+    } catch (RejectedExecutionException closed) {
+      // Nothing is owed to anybody once the node has stopped.
+    }
+  }
+
+  @Override
+  public <Q, A> CompletableFuture<A> ask(
+      String node, LogCall<Q, A> call, Q question, int timeoutMs) {
+    return onThread(
+        post(node, call.path(), Json.write(question), timeoutMs),
+        bytes -> Json.read(bytes, call.answer()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> offload(DiskWork work) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    Runnable task =
+        () -> {
+          try {
+            work.run();
+            done.complete(true);
+          } catch (IOException e) {
+            done.completeExceptionally(e);
+          }
+        };
+    Thread.ofPlatform().name("control-disk").daemon().start(task);
+    return onThread(done, result -> result);
+  }
+
+  private <T, R> CompletableFuture<R> onThread(CompletableFuture<T> from, Function<T, R> read) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    from.thenApplyAsync(read, task -> after(0, task))
+        .whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                after(0, () -> result.complete(value));
+              } else {
+                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+                after(0, () -> result.completeExceptionally(cause));
+              }
+            });
+    return result;
+  }
+
+  @Override
+  public Random random() {
+    return random;
+  }
+
+  @Override
+  public List<String> members() {
+    return cluster.get().registrarIds().getFirst().stream().sorted().toList();
+  }
+
+  @Override
+  public List<String> origins() {
+    return cluster.get().origins().stream().map(Member::id).toList();
+  }
+
+  @Override
+  public List<String> sites() {
+    return cluster.get().sites().stream().map(site -> site.id()).toList();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}

@@ -1,0 +1,91 @@
+package com.lumendome.node.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.node.Node;
+import com.lumendome.node.TestCluster;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Privilege;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log over real sockets, TLS and files. */
+class ControlServerTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  @TempDir Path folder;
+
+  /** The real parts refuse it, but only after it has been committed. */
+  private static Outcome proposeNonsense(Proposer log) {
+    return log.propose(Tally.KIND, new byte[Proposer.MAX_CHANGE_BYTES]).join();
+  }
+
+  private static ControlLog start(TestCluster cluster, String id, List<Node> nodes)
+      throws IOException {
+    Node node = new Node(cluster.path, id, cluster.file.member(id).role());
+    nodes.add(node);
+    ControlLog log =
+        id.startsWith("registrar")
+            ? ControlServer.holdIfInFirstGroup(node).orElseThrow()
+            : ControlServer.follow(node);
+    node.start();
+    return log;
+  }
+
+  @Test
+  void twoMembersFoundALogThatALateSiteFollowsAndOnlyTheOperatorChanges() throws Exception {
+    List<Node> nodes = new ArrayList<>();
+    try (TestCluster cluster = new TestCluster(folder);
+        ControlClient operator = new ControlClient(cluster.file)) {
+      ControlLog origin = start(cluster, "origin1", nodes);
+      start(cluster, "registrar1", nodes);
+      start(cluster, "registrar2", nodes);
+      await().atMost(PATIENCE).until(origin::caughtUp);
+      for (int i = 0; i < 6; i++) {
+        await().atMost(PATIENCE).until(() -> proposeNonsense(operator) instanceof Outcome.Refused);
+      }
+      long index = origin.index();
+
+      ControlLog site = start(cluster, "s1", nodes);
+      ControlLog third = start(cluster, "registrar3", nodes);
+      await().atMost(PATIENCE).until(() -> site.caughtUp() && third.caughtUp());
+      assertThat(operator.awaitAt("s1", index).join()).isGreaterThanOrEqualTo(index);
+      assertThat(site.clusterId()).hasSize(16).isEqualTo(third.clusterId());
+
+      assertThatThrownBy(
+              () ->
+                  nodes
+                      .get(3)
+                      .client()
+                      .post("registrar1", LogCall.RAFT.path(), new byte[0], 30_000)
+                      .join())
+          .cause()
+          .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
+      Keys keys = nodes.getFirst().keys();
+      String token = keys.token(Privilege.TICKETS).orElseThrow();
+      try (OperatorClient seller =
+          new OperatorClient(cluster.file, token, keys.authorities(), PATIENCE)) {
+        assertThatThrownBy(
+                () -> seller.call("registrar1", "POST", LogCall.PROPOSE.path(), new byte[0]))
+            .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
+      }
+
+      nodes.get(1).close();
+      nodes.get(2).close();
+      assertThatThrownBy(() -> proposeNonsense(operator).orThrow())
+          .isInstanceOf(LogUnavailableException.class)
+          .hasMessageContaining("Nothing was changed");
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+}

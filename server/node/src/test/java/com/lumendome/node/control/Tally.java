@@ -1,0 +1,45 @@
+package com.lumendome.node.control;
+
+import com.lumendome.media.BadInputException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A part that lists the numbers proposed to it, and answers how many it has by then. */
+final class Tally implements ControlPart {
+  static final PartKind<Tally> KIND = new PartKind<>("tally", Tally::new);
+
+  final List<Long> numbers = Collections.synchronizedList(new ArrayList<>());
+
+  static byte[] change(long number, int bytes) {
+    return ByteBuffer.allocate(bytes).putLong(number).array();
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] change) {
+    if (change.length < Long.BYTES) {
+      throw new BadInputException("no number");
+    }
+    numbers.add(ByteBuffer.wrap(change).getLong());
+    return change(numbers.size(), Long.BYTES);
+  }
+
+  @Override
+  public void save(DataOutput out) throws IOException {
+    out.writeInt(numbers.size());
+    for (long number : numbers) {
+      out.writeLong(number);
+    }
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      numbers.add(in.readLong());
+    }
+  }
+}
