@@ -2,12 +2,14 @@ package com.lumendome.bench;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.Tickets;
-import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.AccessChange.Sales;
+import com.lumendome.node.tickets.KeyUse;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -44,13 +45,11 @@ public class TicketBenchmark {
   public TicketBenchmark() {
     Keys keys = freshKeys();
     TicketIssuer issuer = new TicketIssuer(keys, InstantSource.system());
-    AccessRules rules =
-        AccessRules.ofKeys(Map.of(issuer.keyId(), new AccessRules.KeyUse("0".repeat(64), 0)));
+    MemoryLog log = new MemoryLog();
+    new Sales(Map.of(issuer.keyId(), new KeyUse("0".repeat(64), 0)), 0).proposeTo(log).join();
     Tickets tickets = new Tickets(keys, InstantSource.system());
     Folders.delete(AtomicFiles.folderOf(keys.folder()));
-    judge =
-        new TicketJudge(
-            tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of(), _ -> false);
+    judge = new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.empty());
     admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
     pass = judge.pass(admitted).orElseThrow();
   }

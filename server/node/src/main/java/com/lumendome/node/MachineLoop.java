@@ -78,6 +78,11 @@ public final class MachineLoop implements AutoCloseable {
     }
   }
 
+  /** Counts time spent suspended too, so two processes of {@link #thisBoot} can compare it. */
+  public static long sinceBootMs() {
+    return SuspendAwareClock.SYSTEM.sinceBootMs();
+  }
+
   public void start(PeerMachine driven, long tickUs) {
     machine = driven;
     Thread owner =

@@ -59,6 +59,10 @@ final class SuspendAwareClock {
     return (jvmNs.getAsLong() + suspendedNs.get()) / 1_000;
   }
 
+  long sinceBootMs() {
+    return sinceBootNs.getAsLong() / 1_000_000;
+  }
+
   private static long read(int clock) {
     long[] time = new long[2];
     try {

@@ -133,8 +133,7 @@ public final class KeysCommand {
           + " does not sign with a newer key yet; see that its machine has the new keys";
     }
     return survey.mayHaveTickets(key)
-        ? "its tickets last until "
-            + Instant.ofEpochSecond(survey.rules().keyUse(key).lastExpiryS())
+        ? "its tickets last until " + Instant.ofEpochSecond(survey.lastExpiryS(key))
         : "version 0.2 may have sold tickets with it, which last up to 7 days";
   }
 

@@ -3,7 +3,6 @@ package com.lumendome.cli.nodes;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.seats.RegistrarServer;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -17,7 +16,6 @@ public final class RegistrarCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Node node = arguments.open(Role.REGISTRAR)) {
-      SharedAccess.installIfSpare(node);
       RegistrarServer.start(node);
       node.awaitStop();
     }

@@ -3,11 +3,10 @@ package com.lumendome.cli.viewings;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.SiteDisks;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,28 +17,22 @@ public record RemovedSites(ClusterFile cluster) {
     return CompletableFuture.supplyAsync(
         () -> {
           try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-            return SiteDisks.leftBehind(new AccessClient(cluster, client).rulesOfAll(), cluster)
-                .stream()
-                .map(RemovedSites::advice)
-                .toList();
+            return new AccessClient(cluster, client)
+                .sitesLeftBehind().stream().map(RemovedSites::advice).toList();
           }
         },
         Thread::startVirtualThread);
   }
 
-  void forget(String site) throws IOException {
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-      AccessClient nodes = new AccessClient(cluster, client);
-      AccessRules rules = nodes.rulesOfAll();
-      if (!SiteDisks.leftBehind(rules, cluster).contains(site)) {
+  void forget(String site) {
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
+        ControlClient log = new ControlClient(cluster)) {
+      if (!new AccessClient(cluster, client).sitesLeftBehind().contains(site)) {
         throw new BadInputException(
             "no node that answers remembers a site '%s' that has left the cluster file"
                 .formatted(site));
       }
-      if (nodes.send(_ -> SiteDisks.erased(rules, site), 0).saved() == 0
-          || SiteDisks.leftBehind(nodes.rulesOfAll(), cluster).contains(site)) {
-        throw new IOException("no node has saved this; see 'lumen status', and repeat it");
-      }
+      new AccessChange.SiteDisk(site, false).proposeTo(log).join().orThrow();
     }
   }
 

@@ -38,7 +38,7 @@ import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.FirstRegistrars;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -104,7 +104,7 @@ public final class EdgeServer {
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     new NeighborRoutes(cache, config.wireBytesPerSecond(), driver::sentToNeighbor)
         .addTo(node.routes());
-    SharedAccess access = SharedAccess.install(node);
+    NodeAccess access = NodeAccess.install(node);
     NodeTickets tickets = node.own(new NodeTickets(node, access));
     node.own(UnpublishedShows.install(access, cache, node.parts()));
     new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))

@@ -6,27 +6,40 @@ import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.tickets.AccessRoutes;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 
-/** Checks tickets by the node's keys and access rules, and goes on checking those it let in. */
+/** Checks tickets by the node's keys and control state, and goes on checking those it let in. */
 final class NodeTickets implements TicketCheck, AutoCloseable {
   /** An eighth of the shortest ticket. A review of a full site takes well under a millisecond. */
   private static final Duration REVIEW_PERIOD = Duration.ofMillis(250);
 
+  /** A site that has just started is likely to catch up within this time, so viewers wait. */
+  private static final long START_WAIT_US = 2_000_000;
+
+  /** A command asks for a count within seconds, and others are never asked for. */
+  private static final int COUNTS_KEPT = 4_096;
+
   private final Node node;
-  private final SharedAccess access;
-  private final OriginRenewals renewals;
+  private final NodeAccess access;
+  private final long startedUs = nowUs();
+
+  /** How many connections each revocation's serial, and each show's id, has lately ended. */
+  private final SequencedMap<String, Integer> ended = new LinkedHashMap<>();
 
   /** One for each connection. */
   private final Set<TicketWatch> watches = ConcurrentHashMap.newKeySet();
@@ -34,44 +47,42 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   private final Thread reviewer =
       Thread.ofPlatform().name("tickets").daemon().unstarted(this::keepReviewing);
 
-  NodeTickets(Node node, SharedAccess access) {
+  NodeTickets(Node node, NodeAccess access) {
     this.node = node;
     this.access = access;
-    renewals = new OriginRenewals(node);
-    access.countConnectionsWith(
-        change -> (int) watches.stream().filter(watch -> watch.isEndedBy(change)).count());
+    access.routes().endConnectionsWith(this::endConnections);
     reviewer.start();
   }
 
   @Override
   public Holder check(String text) {
-    access.caughtUpRules();
-    // Before the judge takes its copy of the rules, which is then at least as new.
-    Admitted admitted = admit(text, access.judgeable());
-    access.learnFrom(admitted.ticket());
+    access.awaitClocks();
+    Admitted admitted = admit(text, access.awaitInformed(startedUs + START_WAIT_US));
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
         admitted.passed() ? Optional.empty() : Optional.of(admitted.toExpiry()),
-        (renewed, ended) -> {
-          TicketWatch watch =
-              new TicketWatch(admitted, text, renewals::renew, renewed, ended, nowUs());
+        (renewed, goodbye) -> {
+          TicketWatch watch = new TicketWatch(admitted, renewed, goodbye, nowUs());
           watches.add(watch);
           return () -> watches.remove(watch);
         });
   }
 
-  /** A site that is not informed can still tell that a ticket is bad. */
-  private Admitted admit(String text, Predicate<Ticket> judgeable) {
+  /** A site that is not informed can still tell that a ticket is forged, or out of its time. */
+  private Admitted admit(String text, boolean informed) {
     Optional<Ticket> ticket;
     try {
-      Admitted admitted = TicketJudge.of(node.tickets(), access).admit(text);
-      if (judgeable.test(admitted.ticket())) {
+      Admitted admitted = access.judge().admit(text);
+      if (informed) {
         return admitted;
       }
       ticket = Optional.of(admitted.ticket());
     } catch (Denial denial) {
-      if (denial.kind() != Denial.Kind.SITE || denial.ticket().map(judgeable::test).orElse(true)) {
+      boolean fromTheTicket =
+          denial.kind() == Denial.Kind.EARLY
+              || (denial.kind() == Denial.Kind.TICKET && denial.serial() == 0);
+      if (informed || fromTheTicket) {
         throw denial;
       }
       ticket = denial.ticket();
@@ -97,13 +108,43 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     reviewer.interrupt();
   }
 
+  private synchronized int endConnections(AccessRoutes.Commit commit) {
+    review();
+    List<String> causes =
+        commit.shows().isEmpty()
+            ? List.of(String.valueOf(AccessState.serialAt(commit.index())))
+            : commit.shows();
+    return causes.stream()
+        .mapToInt(cause -> Objects.requireNonNullElse(ended.remove(cause), 0))
+        .sum();
+  }
+
+  private synchronized void review() {
+    TicketJudge judge = access.judge();
+    long nowUs = nowUs();
+    watches.removeIf(
+        watch -> {
+          Optional<Denial> end = watch.review(judge, nowUs);
+          end.ifPresent(this::count);
+          return end.isPresent();
+        });
+  }
+
+  private void count(Denial end) {
+    String cause =
+        end.kind() == Denial.Kind.SHOW
+            ? end.ticket().orElseThrow().show().toString()
+            : String.valueOf(end.serial());
+    ended.merge(cause, 1, Integer::sum);
+    if (ended.size() > COUNTS_KEPT) {
+      ended.pollFirstEntry();
+    }
+  }
+
   private void keepReviewing() {
     try {
       while (true) {
-        TicketJudge judge = TicketJudge.of(node.tickets(), access);
-        boolean oldSites = access.hasOldSite();
-        long nowUs = nowUs();
-        watches.removeIf(watch -> !watch.review(judge, oldSites, nowUs));
+        review();
         Thread.sleep(REVIEW_PERIOD);
       }
     } catch (InterruptedException closed) {

@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.tickets.AccessState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +12,7 @@ public final class ControlParts {
   public static List<PartKind<?>> all() {
     List<PartKind<?>> kinds = new ArrayList<>();
     // Who may watch.
+    kinds.add(AccessState.KIND);
 
     // What there is to watch.
     kinds.add(ShowCatalogue.KIND);

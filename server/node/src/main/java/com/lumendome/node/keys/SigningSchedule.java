@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Which ticket key an origin signs with. A key's delay is for it to reach the sites, so it runs
@@ -31,23 +30,14 @@ public final class SigningSchedule {
     }
   }
 
-  /**
-   * At a start, the keys came when their file was last changed on this machine. A copy changes it
-   * too, so a key that {@code hasSigned} a ticket does not wait again.
-   */
-  public static SigningSchedule atStart(
-      Keys keys, Predicate<String> hasSigned, Instant now, long nowUs) {
+  /** At a start, the keys came when their file was last changed on this machine. */
+  public static SigningSchedule atStart(Keys keys, Instant now, long nowUs) {
     try {
       FileTime changed =
           (FileTime)
               Files.getAttribute(keys.folder().resolve(Keys.TICKET_SIGNING_KEYS), "unix:ctime");
       long ageUs = TimeUnit.MICROSECONDS.convert(Duration.between(changed.toInstant(), now));
-      Map<String, Long> due =
-          keys.ticketSigningKeys().getKeys().stream()
-              .map(JWK::getKeyID)
-              .filter(hasSigned)
-              .collect(Collectors.toMap(id -> id, _ -> nowUs));
-      return new SigningSchedule(keys, due, nowUs - Math.max(0, ageUs));
+      return new SigningSchedule(keys, Map.of(), nowUs - Math.max(0, ageUs));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -58,10 +48,13 @@ public final class SigningSchedule {
     return new SigningSchedule(keys, fromUs, nowUs);
   }
 
-  /** The newest key whose time has come, or else the oldest. */
-  public String keyId(long nowUs) {
+  /**
+   * The newest key whose time has come, or else the oldest. A copy of the keys' file makes it look
+   * new, so a key that {@code hasSigned} a ticket does not wait again.
+   */
+  public String keyId(long nowUs, Predicate<String> hasSigned) {
     return fromUs.reversed().entrySet().stream()
-        .filter(key -> key.getValue() <= nowUs)
+        .filter(key -> key.getValue() <= nowUs || hasSigned.test(key.getKey()))
         .findFirst()
         .orElse(fromUs.firstEntry())
         .getKey();

@@ -14,12 +14,11 @@ import org.jspecify.annotations.Nullable;
  * expires}, and go on until {@link #ends}.
  *
  * @param issuer the origin on whose wall clock these times are; empty if the ticket does not say
- * @param viewerSerial of the viewer's latest revocation that the issuer knew of, or 0
+ * @param viewerSerial a revocation ends the ticket only if its own serial is higher
  * @param showSerial of the show's latest return after an unpublishing, or 0
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
- * @param run names the issuer's process; empty if the ticket does not say
- * @param sold only if the issuer may have missed a revocation
+ * @param cluster whose control log gave the serials; empty in a ticket of an earlier release
  */
 public record Ticket(
     String viewer,
@@ -31,10 +30,13 @@ public record Ticket(
     long viewerSerial,
     long showSerial,
     boolean lookalikesCount,
-    String run,
-    @Nullable SaleDate sold) {
-  /** By the issuer's wall clock, and by how long its process had run. */
-  public record SaleDate(long wallMs, long uptimeMs) {}
+    String cluster,
+    @Nullable OldSale oldSale) {
+  /**
+   * How an origin of 0.5.0 that might have missed a revocation dated its sale: by its wall clock,
+   * and by how long its process, the run, had lasted. Such a ticket may open a year later.
+   */
+  public record OldSale(String run, long wallMs, long uptimeMs) {}
 
   public static final int MAX_VIEWER_BYTES = 128;
 

@@ -74,7 +74,6 @@ public final class TicketIssuer {
     if (signer == null) {
       throw new BadInputException("the ticket's key is retired");
     }
-    Ticket.SaleDate sold = ticket.sold();
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
@@ -86,10 +85,8 @@ public final class TicketIssuer {
                 .notBeforeTime(
                     ticket.opens().equals(Ticket.OPEN) ? null : Date.from(ticket.opens()))
                 .expirationTime(Date.from(ticket.expires()))
-                .claim(Tickets.RUN_CLAIM, ticket.run().isEmpty() ? null : ticket.run())
+                .claim(Tickets.CLUSTER_CLAIM, ticket.cluster().isEmpty() ? null : ticket.cluster())
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
-                .claim(Tickets.SOLD_CLAIM, sold == null ? null : sold.wallMs())
-                .claim(Tickets.UPTIME_CLAIM, sold == null ? null : sold.uptimeMs())
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
                     Tickets.EXACT_NAME_CLAIM,

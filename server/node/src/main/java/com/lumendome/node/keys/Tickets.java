@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies tickets, with public keys only. Any thread may use it. */
 public final class Tickets {
@@ -29,9 +30,7 @@ public final class Tickets {
   public static final String SHOW_CLAIM = "show";
   static final String VIEWER_SERIAL_CLAIM = "rev";
   static final String SHOW_SERIAL_CLAIM = "pub";
-  static final String RUN_CLAIM = "run";
-  static final String SOLD_CLAIM = "sold";
-  static final String UPTIME_CLAIM = "up";
+  static final String CLUSTER_CLAIM = "log";
   static final String EXACT_NAME_CLAIM = "exact";
 
   private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
@@ -59,7 +58,10 @@ public final class Tickets {
    */
   public Ticket verify(String jwt) {
     Ticket ticket = verifySignature(jwt);
-    checkBeginning(ticket, now());
+    if (isForPassesOnly(ticket.keyId())) {
+      throw new BadInputException("the ticket's key is retired");
+    }
+    ticket.checkWindow(now());
     return ticket;
   }
 
@@ -68,12 +70,9 @@ public final class Tickets {
     return wallClock.instant();
   }
 
-  /** Throws {@link BadInputException} unless a genuine ticket may begin a viewing at this time. */
-  public void checkBeginning(Ticket ticket, Instant now) {
-    ticket.checkWindow(now);
-    if (passesOnly.contains(ticket.keyId())) {
-      throw new BadInputException("the ticket's key is retired");
-    }
+  /** Whether the key is retired, so that its tickets begin no viewing. */
+  public boolean isForPassesOnly(String keyId) {
+    return passesOnly.contains(keyId);
   }
 
   /** Whether viewings that began under this key may go on. */
@@ -138,8 +137,6 @@ public final class Tickets {
         throw new BadInputException("a ticket needs the claims sub, show and exp");
       }
       Date opens = claims.getNotBeforeTime();
-      Long soldMs = claims.getLongClaim(SOLD_CLAIM);
-      Long uptimeMs = claims.getLongClaim(UPTIME_CLAIM);
       return new Ticket(
           viewer,
           Digest.parse(show),
@@ -150,11 +147,20 @@ public final class Tickets {
           Objects.requireNonNullElse(claims.getLongClaim(VIEWER_SERIAL_CLAIM), 0L),
           Objects.requireNonNullElse(claims.getLongClaim(SHOW_SERIAL_CLAIM), 0L),
           !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
-          Objects.requireNonNullElse(claims.getStringClaim(RUN_CLAIM), ""),
-          soldMs == null || uptimeMs == null ? null : new Ticket.SaleDate(soldMs, uptimeMs));
+          Objects.requireNonNullElse(claims.getStringClaim(CLUSTER_CLAIM), ""),
+          oldSale(claims));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);
     }
+  }
+
+  private static Ticket.@Nullable OldSale oldSale(JWTClaimsSet claims) throws ParseException {
+    String run = claims.getStringClaim("run");
+    Long wallMs = claims.getLongClaim("sold");
+    Long uptimeMs = claims.getLongClaim("up");
+    return run == null || wallMs == null || uptimeMs == null
+        ? null
+        : new Ticket.OldSale(run, wallMs, uptimeMs);
   }
 }

@@ -1,43 +1,203 @@
 package com.lumendome.node.tickets;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.lumendome.node.tickets.OriginClocks.Reading;
-import java.time.Instant;
-import java.util.Comparator;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.PartKind;
+import com.lumendome.node.http.Json;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.tickets.AccessChange.HourPassed;
+import com.lumendome.node.tickets.AccessChange.OldRevocations;
+import com.lumendome.node.tickets.AccessChange.RegistrarMerged;
+import com.lumendome.node.tickets.AccessChange.Revocation;
+import com.lumendome.node.tickets.AccessChange.Sales;
+import com.lumendome.node.tickets.AccessChange.SiteDisk;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What a node answers when another asks what it knows.
- *
- * @param rules what the asker lacks of those of this tag. Absent if that is nothing, or if it is
- *     much and the asker wanted a brief answer
- * @param oldSiteAgeMs how long ago anybody met a site that takes no passes, if anybody has
- * @param informed false for a node that may have missed changes while it was down
- * @param intact true if it has been informed since its disk was last empty
- * @param runs those that it knows, or once informed, those that it knew then; see {@link
- *     AccessCatchUp}
- * @param recalledMs each origin's time by its own wall clock; see {@link RecalledClocks}
- * @param signsWith the id of the ticket key that an origin signs with
- * @param uptime an origin's
+ * The control log's part on who may watch: what a ticket's signature cannot tell. Any thread may
+ * read it.
  */
-public record AccessState(
-    String tag,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AccessRules rules,
-    Map<String, Reading> clocks,
-    @Nullable Long oldSiteAgeMs,
-    boolean informed,
-    @Nullable Boolean intact,
-    @Nullable Set<String> runs,
-    @Nullable Map<String, Long> recalledMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String signsWith,
-    @JsonInclude(JsonInclude.Include.NON_NULL) SaleDates.@Nullable Uptime uptime) {
-  /** The earliest of the origins' times. */
-  public Optional<Instant> slowestClock() {
-    return clocks.values().stream()
-        .map(reading -> Instant.ofEpochMilli(reading.nowMs()))
-        .min(Comparator.naturalOrder());
+public final class AccessState implements ControlPart {
+  public static final PartKind<AccessState> KIND = new PartKind<>("access", AccessState::new);
+
+  /** What fits in 50 MB of every node's memory. */
+  static final int MAX_REVOCATIONS = 1_500_000;
+
+  /**
+   * The serials of earlier releases are wall clocks in milliseconds, and lie below this until the
+   * year 37,000. So it does not matter when a node hands in its old ones.
+   */
+  private static final long FIRST_SERIAL = 1L << 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
+
+  /** All that is small, as a snapshot holds it. */
+  private record Head(
+      long latestSerial,
+      TicketHorizon horizon,
+      Map<String, KeyUse> uses,
+      Set<String> usedSites,
+      Set<String> mergedRegistrars,
+      Map<String, Long> oldRunStartsMs) {}
+
+  private final Map<String, KeyUse> uses = new TreeMap<>();
+  private final Set<String> usedSites = new TreeSet<>();
+  private final Set<String> mergedRegistrars = new TreeSet<>();
+  private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
+  private RevocationTable revocations = new RevocationTable();
+  private TicketHorizon horizon = TicketHorizon.START;
+  private long latestSerial;
+
+  /** Of a revocation that is committed at this index, or of a sale that has read up to it. */
+  public static long serialAt(long index) {
+    return FIRST_SERIAL + index;
+  }
+
+  @Override
+  public synchronized byte[] apply(long index, byte[] change) {
+    switch (Json.read(change, AccessChange.class)) {
+      case Revocation(List<String> keys) -> revoke(keys, serialAt(index));
+      case Sales(Map<String, KeyUse> sold, long hours) ->
+          sold.forEach(
+              (id, use) -> {
+                uses.merge(id, use, KeyUse::merge);
+                horizon = horizon.covering(hours, use.lastExpiryS());
+              });
+      case HourPassed(long hour, long wallS) -> countHour(hour, wallS);
+      case SiteDisk(String site, boolean used) -> {
+        boolean _ = used ? usedSites.add(site) : usedSites.remove(site);
+      }
+      case OldRevocations(Map<String, Long> serials, Map<String, Long> startsMs) -> {
+        serials.forEach((key, serial) -> raise(key, Math.min(serial, FIRST_SERIAL)));
+        startsMs.forEach((run, ms) -> oldRunStartsMs.merge(run, ms, Math::min));
+      }
+      case RegistrarMerged(String registrar) -> mergedRegistrars.add(registrar);
+    }
+    return new byte[0];
+  }
+
+  private void revoke(List<String> keys, long serial) {
+    long added =
+        keys.stream().filter(key -> revocations.serial(RevocationTable.digest(key)) == 0).count();
+    if (added > 0 && revocations.size() + added > MAX_REVOCATIONS) {
+      throw new BadInputException(
+          "the cluster holds at most %d revocations whose tickets may still be in use"
+              .formatted(MAX_REVOCATIONS));
+    }
+    for (String key : keys) {
+      raise(key, serial);
+      LOG.info("revoked {}", RevocationKey.describe(key));
+    }
+  }
+
+  private void raise(String key, long serial) {
+    if (serial > horizon.floor()) {
+      revocations.raise(key, serial);
+      latestSerial = Math.max(latestSerial, serial);
+    }
+  }
+
+  private void countHour(long hour, long wallS) {
+    if (hour == horizon.hour()) {
+      long floor = horizon.floor();
+      horizon = horizon.nextHour(latestSerial, wallS);
+      if (horizon.floor() > floor) {
+        revocations.dropUpTo(horizon.floor());
+      }
+    }
+  }
+
+  /** Of the latest revocation under any of these keys, or 0. */
+  synchronized long revocationSerial(List<Digest> keys) {
+    long serial = 0;
+    for (Digest key : keys) {
+      serial = Math.max(serial, revocations.serial(key));
+    }
+    return serial;
+  }
+
+  /**
+   * A ticket with an {@link Ticket.OldSale} follows a revocation only if its origin's clock says
+   * so, and also those of the nodes that noted when that origin's process began.
+   */
+  synchronized long serialOf(Ticket ticket, String cluster) {
+    if (!ticket.cluster().isEmpty()) {
+      // Another log's indexes say nothing here, and that log ended before this one began.
+      return ticket.cluster().equals(cluster) ? ticket.viewerSerial() : 0;
+    }
+    Ticket.OldSale sale = ticket.oldSale();
+    Long startMs = sale == null ? null : oldRunStartsMs.get(sale.run());
+    long soldMs =
+        sale == null || startMs == null ? 0 : Math.min(sale.wallMs(), startMs + sale.uptimeMs());
+    return Math.min(Math.max(ticket.viewerSerial(), soldMs), FIRST_SERIAL);
+  }
+
+  public synchronized int revocations() {
+    return revocations.size();
+  }
+
+  synchronized long latestSerial() {
+    return latestSerial;
+  }
+
+  synchronized TicketHorizon horizon() {
+    return horizon;
+  }
+
+  public synchronized KeyUse use(String keyOrShow) {
+    return uses.getOrDefault(keyOrShow, KeyUse.NONE);
+  }
+
+  /** By the id of a ticket key, or of a show. */
+  public synchronized Map<String, Long> lastExpiriesS() {
+    Map<String, Long> expiries = new TreeMap<>();
+    uses.forEach((id, use) -> expiries.put(id, use.lastExpiryS()));
+    return expiries;
+  }
+
+  /** Those whose disks may hold viewing records, even if the cluster file has dropped them. */
+  synchronized Set<String> usedSites() {
+    return Set.copyOf(usedSites);
+  }
+
+  synchronized Set<String> mergedRegistrars() {
+    return Set.copyOf(mergedRegistrars);
+  }
+
+  /**
+   * Takes no lock, since nothing is applied meanwhile, and a slow disk must not hold up readers.
+   */
+  @Override
+  public void save(DataOutput out) throws IOException {
+    byte[] head =
+        Json.write(
+            new Head(latestSerial, horizon, uses, usedSites, mergedRegistrars, oldRunStartsMs));
+    out.writeInt(head.length);
+    out.write(head);
+    revocations.writeTo(out);
+  }
+
+  @Override
+  public synchronized void load(DataInput in) throws IOException {
+    byte[] json = new byte[in.readInt()];
+    in.readFully(json);
+    Head head = Json.read(json, Head.class);
+    latestSerial = head.latestSerial;
+    horizon = head.horizon;
+    uses.putAll(head.uses);
+    usedSites.addAll(head.usedSites);
+    mergedRegistrars.addAll(head.mergedRegistrars);
+    oldRunStartsMs.putAll(head.oldRunStartsMs);
+    revocations = RevocationTable.readFrom(in);
   }
 }

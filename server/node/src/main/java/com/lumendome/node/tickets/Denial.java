@@ -9,13 +9,15 @@ public final class Denial extends RuntimeException {
   /** What is at fault. */
   public enum Kind {
     TICKET,
+    /** The ticket is good, but not open yet. */
+    EARLY,
     SHOW,
     /** This site cannot tell, and another may. */
     SITE
   }
 
   private final Kind kind;
-  private final boolean awaitsWitness;
+  private final long serial;
   private final transient @Nullable Ticket ticket;
 
   public Denial(Kind kind, String cause) {
@@ -24,24 +26,19 @@ public final class Denial extends RuntimeException {
 
   /** Takes the ticket if its signature was right. */
   public Denial(Kind kind, String cause, @Nullable Ticket ticket) {
-    this(kind, cause, ticket, false);
+    this(kind, cause, ticket, 0);
   }
 
-  private Denial(Kind kind, String cause, @Nullable Ticket ticket, boolean awaitsWitness) {
+  Denial(Kind kind, String cause, @Nullable Ticket ticket, long serial) {
     super(cause, null, false, false);
-    this.awaitsWitness = awaitsWitness;
     this.kind = kind;
     this.ticket = ticket;
+    this.serial = serial;
   }
 
-  static Denial untilWitnessed(Ticket ticket) {
-    return new Denial(
-        Kind.SITE, "this site cannot tell yet if the ticket is revoked", ticket, true);
-  }
-
-  /** Whether it may lapse once another node has dated the sale; see {@link SaleDates}. */
-  public boolean awaitsWitness() {
-    return awaitsWitness;
+  /** Of the revocation that is the cause, or of the latest that was dropped; or else 0. */
+  public long serial() {
+    return serial;
   }
 
   /** Whose it is. Anybody could have made up a ticket for which this is empty. */

@@ -2,35 +2,32 @@ package com.lumendome.node.tickets;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.tickets.Denial.Kind;
-import com.lumendome.node.tickets.SaleDates.Verdict;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
- * Decides who may watch, from what a node knows at one moment. It asks no other node.
+ * Decides who may watch, from what a node knows. It asks no other node.
  *
  * @param timeAt an origin's wall clock, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
- * @param recalledTimeAt the bounds of an origin's time, if enough nodes recall its clock
- * @param mayGetWitness whether a run of an origin lives, so that a witness may yet date it
  */
 public record TicketJudge(
     Tickets tickets,
-    AccessRules rules,
+    ControlLog log,
     Function<String, Optional<Instant>> timeAt,
-    Optional<Instant> slowestTime,
-    Function<String, List<Instant>> recalledTimeAt,
-    Predicate<String> mayGetWitness) {
+    Optional<Instant> slowestTime) {
   /**
-   * A ticket that was let in.
+   * A ticket that was let in. It is judged again four times a second, so it keeps what that needs.
    *
    * @param signed the ticket as an origin signed it
    * @param passed whether it came in a pass
@@ -41,62 +38,15 @@ public record TicketJudge(
       String signed,
       boolean passed,
       Duration toExpiry,
-      String viewerKey,
-      String showId) {
-    public Admitted(Ticket ticket, String signed, boolean passed, Duration toExpiry) {
-      this(
-          ticket,
-          signed,
-          passed,
-          toExpiry,
-          AccessRules.revocationKey(ticket.viewer()),
-          ticket.show().toString());
-    }
-
-    /** Whether the viewer is revoked, or the show unpublished, by these rules. */
-    public Optional<Denial> deniedBy(AccessRules rules) {
-      return deniedBy(rules, _ -> false);
-    }
-
-    private Optional<Denial> deniedBy(AccessRules rules, Predicate<String> mayGetWitness) {
-      long serial = rules.viewerSerial(viewerKey, showId);
-      if (ticket.lookalikesCount()) {
-        serial =
-            Math.max(serial, rules.viewerSerial(AccessRules.viewerKey(ticket.viewer()), showId));
-      }
-      Verdict sale = SaleDates.order(ticket, serial, rules);
-      if (sale != Verdict.AFTER) {
-        return Optional.of(
-            sale == Verdict.UNWITNESSED && mayGetWitness.test(ticket.run())
-                ? Denial.untilWitnessed(ticket)
-                : new Denial(Kind.TICKET, "the ticket has been revoked", ticket));
-      }
-      // A ticket that was sold after the show's return may come before the word of it.
-      AccessRules.Listing listing = rules.listing(showId);
-      if (listing.unpublished() && ticket.showSerial() <= listing.serial()) {
-        return Optional.of(new Denial(Kind.SHOW, "the show has been unpublished", ticket));
-      }
-      return Optional.empty();
-    }
-  }
-
-  /** Waits, just after the node has started, until it has caught up. */
-  public static TicketJudge of(Tickets tickets, SharedAccess access) {
-    return new TicketJudge(
-        tickets,
-        access.caughtUpRules(),
-        access::timeAt,
-        access.slowestOriginTime(),
-        access::recalledTimeAt,
-        access::livesUnwitnessed);
-  }
+      List<Digest> revocationKeys,
+      String showId) {}
 
   /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
   public static void rehearse(Tickets tickets) {
     tickets.rehearse();
     Ticket ticket =
         new Ticket("v", Digest.ZERO, "", "", Ticket.OPEN, Instant.EPOCH, 0, 0, false, "", null);
-    String secret = AccessRules.viewerKey(ticket.viewer());
+    String secret = RevocationKey.covering(ticket).getFirst().toString();
     String pass = Pass.seal(secret.repeat(8), ticket, secret);
     if (Pass.parse(pass).filter(parsed -> parsed.isSealedWith(secret)).isEmpty()) {
       throw new IllegalStateException("a pass does not fit its own seal");
@@ -105,15 +55,9 @@ public record TicketJudge(
 
   /** Takes a ticket or a pass. Throws {@link Denial}. */
   public Admitted admit(String text) {
-    Admitted admitted;
-    try {
-      admitted = check(text);
-    } catch (BadInputException e) {
-      throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));
-    } catch (NewerKeyException e) {
-      throw new Denial(Kind.SITE, String.valueOf(e.getMessage()));
-    }
-    Optional<Denial> objection = objection(admitted);
+    Admitted admitted = verify(text);
+    // First what holds on any clock, so that nobody waits for a ticket that will not work.
+    Optional<Denial> objection = objection(admitted).or(() -> untimely(admitted));
     if (objection.isPresent()) {
       throw objection.get();
     }
@@ -122,9 +66,29 @@ public record TicketJudge(
 
   /** Why a viewing must end, other than its time. */
   public Optional<Denial> objection(Admitted admitted) {
-    return tickets.hasKey(admitted.ticket.keyId())
-        ? admitted.deniedBy(rules, mayGetWitness)
-        : Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", admitted.ticket));
+    Ticket ticket = admitted.ticket;
+    if (!tickets.hasKey(ticket.keyId())) {
+      return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
+    }
+    AccessState state = log.part(AccessState.KIND);
+    long serial = state.serialOf(ticket, log.clusterId());
+    long revoked = state.revocationSerial(admitted.revocationKeys);
+    if (serial < revoked) {
+      return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked));
+    }
+    // After the revocations, of which the floor takes the place.
+    long floor = state.horizon().floor();
+    if (serial < floor) {
+      return Optional.of(new Denial(Kind.TICKET, "the ticket expired long ago", ticket, floor));
+    }
+    ShowEntry show = log.part(ShowCatalogue.KIND).listing(admitted.showId);
+    if (!show.unpublished()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ticket.showSerial() <= show.serial()
+            ? new Denial(Kind.SHOW, "the show has been unpublished", ticket)
+            : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
   }
 
   /** Empty if the secret has not come yet. */
@@ -132,51 +96,63 @@ public record TicketJudge(
     return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.ticket, key));
   }
 
-  private Admitted check(String text) {
-    Optional<Pass> pass = Pass.parse(text);
-    String signed = pass.map(Pass::ticket).orElse(text);
-    Ticket ticket = tickets.verifySignature(signed);
-    if (pass.isPresent()) {
-      String secret =
-          secret(ticket)
-              .orElseThrow(
-                  () -> new Denial(Kind.SITE, "this site cannot check passes yet", ticket));
-      if (!pass.get().isSealedWith(secret)) {
-        throw new BadInputException("the pass's signature is wrong");
-      }
-    }
-    Optional<Instant> issuersTime = timeAt.apply(ticket.issuer());
-    List<Instant> recalled =
-        issuersTime.isEmpty() && pass.isEmpty() ? recalledTimeAt.apply(ticket.issuer()) : List.of();
-    Instant now =
-        recalled.isEmpty()
-            ? issuersTime.or(() -> slowestTime).orElseGet(tickets::now)
-            : recalled.getLast();
+  private Admitted verify(String text) {
     try {
-      if (pass.isEmpty()) {
-        tickets.checkBeginning(ticket, now);
-        if (!recalled.isEmpty()) {
-          ticket.checkWindow(recalled.getFirst());
-        } else if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
+      Optional<Pass> pass = Pass.parse(text);
+      String signed = pass.map(Pass::ticket).orElse(text);
+      Ticket ticket = tickets.verifySignature(signed);
+      if (pass.isPresent()) {
+        String secret =
+            secret(ticket)
+                .orElseThrow(
+                    () -> new Denial(Kind.SITE, "this site cannot check passes yet", ticket));
+        if (!pass.get().isSealedWith(secret)) {
+          throw new BadInputException("the pass's signature is wrong");
+        }
+      } else if (tickets.isForPassesOnly(ticket.keyId())) {
+        throw new Denial(Kind.TICKET, "the ticket's key is retired", ticket);
+      }
+      return new Admitted(
+          ticket,
+          signed,
+          pass.isPresent(),
+          Duration.between(timeFor(ticket), ticket.expires()),
+          RevocationKey.covering(ticket),
+          ticket.show().toString());
+    } catch (BadInputException e) {
+      throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));
+    } catch (NewerKeyException e) {
+      throw new Denial(Kind.SITE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Instant timeFor(Ticket ticket) {
+    return timeAt.apply(ticket.issuer()).or(() -> slowestTime).orElseGet(tickets::now);
+  }
+
+  private Optional<Denial> untimely(Admitted admitted) {
+    Ticket ticket = admitted.ticket;
+    Instant now = ticket.expires().minus(admitted.toExpiry);
+    // A ticket of version 0.2 names no origin.
+    boolean sure = ticket.issuer().isEmpty() || timeAt.apply(ticket.issuer()).isPresent();
+    try {
+      if (!admitted.passed) {
+        ticket.checkWindow(now);
+        if (!sure) {
           checkWithoutIssuersClock(ticket);
         }
       } else if (!now.isBefore(ticket.ends())) {
         throw new BadInputException("the ticket's viewing ended at " + ticket.ends());
       }
+      return Optional.empty();
     } catch (BadInputException e) {
-      if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
-        // A revocation holds on any clock.
-        throw new Admitted(ticket, signed, pass.isPresent(), Duration.ZERO)
-            .deniedBy(rules, mayGetWitness)
-            .orElse(
-                new Denial(
-                    Kind.SITE,
-                    e.getMessage() + ", but this site has not heard its origin's clock",
-                    ticket));
-      }
-      throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()), ticket);
+      String cause = String.valueOf(e.getMessage());
+      return Optional.of(
+          sure
+              ? new Denial(now.isBefore(ticket.opens()) ? Kind.EARLY : Kind.TICKET, cause, ticket)
+              : new Denial(
+                  Kind.SITE, cause + ", but this site has not heard its origin's clock", ticket));
     }
-    return new Admitted(ticket, signed, pass.isPresent(), Duration.between(now, ticket.expires()));
   }
 
   /** Any one clock may be wrong, so another origin's and this site's must both allow it. */
@@ -188,6 +164,7 @@ public record TicketJudge(
   }
 
   private Optional<String> secret(Ticket ticket) {
-    return Optional.of(rules.keyUse(ticket.keyId()).passSecret()).filter(key -> !key.isEmpty());
+    return Optional.of(log.part(AccessState.KIND).use(ticket.keyId()).passSecret())
+        .filter(key -> !key.isEmpty());
   }
 }

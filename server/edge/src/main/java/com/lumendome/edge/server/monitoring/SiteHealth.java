@@ -6,8 +6,7 @@ import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.NodeAccess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +20,16 @@ public final class SiteHealth implements AutoCloseable {
   private static final int LASTING_LOOKS = 3;
 
   private static final String KEYS = "the file of ticket keys";
+  private static final String NEWS = "the news of revocations";
+  private static final String CLOCK = "the clock for new tickets";
+
+  /** The other nodes may be starting too. */
+  private static final long START_US = 8_000_000;
 
   private record Contact(List<List<String>> unreachable, boolean neighborIsCutOff, long atUs) {}
 
   private final Node node;
-  private final SharedAccess access;
+  private final NodeAccess access;
   private final long judgedFromUs;
   private final ScheduledExecutorService timer = Background.timer("health");
 
@@ -34,9 +38,8 @@ public final class SiteHealth implements AutoCloseable {
   private boolean hasHadRegistrars;
 
   /** For a site whose loop runs. */
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public // It ends with the timer.
-  SiteHealth(Node node, Site site, SharedAccess access) {
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
+  public SiteHealth(Node node, Site site, NodeAccess access) {
     this.node = node;
     this.access = access;
     // No group counts as unreachable in a site's first lease.
@@ -61,6 +64,7 @@ public final class SiteHealth implements AutoCloseable {
 
   private void look(Contact contact) {
     lookAtKeys();
+    lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
     hasHadRegistrars |=
         contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
@@ -83,16 +87,32 @@ public final class SiteHealth implements AutoCloseable {
     }
   }
 
+  /** It stays ready: viewers who hold passes need a site, and all sites may be in this state. */
+  private void lookAtAccess(long nowUs) {
+    boolean starting = nowUs - judgedFromUs < START_US;
+    if (starting || access.informed()) {
+      node.parts().works(NEWS);
+    } else {
+      node.parts().isSilent(NEWS, "it has not caught up since it started, and admits nobody");
+    }
+    if (starting || access.hasHeardAnOrigin()) {
+      node.parts().works(CLOCK);
+    } else {
+      node.parts()
+          .isSilent(
+              CLOCK, "it has heard no origin's clock since it started, and admits only passes");
+    }
+  }
+
   /** It goes by what origins have told the cluster, since anybody can name a key in a ticket. */
   private void lookAtKeys() {
     Tickets held = node.tickets();
-    AccessRules rules = access.rules();
-    List<String> ids =
-        rules.keys().keySet().stream().filter(id -> TicketKeys.number(id) > 0).toList();
+    Map<String, Long> expiriesS = access.state().lastExpiriesS();
+    List<String> ids = expiriesS.keySet().stream().filter(id -> TicketKeys.number(id) > 0).toList();
     long nowS = held.now().getEpochSecond();
     Optional<String> lacking =
         ids.stream()
-            .filter(id -> held.isNewer(id) && rules.keyUse(id).lastExpiryS() > nowS)
+            .filter(id -> held.isNewer(id) && expiriesS.getOrDefault(id, 0L) > nowS)
             .findAny();
     if (failsLong(KEYS, lacking.isPresent())) {
       String why = "it lacks the key " + lacking.orElseThrow() + ", whose tickets it must refuse";

@@ -118,6 +118,14 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
       }
       Goodbye goodbye = TicketWatch.goodbye(denial);
+      if (denial.kind() == Denial.Kind.EARLY && abilities(target).contains(Ability.STANDBY)) {
+        // A page that counts down asks now and then whether its ticket still holds. Nothing is
+        // refused, so nothing is counted.
+        List<SiteMessage> last = List.of(goodbye);
+        channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
+        link.end();
+        return;
+      }
       denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
       link.cut(Cut.BAD_TICKET, goodbye);
       return;

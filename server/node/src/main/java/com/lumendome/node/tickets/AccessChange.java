@@ -1,0 +1,86 @@
+package com.lumendome.node.tickets;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Proposer;
+import com.lumendome.node.http.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** An entry of the control log that changes the {@link AccessState}. The names are on disks. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
+@JsonSubTypes({
+  @Type(value = AccessChange.Revocation.class, name = "revocation"),
+  @Type(value = AccessChange.Sales.class, name = "sales"),
+  @Type(value = AccessChange.HourPassed.class, name = "hour"),
+  @Type(value = AccessChange.SiteDisk.class, name = "site-disk"),
+  @Type(value = AccessChange.OldRevocations.class, name = "old-revocations"),
+  @Type(value = AccessChange.RegistrarMerged.class, name = "registrar-merged")
+})
+public sealed interface AccessChange {
+  default CompletableFuture<Outcome> proposeTo(Proposer log) {
+    return log.propose(AccessState.KIND, Json.write(this));
+  }
+
+  /** Ends the tickets that were sold before it under these {@link RevocationKey keys}. */
+  record Revocation(List<String> keys) implements AccessChange {
+    public Revocation {
+      Json.requirePresent(keys);
+      keys = List.copyOf(keys);
+    }
+  }
+
+  /**
+   * Covers tickets that are about to be sold.
+   *
+   * @param uses by the id of a ticket key, or of a show
+   * @param hours see {@link TicketHorizon#hoursFor}
+   */
+  record Sales(Map<String, KeyUse> uses, long hours) implements AccessChange {
+    public Sales {
+      Json.requirePresent(uses);
+      uses = Map.copyOf(uses);
+    }
+  }
+
+  /**
+   * An origin has measured an hour since it saw the count reach {@code hour}. Only the first such
+   * word counts.
+   *
+   * @param wallS the slowest of the origins' clocks
+   */
+  record HourPassed(long hour, long wallS) implements AccessChange {}
+
+  /** Whether a site's disk may hold viewing records. */
+  record SiteDisk(String site, boolean used) implements AccessChange {
+    public SiteDisk {
+      Json.requirePresent(site);
+    }
+  }
+
+  /**
+   * Part of an {@link OldAccessFile}.
+   *
+   * @param serials by {@link RevocationKey}
+   * @param runStartsMs when each process of an origin began; see {@link
+   *     com.lumendome.node.keys.Ticket.OldSale}
+   */
+  record OldRevocations(Map<String, Long> serials, Map<String, Long> runStartsMs)
+      implements AccessChange {
+    public OldRevocations {
+      Json.requirePresent(serials, runStartsMs);
+      serials = Map.copyOf(serials);
+      runStartsMs = Map.copyOf(runStartsMs);
+    }
+  }
+
+  /** The log holds all of this registrar's {@link OldAccessFile}, if it had one. */
+  record RegistrarMerged(String registrar) implements AccessChange {
+    public RegistrarMerged {
+      Json.requirePresent(registrar);
+    }
+  }
+}

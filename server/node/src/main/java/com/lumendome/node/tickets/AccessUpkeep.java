@@ -1,0 +1,96 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.node.Node;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.tickets.AccessChange.RegistrarMerged;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits what a node owes the {@link AccessState} unasked: first its old file, and then whatever
+ * its duties find missing. It keeps looking, so nothing is lost to a log that was out of reach.
+ */
+public final class AccessUpkeep implements AutoCloseable {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PERIOD_AT_START = Duration.ofMillis(50);
+  private static final Logger LOG = LoggerFactory.getLogger(AccessUpkeep.class);
+
+  private final Node node;
+  private final ControlLog log;
+  private final OldAccessMerge oldFile;
+  private final List<Function<AccessState, List<AccessChange>>> duties =
+      new CopyOnWriteArrayList<>();
+  private final Thread thread = Thread.ofPlatform().name("access").daemon().unstarted(this::run);
+  private volatile boolean mergedOwn;
+
+  AccessUpkeep(Node node, ControlLog log) {
+    this.node = node;
+    this.log = log;
+    oldFile = new OldAccessMerge(node, log);
+    mergedOwn = !oldFile.isWaiting();
+    thread.start();
+  }
+
+  /** For a member of the log, before its node starts. */
+  public static void installAtRegistrar(Node node, ControlLog log) {
+    node.own(new AccessUpkeep(node, log))
+        .add(
+            state ->
+                state.mergedRegistrars().contains(node.id())
+                    ? List.of()
+                    : List.of(new RegistrarMerged(node.id())));
+  }
+
+  /** The duty says what the state lacks. It is always called on the same thread. */
+  void add(Function<AccessState, List<AccessChange>> duty) {
+    duties.add(duty);
+  }
+
+  /**
+   * Whether this copy holds this node's old file, and those of most of the first registrars. One of
+   * them has each revocation that an earlier release called saved.
+   */
+  boolean upgraded() {
+    int group = node.cluster().registrarGroups().getFirst().size();
+    return mergedOwn && 2 * log.part(AccessState.KIND).mergedRegistrars().size() > group;
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        boolean caughtUp = log.caughtUp();
+        if (caughtUp) {
+          catchUpOnDuties();
+        }
+        Thread.sleep(caughtUp ? PERIOD : PERIOD_AT_START);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void catchUpOnDuties() {
+    try {
+      oldFile.attempt();
+      mergedOwn = true;
+      for (Function<AccessState, List<AccessChange>> duty : duties) {
+        for (AccessChange change : duty.apply(log.part(AccessState.KIND))) {
+          log.await(change.proposeTo(log).join().orThrow().index()).join();
+        }
+      }
+    } catch (LogUnavailableException | CompletionException e) {
+      LOG.debug("the control log is out of reach", e);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
+import com.lumendome.node.MachineLoop;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.Json;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.tickets.OriginClocks.Reading;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link OriginClocks} of an origin or a site. It asks the origins, and a site asks its
+ * neighbors too while one of those is silent. The clocks stay out of the control log, since a
+ * reading is worth something only as it arrives. Any thread may use it.
+ */
+final class ClockExchange implements AutoCloseable {
+  static final String PATH = "/v1/clocks";
+
+  private static final Duration ROUND = Duration.ofSeconds(2);
+  private static final Duration ROUND_UNTIL_HEARD = Duration.ofMillis(200);
+
+  /** The times in a slower answer may be as old as a pause of this node was long. */
+  private static final int PROMPT_MS = 1_500;
+
+  /** The file is written anew only once it is this far off. */
+  private static final long SAVED_ERROR_MS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClockExchange.class);
+
+  record Told(Map<String, Reading> clocks) {
+    Told {
+      clocks = Map.copyOf(clocks);
+    }
+  }
+
+  /**
+   * What a site keeps for its next process. After a reboot nothing has measured the stop, and the
+   * site's wall clock may have lost any amount of time, so the file is then of no use.
+   *
+   * @param atBootMs by origin, its time when this machine booted
+   */
+  record Saved(String boot, Map<String, Long> atBootMs) {
+    Saved {
+      atBootMs = Map.copyOf(atBootMs);
+    }
+  }
+
+  private final Node node;
+  private final OriginClocks clocks = new OriginClocks();
+  private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
+
+  /** Not a virtual one, since a disk may hang. */
+  private final Thread asker = Thread.ofPlatform().name("clocks").daemon().unstarted(this::run);
+
+  private Map<String, Long> saved = Map.of();
+
+  ClockExchange(Node node) {
+    this.node = node;
+    if (!node.membership().isOrigin()) {
+      restore();
+    }
+    node.routes().get(PATH, Access.NODE, _ -> Response.json(new Told(heard().readings(nowMs()))));
+    asker.start();
+  }
+
+  /** That origin's wall clock. For one that has left the cluster, the slowest stands in. */
+  Optional<Instant> timeAt(String origin) {
+    return node.membership().hasRole(origin, Role.ORIGIN) ? heard().of(origin, nowMs()) : slowest();
+  }
+
+  Optional<Instant> slowest() {
+    return heard().slowest(nowMs());
+  }
+
+  /** Completes once every partner has answered or failed for the first time. */
+  CompletableFuture<Void> firstRound() {
+    return firstRound;
+  }
+
+  @Override
+  public void close() throws InterruptedException {
+    asker.interrupt();
+    // The network closes next, and would log a request that is made then.
+    asker.join(ROUND);
+  }
+
+  private OriginClocks heard() {
+    if (node.membership().isOrigin()) {
+      long nowMs = nowMs();
+      clocks.hear(node.id(), new Reading(node.tickets().now().toEpochMilli(), 0), nowMs, nowMs);
+    }
+    return clocks;
+  }
+
+  private void run() {
+    try {
+      node.awaitListening();
+      while (true) {
+        ClusterFile cluster = node.cluster();
+        boolean all = hearAll(cluster.origins().stream().map(Member::id));
+        if (!node.membership().isOrigin()) {
+          if (!all) {
+            hearAll(neighbors(cluster));
+          }
+          firstRound.complete(null);
+          save();
+        }
+        clocks.keepOnly(origin -> node.membership().hasRole(origin, Role.ORIGIN));
+        Thread.sleep(slowest().isPresent() ? ROUND : ROUND_UNTIL_HEARD);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Stream<String> neighbors(ClusterFile cluster) {
+    List<String> own = cluster.site(node.id()).neighbors();
+    return cluster.sites().stream()
+        .filter(site -> own.contains(site.id()) || site.neighbors().contains(node.id()))
+        .map(SiteSpec::id);
+  }
+
+  /** Says whether all answered. */
+  private boolean hearAll(Stream<String> partners) {
+    List<CompletableFuture<Boolean>> asked =
+        partners
+            .filter(id -> !id.equals(node.id()))
+            // A first answer is often slow, and a site that has just started needs the clocks.
+            .map(
+                id ->
+                    hear(id)
+                        .thenCompose(
+                            prompt -> prompt ? CompletableFuture.completedFuture(true) : hear(id)))
+            .map(heard -> heard.exceptionally(_ -> false))
+            .toList();
+    return !asked.stream().map(CompletableFuture::join).toList().contains(false);
+  }
+
+  /** Says whether the answer was prompt, and so was taken. */
+  private CompletableFuture<Boolean> hear(String partner) {
+    long askedMs = nowMs();
+    return node.client()
+        .get(partner, PATH, PROMPT_MS)
+        .thenApply(
+            json -> {
+              long arrivedMs = nowMs();
+              if (arrivedMs - askedMs > PROMPT_MS) {
+                return false;
+              }
+              Json.read(json, Told.class)
+                  .clocks()
+                  .forEach((origin, at) -> clocks.hear(origin, at, askedMs, arrivedMs));
+              return true;
+            });
+  }
+
+  private void restore() {
+    try {
+      Saved file = Json.read(Files.readAllBytes(file()), Saved.class);
+      if (file.boot().equals(MachineLoop.thisBoot())) {
+        long upMs = MachineLoop.sinceBootMs();
+        long nowMs = nowMs();
+        file.atBootMs()
+            .forEach(
+                (origin, ms) -> clocks.hear(origin, new Reading(ms + upMs, upMs), nowMs, nowMs));
+      }
+    } catch (NoSuchFileException e) {
+      LOG.debug("no origin's clock is saved", e);
+    } catch (IOException | BadInputException e) {
+      LOG.warn("{} cannot be read, and is made anew: {}", file(), Causes.describe(e));
+    }
+  }
+
+  private void save() {
+    Map<String, Long> atBootMs = new HashMap<>();
+    long upMs = MachineLoop.sinceBootMs();
+    clocks.readings(nowMs()).forEach((origin, at) -> atBootMs.put(origin, at.nowMs() - upMs));
+    if (atBootMs.entrySet().stream()
+        .allMatch(
+            now ->
+                Math.abs(now.getValue() - saved.getOrDefault(now.getKey(), 0L)) < SAVED_ERROR_MS)) {
+      return;
+    }
+    String part = "the writing of " + file();
+    try {
+      AtomicFiles.write(file(), Json.write(new Saved(MachineLoop.thisBoot(), atBootMs)));
+      saved = atBootMs;
+      node.parts().works(part);
+    } catch (IOException e) {
+      node.parts().fails(part, Causes.describe(e));
+    }
+  }
+
+  private Path file() {
+    return node.dataFolder().resolve("origin-clocks.json");
+  }
+
+  private static long nowMs() {
+    return MachineLoop.nowUs() / 1_000;
+  }
+}

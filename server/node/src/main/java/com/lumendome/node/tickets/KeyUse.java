@@ -1,0 +1,23 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.node.http.Json;
+
+/**
+ * What the cluster knows of the tickets of one key, or of one show.
+ *
+ * @param passSecret in hex; empty for a show, and until an origin has told it
+ * @param lastExpiryS none of those tickets expires later, in seconds since 1970
+ */
+public record KeyUse(String passSecret, long lastExpiryS) {
+  static final KeyUse NONE = new KeyUse("", 0);
+
+  public KeyUse {
+    Json.requirePresent(passSecret);
+  }
+
+  KeyUse merge(KeyUse other) {
+    return new KeyUse(
+        passSecret.isEmpty() ? other.passSecret : passSecret,
+        Math.max(lastExpiryS, other.lastExpiryS));
+  }
+}
