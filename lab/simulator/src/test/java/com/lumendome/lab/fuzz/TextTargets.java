@@ -15,6 +15,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
@@ -25,8 +26,11 @@ import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.ops.StarterFile;
-import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.KeyUse;
+import com.lumendome.node.tickets.RevocationKey;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.origin.PackRangesDoor;
 import com.lumendome.player.headset.TicketTextDoor;
@@ -42,7 +46,6 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -130,15 +133,15 @@ final class TextTargets {
         };
     String[] parts = jwt.split("\\.", -1);
     Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
-    AccessRules rules =
-        AccessRules.ofKeys(Map.of(genuine.keyId(), new AccessRules.KeyUse("0".repeat(64), 9)))
-            .merge(AccessRules.ofViewer("bob", 7))
-            .merge(AccessRules.ofViewerInShows("cy", Set.of("1".repeat(64)), 8))
-            .merge(
-                AccessRules.ofShows(Map.of("1".repeat(64), new AccessRules.Listing(3, true, "a"))));
-    TicketJudge judge =
-        new TicketJudge(
-            tickets, rules, _ -> Optional.empty(), Optional.empty(), _ -> List.of(), _ -> false);
+    List<AccessChange> changes =
+        List.of(
+            new AccessChange.Sales(Map.of(genuine.keyId(), new KeyUse("0".repeat(64), 9)), 40),
+            new AccessChange.Revocation(List.of(RevocationKey.of("bob"))),
+            new AccessChange.OldRevocations(Map.of(RevocationKey.of("cy"), 8L), Map.of("r", 7L)),
+            new AccessChange.HourPassed(0, 9));
+    MemoryLog log = new MemoryLog();
+    changes.forEach(change -> change.proposeTo(log).join());
+    TicketJudge judge = new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.empty());
     String pass = judge.pass(judge.admit(jwt)).orElseThrow();
     String[] passParts = pass.split("\\.", -1);
     Consumer<String> admit =
@@ -158,10 +161,9 @@ final class TextTargets {
                 admit.accept(
                     passParts[0] + "." + base64.encodeToString(input) + "." + passParts[2])),
         new Target(
-            "access-rules",
-            List.of(Json.write(rules)),
-            input ->
-                assertThat(rules.merge(Json.read(input, AccessRules.class)).keys()).isNotEmpty()),
+            "access-change",
+            changes.stream().map(Json::write).toList(),
+            input -> new AccessState().apply(1, input)),
         new Target("ticket", utf8(jwt), input -> check.accept(new String(input, UTF_8))),
         new Target(
             "ticket-header",

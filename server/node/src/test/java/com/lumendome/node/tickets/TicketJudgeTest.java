@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueChange.OldListing;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.AccessChange.HourPassed;
+import com.lumendome.node.tickets.AccessChange.OldRevocations;
+import com.lumendome.node.tickets.AccessChange.Revocation;
+import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessRules.KeyUse;
-import com.lumendome.node.tickets.AccessRules.Listing;
 import com.lumendome.node.tickets.Denial.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,8 +44,7 @@ class TicketJudgeTest {
   private Instant atOrigin;
   private Duration siteAhead = Duration.ZERO;
   private boolean originHeard = true;
-  private boolean runLives;
-  private AccessRules rules = AccessRules.NONE;
+  private MemoryLog log = new MemoryLog();
 
   @BeforeEach
   void makeKeys(@TempDir Path folder) throws IOException {
@@ -56,7 +62,7 @@ class TicketJudgeTest {
     String ticket = issue("ann", opens);
 
     atOrigin = opens.minusMillis(1);
-    assertDenied(ticket, Kind.TICKET, "opens at " + opens);
+    assertDenied(ticket, Kind.EARLY, "opens at " + opens);
     atOrigin = opens;
     String pass = pass(ticket);
     atOrigin = opens.plus(HOUR).minusMillis(1);
@@ -86,7 +92,7 @@ class TicketJudgeTest {
     siteAhead = HOUR.multipliedBy(5);
     otherOrigins.put("origin2", atOrigin.plus(siteAhead));
     assertThat(judge().admit(pass(ticket)).passed()).isTrue();
-    rules = rules.merge(AccessRules.ofViewer("ann", 1));
+    revoke("ann");
     assertDenied(ticket, Kind.TICKET, "revoked");
   }
 
@@ -94,42 +100,42 @@ class TicketJudgeTest {
   void aPassIsWorthNothingWithoutTheSecretOrWithoutATicket() {
     String signed = issue("\"".repeat(Ticket.MAX_VIEWER_BYTES), Ticket.OPEN);
     Ticket ticket = judge().admit(pass(signed)).ticket();
-    String secret = rules.keyUse(ticket.keyId()).passSecret();
+    String secret = log.part(AccessState.KIND).use(ticket.keyId()).passSecret();
     String altered = signed.substring(0, signed.length() - 8) + "AAAAAAAA";
 
     assertDenied(Pass.seal(signed, ticket, "0".repeat(64)), Kind.TICKET, "pass's signature");
     assertDenied(Pass.seal(altered, ticket, secret), Kind.TICKET, "ticket's signature");
     assertDenied(Pass.seal(pass(signed), ticket, secret), Kind.TICKET, "");
     String pass = pass(signed);
-    rules = AccessRules.NONE;
+    log = new MemoryLog();
     assertDenied(pass, Kind.SITE, "cannot check passes yet");
   }
 
   @Test
   void eachRevocationEndsWhatCameBeforeItAndNothingAfterItInTheSameInstant() {
     String bob = issue("bob", Ticket.OPEN);
-    for (long serial = 1; serial <= 2; serial++) {
+    for (int round = 0; round < 2; round++) {
       String ticket = issue("ann", Ticket.OPEN);
       String pass = pass(ticket);
-      rules = rules.merge(AccessRules.ofViewer("ann", serial));
+      revoke("ann");
       assertDenied(ticket, Kind.TICKET, "revoked");
       assertDenied(pass, Kind.TICKET, "revoked");
     }
     assertThat(judge().objection(judge().admit(bob))).isEmpty();
-    assertThat(rules.toString()).doesNotContain("ann");
+    assertThat(RevocationKey.of("ann")).doesNotContain("ann");
   }
 
   @Test
   void aRevocationTellsNamesOfOneNormalFormApart() {
     String composed = issue("Zo\u00eb", Ticket.OPEN);
     String decomposed = issue("Zoe\u0308", Ticket.OPEN);
-    AccessRules before = rules;
 
-    rules = before.merge(AccessRules.ofViewer("Zo\u00eb", 1));
+    revoke("Zo\u00eb");
     assertDenied(composed, Kind.TICKET, "revoked");
     assertThat(judge().admit(decomposed).passed()).isFalse();
 
-    rules = before.merge(AccessRules.ofViewer("Zoe\u0308", 1));
+    composed = issue("Zo\u00eb", Ticket.OPEN);
+    revoke("Zoe\u0308");
     assertDenied(decomposed, Kind.TICKET, "revoked");
     assertThat(judge().admit(composed).passed()).isFalse();
   }
@@ -152,24 +158,88 @@ class TicketJudgeTest {
                     true,
                     "",
                     null));
-    rules =
-        rules.merge(new AccessRules(Map.of(AccessRules.viewerKey(name), 1L), Map.of(), Map.of()));
+    commit(new OldRevocations(Map.of(RevocationKey.of("Zo\u00eb"), 1L), Map.of()));
     assertDenied(ticket, Kind.TICKET, "revoked");
   }
 
   @Test
-  void aTicketSoldAfterAShowsReturnWorksAtASiteThatHasNotHeardOfIt() {
+  void aTicketSoldAfterAShowsReturnIsSentOnByASiteThatHasNotHeardOfIt() {
     String before = issue("ann", Ticket.OPEN);
-    AccessRules down = rules.merge(listing(7, true));
-    rules = down.merge(listing(8, false));
+    list(8, false);
     String after = issue("bob", Ticket.OPEN);
     assertThat(judge().admit(before).passed()).isFalse();
-
-    rules = down;
-    assertDenied(before, Kind.SHOW, "unpublished");
     assertThat(judge().admit(after).passed()).isFalse();
-    rules = rules.merge(listing(9, true));
+
+    log = new MemoryLog();
+    list(7, true);
+    assertDenied(before, Kind.SHOW, "unpublished");
+    assertDenied(after, Kind.SITE, "not heard yet");
+
+    list(9, true);
     assertDenied(after, Kind.SHOW, "unpublished");
+  }
+
+  @Test
+  void anAdvanceTicketThatWillNotWorkSaysSoBeforeItOpens() {
+    String anns = issue("ann", atOrigin.plus(HOUR));
+    String bobs = issue("bob", atOrigin.plus(HOUR));
+
+    revoke("ann");
+    list(1, true);
+
+    assertDenied(anns, Kind.TICKET, "revoked");
+    assertDenied(bobs, Kind.SHOW, "unpublished");
+  }
+
+  @Test
+  void anOldRevocationThatIsHandedInLateEndsOldTicketsAndNoNewOne() {
+    String old = issuer().issue("ann", SHOW, HOUR);
+    String fresh = issue("ann", Ticket.OPEN);
+
+    commit(new OldRevocations(Map.of(RevocationKey.of("ann"), Long.MAX_VALUE), Map.of()));
+
+    assertDenied(old, Kind.TICKET, "revoked");
+    assertThat(judge().admit(fresh).passed()).isFalse();
+  }
+
+  @Test
+  void aTicketFromALogThatWasLostPlaysAndCanBeRevoked() {
+    String ticket =
+        issuer()
+            .sign(
+                new Ticket(
+                    "ann",
+                    SHOW,
+                    issuer().keyId(),
+                    "origin1",
+                    Ticket.OPEN,
+                    atOrigin.plus(HOUR),
+                    AccessState.serialAt(1_000_000),
+                    0,
+                    false,
+                    "lost",
+                    null));
+    assertThat(judge().admit(ticket).passed()).isFalse();
+
+    revoke("ann");
+
+    assertDenied(ticket, Kind.TICKET, "revoked");
+  }
+
+  @Test
+  void aTicketWhoseRevocationWasDroppedStaysDeadThoughEveryClockGoesBack() {
+    String ticket = issue("ann", Ticket.OPEN);
+    String pass = pass(ticket);
+    revoke("ann");
+
+    for (int hour = 0; hour < 24 * 10; hour++) {
+      commit(new HourPassed(hour, atOrigin.plus(HOUR.multipliedBy(hour)).getEpochSecond()));
+    }
+
+    assertThat(log.part(AccessState.KIND).revocations()).isZero();
+    assertDenied(ticket, Kind.TICKET, "expired");
+    assertDenied(pass, Kind.TICKET, "expired");
+    assertThat(judge().admit(issue("ann", Ticket.OPEN)).passed()).isFalse();
   }
 
   @Test
@@ -221,57 +291,52 @@ class TicketJudgeTest {
   }
 
   @Test
-  void rulesMergeAlikeInAnyOrder() {
-    AccessRules a = AccessRules.ofViewer("ann", 5).merge(listing(3, false));
-    AccessRules b = AccessRules.ofViewer("ann", 4).merge(listing(3, true)).merge(rules);
-    assertThat(a.merge(b).tag()).isEqualTo(b.merge(a).merge(b).tag()).isNotEqualTo(b.tag());
-    assertThat(b.merge(a).viewerSerial(AccessRules.viewerKey("ann"))).isEqualTo(5);
-    assertThat(b.merge(a).listing(SHOW.toString()).unpublished()).isTrue();
-  }
-
-  @Test
-  void aSaleThatIsDatedAfterARevocationIsNotCalledRevokedWhileItMayGetAWitness() {
+  void aSaleThatAnEarlierVersionDatedFollowsARevocationOnlyIfAWitnessAgrees() {
     long soldMs = atOrigin.toEpochMilli();
-    Ticket.SaleDate sold = new Ticket.SaleDate(soldMs, 5_000);
-    String ticket =
-        issuer()
-            .sign(
-                new Ticket(
-                    "ann",
-                    SHOW,
-                    issuer().keyId(),
-                    "origin1",
-                    Ticket.OPEN,
-                    atOrigin.plus(HOUR),
-                    0,
-                    0,
-                    false,
-                    "run",
-                    sold));
-    rules = rules.merge(AccessRules.ofViewer("ann", soldMs));
-    assertDenied(ticket, Kind.TICKET, "has been revoked");
+    Ticket dated =
+        new Ticket(
+            "ann",
+            SHOW,
+            issuer().keyId(),
+            "origin1",
+            Ticket.OPEN,
+            atOrigin.plus(HOUR),
+            0,
+            0,
+            false,
+            "",
+            new Ticket.OldSale("run", soldMs, 5_000));
+    TicketJudge.Admitted admitted =
+        new TicketJudge.Admitted(
+            dated, "", false, HOUR, RevocationKey.covering(dated), SHOW.toString());
 
-    runLives = true;
-    assertDenied(ticket, Kind.SITE, "cannot tell yet");
-    AccessRules unwitnessed = rules;
-    rules = rules.merge(SaleDates.heard(rules, "w", new SaleDates.Uptime("run", 5_000), atOrigin));
-    assertThat(judge().admit(ticket).ticket().viewer()).isEqualTo("ann");
-
-    rules = unwitnessed.merge(AccessRules.ofViewer("ann", soldMs + 1));
-    assertDenied(ticket, Kind.TICKET, "has been revoked");
+    commit(new OldRevocations(Map.of(RevocationKey.of("ann"), soldMs), Map.of()));
+    assertThat(judge().objection(admitted)).isPresent();
+    commit(new OldRevocations(Map.of(), Map.of("run", soldMs - 5_000)));
+    assertThat(judge().objection(admitted)).isEmpty();
+    commit(new OldRevocations(Map.of(), Map.of("run", soldMs - 5_001)));
+    assertThat(judge().objection(admitted)).isPresent();
   }
 
-  private static AccessRules listing(long serial, boolean unpublished) {
-    return AccessRules.ofShows(Map.of(SHOW.toString(), new Listing(serial, unpublished, "encore")));
+  private void list(long serial, boolean unpublished) {
+    CatalogueChange.imports(
+            Map.of(SHOW.toString(), new OldListing(serial, unpublished, "encore")), Map.of())
+        .forEach(change -> change.proposeTo(log).join().orThrow());
+  }
+
+  private void revoke(String viewer) {
+    commit(new Revocation(List.of(RevocationKey.of(viewer))));
+  }
+
+  private void commit(AccessChange change) {
+    change.proposeTo(log).join().orThrow();
   }
 
   private void shareSecrets() {
     issuer()
         .passSecrets()
         .forEach(
-            (id, secret) ->
-                rules =
-                    rules.merge(AccessRules.ofKeys(Map.of(id, new KeyUse(secret.toString(), 0)))));
+            (id, secret) -> commit(new Sales(Map.of(id, new KeyUse(secret.toString(), 0)), 0)));
   }
 
   private TicketIssuer issuer() {
@@ -280,8 +345,8 @@ class TicketJudgeTest {
 
   private String issue(String viewer, Instant opens) {
     Instant expires = (opens.equals(Ticket.OPEN) ? atOrigin : opens).plus(HOUR);
-    long serial = rules.viewerSerial(AccessRules.viewerKey(viewer));
-    long showSerial = rules.listing(SHOW.toString()).serial();
+    long serial = AccessState.serialAt(log.index());
+    long showSerial = log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial();
     return issuer()
         .sign(
             new Ticket(
@@ -294,7 +359,7 @@ class TicketJudgeTest {
                 serial,
                 showSerial,
                 false,
-                "",
+                log.clusterId(),
                 null));
   }
 
@@ -309,11 +374,9 @@ class TicketJudgeTest {
     }
     return new TicketJudge(
         new Tickets(keys, () -> atOrigin.plus(siteAhead)),
-        rules,
+        log,
         origin -> Optional.ofNullable(heard.get(origin)),
-        heard.values().stream().min(Instant::compareTo),
-        _ -> List.of(),
-        _ -> runLives);
+        heard.values().stream().min(Instant::compareTo));
   }
 
   private void assertDenied(String text, Kind kind, String cause) {
