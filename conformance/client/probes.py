@@ -99,9 +99,9 @@ class Probes:
         with ThreadPoolExecutor(8) as threads:  # each takes three round trips
             for (node, path, _, who), status in zip(asks, threads.map(ask, *zip(*asks))):
                 self._note(f"{node} {path} with {who}", DENIED, status)
-        for path, body in (f"/v1/shows/{show}/0/5.pack", None), ("/v1/tickets/renew", ""):
-            status, _ = operator.request(origin, path, operator.credential, body)
-            self._note(f"{origin} {path} as the operator", DENIED, status)
+        path = f"/v1/shows/{show}/0/5.pack"
+        status, _ = operator.request(origin, path, operator.credential, None)
+        self._note(f"{origin} {path} as the operator", DENIED, status)
         for site in cluster.sites.values():
             self._old_tls(site.url)
 

@@ -1,6 +1,8 @@
 # A site admits an expired ticket if it and the registrars all lose time
 
-This is open for clocks that lose no more time than the stop lasted, on machines that have rebooted or were suspended. No fix exists after a reboot. It was found by the model that fixed the bugs of tickets and keys, by reading.
+**Fixed** with [the control log](../revocations-in-the-log.md). After a reboot a site now takes no ticket until it has heard an origin's clock, and passes still play. `AccessTest.withEveryOriginDownASiteTakesTicketsAfterARestartButOnlyPassesAfterAReboot` tests it. The rest of this page is from before.
+
+It was found by the model that fixed the bugs of tickets and keys, by reading.
 
 **How it showed.** The whole cluster stopped for a few seconds. The clocks of a site and of every registrar that it heard lost an hour, and they started with the origins still down. The site admitted a ticket that had expired before the stop.
 

@@ -1,6 +1,6 @@
 # A ticket from an origin with a fast clock outlived its revocation
 
-This is open if the origin's witnesses were as fast as it was.
+**Fixed** with [the control log](../revocations-in-the-log.md). A sale and a revocation are now ordered by their indexes, and no ticket is dated. `AccessTest.aRevocationEndsATicketWhoseOriginItMisses` tests it. The rest of this page is from before.
 
 **Found by** an independent model tester of the core.
 

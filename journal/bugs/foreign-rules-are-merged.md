@@ -1,6 +1,8 @@
 # A node that starts on another cluster's folder spreads that cluster's revocations
 
-**Open.** **Found by** an independent model reviewer, by reading.
+**Fixed** with [the control log](../revocations-in-the-log.md). The log has a lasting id, and a copy with another is refused. An `access.json` of an earlier release is left out if its ticket keys are unknown. `AccessTest.aSiteOnAnotherClustersFolderRevokesNobodyHere` and `OldAccessMergeTest` test it. The rest of this page is from before.
+
+**Found by** an independent model reviewer, by reading.
 
 **How it shows.** A site's data folder comes from another cluster, which has revoked a viewer of the same name. Once the site has started, this cluster's viewer hears bad ticket too. An unpublishing of a show with the same id would spread in the same way.
 

@@ -1,6 +1,8 @@
 # An origin on most registrars' side of a split sells a ticket that does not work
 
-This is open for a sale that names no receipt, at an origin that still hears a site. It was found by an independent model tester of the fixes for tickets and caches.
+**Fixed** with [the control log](../revocations-in-the-log.md). A revocation now acts only once most registrars have committed it, and every sale reads them first. `AccessTest.anOriginThatHearsOnlyTheLogSellsTicketsThatFollowEachRevocation` and `withTwoMembersDownViewersJoinAndMoveButNothingIsSoldOrRevoked` test it. The rest of this page is from before.
+
+It was found by an independent model tester of the fixes for tickets and caches.
 
 **How it showed.** An origin and two registrars were cut off from the operator and the sites. `revoke` exited with 3, and was in force at the nodes that it reached. The origin then sold that viewer a ticket, which heard bad ticket. Every clock was right.
 

@@ -1,6 +1,6 @@
 # A ticket that was sold after a revocation did not work
 
-This is open for a sale that names no receipt. No fix exists if the process that sold it ends before another node has heard it.
+**Fixed** with [the control log](../revocations-in-the-log.md). An origin now sells nothing until it has read the log, so it cannot have missed a revocation. `AccessTest.anOriginThatMissedARevocationSellsNothingUntilItHasIt` tests it. The rest of this page is from before.
 
 **Found by** an independent model tester of tickets and access.
 

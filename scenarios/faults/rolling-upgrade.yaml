@@ -11,12 +11,12 @@ generate:
   timing: spread
   show_seconds: 180
 faults:
-  - {at_s: 8, do: restart, target: origin1, graceful: true}
-  - {at_s: 14, do: restart, target: origin2, graceful: true}
+  - {at_s: 8, do: restart, target: registrar1, graceful: true}
+  - {at_s: 14, do: restart, target: registrar2, graceful: true}
+  - {at_s: 20, do: restart, target: registrar3, graceful: true}
 
-  - {at_s: 20, do: restart, target: registrar1, graceful: true}
-  - {at_s: 26, do: restart, target: registrar2, graceful: true}
-  - {at_s: 32, do: restart, target: registrar3, graceful: true}
+  - {at_s: 26, do: restart, target: origin1, graceful: true}
+  - {at_s: 32, do: restart, target: origin2, graceful: true}
 
   - {at_s: 38, do: restart, target: traces1, graceful: true}
   - {at_s: 44, do: restart, target: traces2, graceful: true}

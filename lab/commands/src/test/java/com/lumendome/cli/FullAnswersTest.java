@@ -2,7 +2,6 @@ package com.lumendome.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
@@ -16,16 +15,16 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Tickets;
-import com.lumendome.node.tickets.Receipt;
-import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.TicketOffice;
+import com.lumendome.seats.RegistrarServer;
 import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +33,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Commands that have done only a part of their work say so. */
 class FullAnswersTest {
   private static final Duration WAIT = Duration.ofSeconds(60);
+  private static final String FATE = "may still take effect|Nothing was changed";
 
   @TempDir Path folder;
 
@@ -59,76 +60,49 @@ class FullAnswersTest {
   }
 
   @Test
-  void aRevocationTakesMostRegistrarsThoughEverySiteHasIt() throws IOException {
+  void aChangeTakesMostRegistrarsThoughEverySiteRuns() throws IOException {
+    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
     start("origin1", "registrar1", "s1", "s2");
-    assertThat(lumen(3, "revoke", "--viewer", "ann")).contains("most registrars");
+    assertThat(lumen(3, "revoke", "--viewer", "ann")).containsPattern(FATE);
+    assertThat(lumen(3, "unpublish", "encore")).containsPattern(FATE);
+
     start("registrar2");
+
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "ticket", "encore", "ann"));
     lumen(0, "revoke", "--viewer", "ann");
-  }
-
-  @Test
-  void soDoesAnUnpublishingOnceASiteHasRun() throws IOException {
-    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
-    start("origin1", "registrar1", "s2");
-    stopSite(1);
-    assertThat(lumen(3, "unpublish", "encore")).contains("most registrars");
-    start("registrar2");
     lumen(0, "unpublish", "encore");
   }
 
   @Test
-  void soDoesOneThatEverySiteHasSavedSinceADiskMayBeLost() throws IOException {
-    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
-    start("origin1", "registrar1", "s1", "s2");
-    assertThat(lumen(3, "unpublish", "encore")).contains("most registrars");
-    start("registrar2");
-    lumen(0, "unpublish", "encore");
-  }
-
-  @Test
-  void aRevocationByTitleFailsIfAShowsTitleCannotBeRead() throws IOException {
+  void aRevocationByTitleCoversEveryVersionThatWasSoldWithNoOriginUp() throws IOException {
     Publisher publisher = new Publisher(cluster.settings().shows());
-    String whole = publisher.publish("encore", 1, 2, 0.01, _ -> {}).id().toString();
-    String damaged = publisher.publish("encore", 2, 2, 0.01, _ -> {}).id().toString();
-    Files.writeString(cluster.settings().shows().resolve(damaged + "/manifest"), "damaged");
-    start("origin1", "origin2", "registrar1", "registrar2");
-
-    for (String title : new String[] {"encore", "opener"}) {
-      assertThat(lumen(3, "revoke", "--viewer", "ann", "--show", title))
-          .contains("the title of show " + damaged + " cannot be read");
+    List<String> versions = new ArrayList<>();
+    for (int seed = 1; seed <= 2; seed++) {
+      versions.add(publisher.publish("encore", seed, 2, 0.01, _ -> {}).id().toString());
     }
-    lumen(0, "revoke", "--viewer", "ann", "--show", whole);
-  }
+    start("origin1", "registrar1", "registrar2", "s1");
+    for (String version : versions) {
+      await().atMost(WAIT).untilAsserted(() -> lumen(0, "ticket", version, "ann"));
+    }
+    nodes.remove("origin1").close();
 
-  @Test
-  void orIfAStoppedOriginHasAFolderOfItsOwn() throws IOException {
-    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
-    start("origin1", "registrar1", "registrar2");
+    lumen(2, "revoke", "--viewer", "ann", "--show", "opener");
     lumen(0, "revoke", "--viewer", "ann", "--show", "encore");
 
-    String own = Files.readString(file).replace("id: origin2", "id: origin2, data: shows2");
-    AtomicFiles.write(file, own.getBytes(UTF_8));
-
-    assertThat(lumen(3, "revoke", "--viewer", "ann", "--show", "encore"))
-        .contains("an origin did not list its shows: origin2");
+    assertThat(nodes.get("s1").metrics().get("lumen.access.entries").gauge().value()).isEqualTo(2);
   }
 
   @Test
-  void aTicketFollowsARevocationThatItsOriginMissedByItsReceipt() throws IOException {
+  void aStorefrontMayStillNameAReceiptWhichChangesNothing() throws IOException {
     new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
-    start("origin1", "registrar1", "registrar2");
-    String text = lumen(0, "revoke", "--viewer", "ann").replaceAll("(?s).*Receipt: (\\S+).*", "$1");
-    long serial = Receipt.parse("ann", text).serial();
-    nodes.values().forEach(Node::close);
-    start("origin2");
+    start("origin2", "registrar1", "registrar2");
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "ticket", "encore", "ann"));
     Tickets reader = nodes.get("origin2").tickets();
 
-    assertThat(lumen(0, "ticket", "encore", "ann", "bob").lines())
-        .map(ticket -> reader.verify(ticket).viewerSerial())
-        .containsExactly(serial, 0L);
-    assertThat(reader.verify(sell("ann", text)).viewerSerial()).isEqualTo(serial);
-    assertThatThrownBy(() -> sell("bob", text)).hasMessageContaining("for that viewer");
-    assertThatThrownBy(() -> sell("ann", "9" + text)).hasMessageContaining("for that viewer");
+    long serial = reader.verify(sell("ann", "999999999999999999-5f3a9c1e")).viewerSerial();
+
+    assertThat(reader.verify(lumen(0, "ticket", "encore", "ann").strip()).viewerSerial())
+        .isGreaterThanOrEqualTo(serial);
   }
 
   /** As a storefront does. */
@@ -149,7 +123,7 @@ class FullAnswersTest {
     String withSite = Files.readString(file);
     await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
     lumen(2, "viewings", "--forget-site", "s2");
-    removeSite(1);
+    removeSite();
 
     assertThat(lumen(3, "viewings")).contains("the site s2 has left");
     assertThat(lumen(3, "traces delete", "--viewer", "ann")).contains("the site s2 has left");
@@ -159,14 +133,14 @@ class FullAnswersTest {
 
     AtomicFiles.write(file, withSite.getBytes(UTF_8));
     start("s2");
-    removeSite(2);
+    removeSite();
     assertThat(lumen(3, "viewings")).contains("the site s2 has left");
   }
 
   @Test
   void nothingIsMissedOfASiteThatGoesOnInItsFolderUnderANewId() throws IOException {
     start("origin1", "registrar1", "registrar2", "traces1", "traces2", "traces3", "s1", "s2");
-    stopSite(1);
+    stopSite();
     String renamed =
         Files.readString(file)
             .replace("- id: s2\n", "- id: s9\n    data: data/s2\n")
@@ -209,18 +183,24 @@ class FullAnswersTest {
         .contains("not every group has forgotten");
   }
 
-  /** Waits until the origin knows how often the site has been put to use. */
-  private void stopSite(int times) {
-    Path saved = folder.resolve("data/origin1/access.json");
-    await()
-        .atMost(WAIT)
-        .untilAsserted(
-            () -> assertThat(saved).content().containsPattern("site-used/s2\":[^}]*:" + times));
+  /** Waits until the log knows that the site is in use. */
+  private void stopSite() {
+    try (OperatorClient client = new OperatorClient(cluster, WAIT)) {
+      await()
+          .atMost(WAIT)
+          .until(
+              () ->
+                  client
+                      .get("origin1", "/v1/access/summary", JsonNode.class)
+                      .get("used_sites")
+                      .toString()
+                      .contains("s2"));
+    }
     nodes.remove("s2").close();
   }
 
-  private void removeSite(int times) throws IOException {
-    stopSite(times);
+  private void removeSite() throws IOException {
+    stopSite();
     String without =
         Files.readString(file).replaceFirst("  - id: s2\n(    .*\n?)+", "").replace("[s2]", "[]");
     AtomicFiles.write(file, without.getBytes(UTF_8));
@@ -235,9 +215,9 @@ class FullAnswersTest {
         case EDGE -> new EdgeServer(node, new Auction(), null);
         case TRACES -> TraceServer.start(node);
         case ORIGIN -> OriginServer.install(node);
-        case REGISTRAR -> SharedAccess.installIfSpare(node);
+        case REGISTRAR -> RegistrarServer.start(node);
       }
-      if (role == Role.ORIGIN || role == Role.REGISTRAR) {
+      if (role == Role.ORIGIN) {
         node.start();
       }
     }

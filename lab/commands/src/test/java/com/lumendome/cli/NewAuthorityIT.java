@@ -11,7 +11,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
@@ -95,9 +94,7 @@ class NewAuthorityIT {
 
   private void start() throws IOException {
     for (String id : List.of("registrar1", "registrar2")) {
-      Node registrar = open(id, Role.REGISTRAR);
-      SharedAccess.installIfSpare(registrar);
-      RegistrarServer.start(registrar);
+      RegistrarServer.start(open(id, Role.REGISTRAR));
     }
     Node origin = open("origin1", Role.ORIGIN);
     OriginServer.install(origin);

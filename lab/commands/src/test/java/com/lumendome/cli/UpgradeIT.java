@@ -3,8 +3,9 @@ package com.lumendome.cli;
 import static com.lumendome.cli.Launched.lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.tickets.AccessRules;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an earlier release leaves behind, and the run that rehearses an upgrade from it. */
 class UpgradeIT {
+  private static final Duration WAIT = Duration.ofMinutes(1);
+
   @TempDir Path folder;
 
   /**
@@ -53,9 +56,17 @@ class UpgradeIT {
       if (version.equals("0.3.0")) {
         assertThat(lumen(folder, "traces", "delete", "cluster.yaml", "--show", "gone").exitsWith(0))
             .contains("Deleted 1 chunks");
-        assertThat(folder.resolve("data/s1/access.json"))
-            .content()
-            .contains(AccessRules.viewerKey("bob"));
+        // Bob's revocation, which the site's folder lacked.
+        try (OperatorClient client =
+            new OperatorClient(ClusterFile.read(folder.resolve("cluster.yaml")), WAIT)) {
+          Awaitility.await()
+              .atMost(WAIT)
+              .untilAsserted(
+                  () ->
+                      assertThat(client.call("s1", "GET", "/metrics", new byte[0]))
+                          .asString()
+                          .contains("lumen_access_entries 1.0"));
+        }
       }
       // Warming checks every pack against the show's id.
       assertThat(lumen(folder, "warm", "cluster.yaml", "encore").exitsWith(0)).contains("1 of 1");

@@ -7,15 +7,20 @@ import com.lumendome.auction.Auction;
 import com.lumendome.edge.server.port.TestViewer;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
+import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.AccessChange.Revocation;
+import com.lumendome.node.tickets.AccessChange.Sales;
+import com.lumendome.node.tickets.KeyUse;
+import com.lumendome.node.tickets.RevocationKey;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
@@ -33,6 +38,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +46,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -55,7 +63,6 @@ class SiteMonitoringTest {
   @TempDir Path folder;
 
   private final Map<String, Node> nodes = new HashMap<>();
-  private final Map<String, SharedAccess> registrarsRules = new HashMap<>();
   private ClusterFile cluster;
   private OperatorClient operator;
   private HttpClient http;
@@ -97,9 +104,7 @@ class SiteMonitoringTest {
     await().until(() -> status().problem() == null);
 
     long inAnHourS = Instant.now().plusSeconds(3_600).getEpochSecond();
-    AccessRules use =
-        AccessRules.ofKeys(Map.of("2-0123abcd", new AccessRules.KeyUse("", inAnHourS)));
-    registrarsRules.get("registrar1").merge(use).join();
+    commit(new Sales(Map.of("2-0123abcd", new KeyUse("", inAnHourS)), 0)::proposeTo);
 
     await().untilAsserted(() -> assertThat(status().problem()).contains("key 2-0123abcd"));
   }
@@ -122,10 +127,12 @@ class SiteMonitoringTest {
 
   @Test
   void aViewerThatIsKeptWaitingCountsAsStalledAndAsOnlyTrying() throws Exception {
-    start("origin1", "registrar1");
+    start("origin1", "registrar1", "registrar2");
     String ticket = ticket();
+    commit(new Revocation(List.of(RevocationKey.of("bob")))::proposeTo);
     start("s1");
     await().until(() -> metric("lumen_access_entries") > 0);
+    await().until(() -> Files.exists(cluster.dataFolder("s1").resolve("origin-clocks.json")));
     nodes.remove("origin1").close();
 
     TestViewer viewer = connect(ticket);
@@ -170,20 +177,23 @@ class SiteMonitoringTest {
 
   @Test
   void aViewersSecondRevocationAndAnUnpublishingEachRaiseAMetric() throws Exception {
-    start("s1");
-    AccessClient access = new AccessClient(cluster, operator);
-    String show = "ab".repeat(32);
-    access.send(serial -> AccessRules.ofViewer("ann", serial), 1);
-    access.send(_ -> AccessRules.ofShows(Map.of(show, new AccessRules.Listing(0, false, "x"))), 1);
-    double viewers = metric("lumen_access_serials{of=\"viewers\"}");
-    double shows = metric("lumen_access_serials{of=\"shows\"}");
+    start("origin1", "registrar1", "registrar2", "s1");
+    for (int round = 0; round < 2; round++) {
+      double viewers = metric("lumen_access_serials{of=\"viewers\"}");
+      double shows = metric("lumen_access_serials{of=\"shows\"}");
 
-    access.send(serial -> AccessRules.ofViewer("ann", serial), 2);
-    access.send(
-        serial -> AccessRules.ofShows(Map.of(show, new AccessRules.Listing(serial, true, "x"))), 1);
+      commit(new Revocation(List.of(RevocationKey.of("ann")))::proposeTo);
+      commit(new CatalogueChange.Unpublish("ab".repeat(32), List.of())::proposeTo);
 
-    assertThat(metric("lumen_access_serials{of=\"viewers\"}")).isGreaterThan(viewers);
-    assertThat(metric("lumen_access_serials{of=\"shows\"}")).isGreaterThan(shows);
+      await().until(() -> metric("lumen_access_serials{of=\"viewers\"}") > viewers);
+      await().until(() -> metric("lumen_access_serials{of=\"shows\"}") > shows);
+    }
+  }
+
+  private void commit(Function<Proposer, CompletableFuture<Outcome>> change) {
+    try (ControlClient log = new ControlClient(cluster)) {
+      await().until(() -> change.apply(log).join() instanceof Outcome.Committed);
+    }
   }
 
   private void start(String... ids) throws IOException {
@@ -197,14 +207,17 @@ class SiteMonitoringTest {
         OriginServer.install(node);
         node.start();
       } else {
-        registrarsRules.put(id, SharedAccess.install(node));
         RegistrarServer.start(node);
       }
     }
   }
 
-  private String ticket() throws IOException {
-    return new OriginClient(cluster, operator).tickets("encore", List.of("ann"), 600).getFirst();
+  private String ticket() {
+    OriginClient origins = new OriginClient(cluster, operator);
+    return await()
+        .ignoreExceptions()
+        .until(() -> origins.tickets("encore", List.of("ann"), 600), _ -> true)
+        .getFirst();
   }
 
   private TestViewer connect(String ticket) {

@@ -17,6 +17,7 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +117,7 @@ class OldAccessMergeTest {
     for (String node : List.of("s1", "origin2", "registrar1")) {
       write("data/" + node + "/access.json", fileOf("1-0123abcd", Map.of("ann", 7L)));
 
-      assertThat(merge(node)).singleElement().asString().contains("none of this cluster's");
+      assertThat(merge(node)).as("failing parts").isOne();
     }
     assertThat(state().revocations()).isZero();
   }
@@ -175,11 +176,13 @@ class OldAccessMergeTest {
     return folder.resolve(name);
   }
 
-  /** Returns the node's warnings. */
-  private List<String> merge(String id) {
+  /** Returns how many of the node's parts fail. */
+  private double merge(String id) {
     try (Node node = new Node(file, id, ClusterFile.read(file).member(id).role())) {
       new OldAccessMerge(node, log).attempt();
-      return node.parts().warnings();
+      return node.metrics().find("lumen.part.failing").gauges().stream()
+          .mapToDouble(Gauge::value)
+          .sum();
     }
   }
 

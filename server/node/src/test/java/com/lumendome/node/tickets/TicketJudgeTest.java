@@ -18,7 +18,6 @@ import com.lumendome.node.tickets.AccessChange.HourPassed;
 import com.lumendome.node.tickets.AccessChange.OldRevocations;
 import com.lumendome.node.tickets.AccessChange.Revocation;
 import com.lumendome.node.tickets.AccessChange.Sales;
-import com.lumendome.node.tickets.AccessRules.KeyUse;
 import com.lumendome.node.tickets.Denial.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
