@@ -97,11 +97,9 @@ record Drafts(FolderStorage shows) {
   }
 
   private UnfinishedShow describe(String name) throws IOException {
-    UnfinishedShow found = UnfinishedShow.read(shows, name, "");
+    String title = new StoredCopy(shows, name).workingTitle();
     // In a publish's last steps, the manifest has the title.
-    return found.title().isEmpty()
-        ? new UnfinishedShow("", title(folder(name)), found.stamp())
-        : found;
+    return new UnfinishedShow("", title.isEmpty() ? title(folder(name)) : title);
   }
 
   private List<String> names() throws IOException {

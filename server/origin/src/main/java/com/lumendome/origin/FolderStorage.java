@@ -1,10 +1,7 @@
 package com.lumendome.origin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Manifest;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.ByteRange;
@@ -12,55 +9,32 @@ import com.lumendome.origin.ShowStorage.OpenRange;
 import com.lumendome.origin.ShowStorage.Span;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** A folder of published shows, each under its id. The disk is the only record. */
+/** A folder of published shows, each under its id. */
 public record FolderStorage(Path path) implements ShowStorage {
-  static final Comparator<Show> NEWEST_FIRST = Comparator.comparing(Show::published).reversed();
-
   private static final String WITHDRAWN = ".withdrawn";
 
   /** Keeps a disk's queue full. */
   private static final int READS_AT_ONCE = 64;
 
-  /**
-   * One version of a show, as origins list it.
-   *
-   * @param stamp see {@link UnpublishMarks}; absent from version 0.3
-   */
-  public record Show(
-      String id,
-      String title,
-      int seconds,
-      double byteScale,
-      Instant published,
-      @Nullable Long stamp) {
-    Show dated(Instant date) {
-      return new Show(id, title, seconds, byteScale, date, stamp);
-    }
-
-    Show stamped(long read) {
-      return new Show(id, title, seconds, byteScale, published, read);
+  /** One version of a show, as origins list it. */
+  public record Show(String id, String title, int seconds, double byteScale, Instant published) {
+    public static Show of(ShowEntry show) {
+      return new Show(show.id(), show.title(), show.seconds(), show.byteScale(), show.published());
     }
   }
 
@@ -83,35 +57,6 @@ public record FolderStorage(Path path) implements ShowStorage {
         .toList();
   }
 
-  /** Throws {@link BadInputException} if it is damaged. */
-  static Manifest manifest(ShowStorage storage, Digest id) throws IOException {
-    Manifest manifest = Manifest.decode(ByteBuffer.wrap(storage.read(id + "/manifest")));
-    if (!manifest.id().equals(id)) {
-      throw new BadInputException("its manifest does not match its name");
-    }
-    return manifest;
-  }
-
-  /** Throws {@link BadInputException} if the date is damaged or missing. */
-  static Instant published(ShowStorage storage, Digest id) throws IOException {
-    try {
-      return Instant.parse(new String(storage.read(id + "/published"), UTF_8).strip());
-    } catch (DateTimeParseException | NoSuchFileException e) {
-      throw new BadInputException("its time of publishing cannot be read", e);
-    }
-  }
-
-  /** Without its stamp. Throws {@link BadInputException} if the show is damaged. */
-  static Show describe(ShowStorage storage, Manifest manifest) throws IOException {
-    return new Show(
-        manifest.id().toString(),
-        manifest.title(),
-        manifest.segments(),
-        manifest.byteScale(),
-        published(storage, manifest.id()),
-        null);
-  }
-
   List<ShowFolder> folders() throws IOException {
     return ids(this).stream().map(this::folder).toList();
   }
@@ -127,8 +72,8 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
-  public Duration listingPeriod() {
-    return Duration.ZERO;
+  public boolean isBucket() {
+    return false;
   }
 
   @Override
@@ -142,17 +87,20 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
-  public Set<String> filesOf(Digest show) throws IOException {
-    try (Stream<Path> all = Files.walk(folder(show).path(), 2, FileVisitOption.FOLLOW_LINKS)) {
-      return all.filter(Files::isRegularFile)
-          .map(file -> path.relativize(file).toString())
-          .collect(Collectors.toSet());
-    } catch (NoSuchFileException e) {
-      checkLinks(show.toString());
-      return Set.of();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+  public List<String> foldersOf(String id) throws IOException {
+    // Under its id always, for the sake of what an earlier removal has set aside.
+    Stream<String> others = StoredCopy.among(names("")).stream().filter(at -> at.startsWith(id));
+    return Stream.concat(Stream.of(id), others).distinct().toList();
+  }
+
+  @Override
+  public boolean hasEveryFile(String folder, int segments) {
+    // From the end, which is likely to come last.
+    return Files.exists(path.resolve(folder).resolve("catalog"))
+        && IntStream.range(0, segments)
+            .mapToObj(fromEnd -> StoredCopy.filesOf(segments - 1 - fromEnd))
+            .flatMap(List::stream)
+            .allMatch(file -> Files.exists(path.resolve(folder).resolve(file)));
   }
 
   @Override
@@ -185,31 +133,30 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   /**
-   * Renames the show, which needs no room, and reads its stamp again before it deletes anything: a
-   * publisher may have got in between. A show that is a link loses only the link, since others may
-   * use the folder that it points to.
+   * Renames the show, which needs no room, and asks again before it deletes anything: a publisher
+   * may have got in between. A show that is a link loses only the link, since others may use the
+   * folder that it points to.
    */
   @Override
-  public Optional<Path> remove(Digest show, long serial, String origin) throws IOException {
-    UnpublishMarks marks = new UnpublishMarks(this);
-    String aside = WITHDRAWN + "-" + show + "-";
+  public Optional<Path> remove(String folder, Withdrawn withdrawn) throws IOException {
+    String aside = WITHDRAWN + "-" + folder + "-";
     Optional<Path> linked = Optional.empty();
-    if (marks.stampOf(show.toString()) < serial) {
-      linked = linkTarget(folder(show).path());
-      rename(show.toString(), aside + UUID.randomUUID());
+    if (withdrawn.test(folder)) {
+      linked = linkTarget(path.resolve(folder));
+      rename(folder, aside + UUID.randomUUID());
     }
     for (String copy : names("")) {
       if (!copy.startsWith(aside)) {
         continue;
       }
-      if (marks.stampOf(copy) >= serial && !Files.exists(folder(show).path())) {
-        rename(copy, show.toString());
+      if (!withdrawn.test(copy) && !Files.exists(path.resolve(folder))) {
+        rename(copy, folder);
       } else {
         Folders.delete(path.resolve(copy));
       }
     }
     // Where version 0.3 put them.
-    Folders.delete(path.resolve(WITHDRAWN).resolve(show.toString()));
+    Folders.delete(path.resolve(WITHDRAWN).resolve(folder));
     return linked;
   }
 

@@ -7,32 +7,22 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.ops.NodePoll;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.ReceiptLog;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The operator's view of all origins at once. Any one that is up will do. */
 public record OriginClient(ClusterFile cluster, OperatorClient client) {
-  /** An order of so many fits in a request, with the longest names and a receipt for each. */
+  /** An order of so many fits in a request, with the longest names. */
   private static final int BATCH = 1_000;
-
-  /** How an origin of version 0.4.0 or earlier refuses receipts. */
-  private static final String KNOWS_NO_RECEIPTS = "Unrecognized property \"after\"";
-
-  private record Attempt(String origin, TicketOffice.Order order) {}
 
   /** A show, and the origins that hold it. */
   public record Holding(FolderStorage.Show show, List<String> origins) {}
@@ -41,63 +31,80 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
    * What the origins that answer hold, the newest first.
    *
    * @param silent why each of the others gave no list, by its id
+   * @param current false if no origin reaches the control log, and this is what they last knew
    */
-  public record Holdings(List<Holding> shows, Map<String, String> silent) {}
+  public record Holdings(List<Holding> shows, Map<String, String> silent, boolean current) {
+    public List<FolderStorage.Show> versions() {
+      return shows.stream().map(Holding::show).toList();
+    }
+  }
+
+  /**
+   * What the origins saw when they were asked to {@link #look}.
+   *
+   * @param silent why each of the others did not say, by its id
+   */
+  public record Sightings(List<OriginServer.Sighting> seen, Map<String, String> silent) {
+    public boolean isNowhere() {
+      return silent.isEmpty() && seen.stream().noneMatch(OriginServer.Sighting::holds);
+    }
+
+    public List<UnfinishedShow> unfinished() {
+      return seen.stream().flatMap(each -> each.unfinished().stream()).distinct().toList();
+    }
+  }
 
   public List<Holding> shows() throws IOException {
     return holdings().shows();
   }
 
-  /**
-   * What interrupted publishes have left.
-   *
-   * @param silent why each origin that gave no list did not, by its id
-   */
-  public record Unfinished(List<UnfinishedShow> shows, Map<String, String> silent) {}
+  /** Has each origin list its storage, read this show again, and publish what is new. */
+  public Sightings look(String idOrTitle) {
+    OriginServer.Named show = new OriginServer.Named(idOrTitle);
+    return sightings(
+        id -> client.post(id, OriginServer.LOOK_PATH, show, OriginServer.Sighting.class));
+  }
 
-  public Unfinished unfinished() {
-    Set<UnfinishedShow> shows = new LinkedHashSet<>();
-    Map<String, String> silent = new LinkedHashMap<>();
-    for (NodePoll.Answer<UnfinishedShow[]> answer :
-        NodePoll.ask(
-            cluster.origins(),
-            id -> client.get(id, OriginServer.UNFINISHED_PATH, UnfinishedShow[].class))) {
-      if (answer.value() == null) {
-        silent.put(answer.node().id(), String.valueOf(answer.failure()));
-      } else {
-        shows.addAll(List.of(answer.value()));
-      }
-    }
-    return new Unfinished(List.copyOf(shows), silent);
+  /** The stored copies that are not on sale. */
+  public Sightings unfinished() {
+    return sightings(
+        id ->
+            new OriginServer.Sighting(
+                false,
+                List.of(client.get(id, OriginServer.UNFINISHED_PATH, UnfinishedShow[].class))));
+  }
+
+  private Sightings sightings(NodePoll.Question<OriginServer.Sighting> question) {
+    List<NodePoll.Answer<OriginServer.Sighting>> answers =
+        NodePoll.ask(cluster.origins(), question);
+    return new Sightings(
+        answers.stream().flatMap(answer -> Stream.ofNullable(answer.value())).toList(),
+        silent(answers));
   }
 
   /** Throws if no origin answers. */
   public Holdings holdings() throws IOException {
-    List<NodePoll.Answer<FolderStorage.Show[]>> answers =
-        NodePoll.ask(
-            cluster.origins(),
-            id -> client.get(id, OriginServer.SHOWS_PATH, FolderStorage.Show[].class));
-    if (answers.stream().allMatch(answer -> answer.value() == null)) {
-      throw new IOException(
-          "no origin answers: "
-              + answers.stream().map(NodePoll.Answer::failure).collect(Collectors.joining("; ")));
+    Holdings holdings = holdings(true);
+    if (holdings.silent().size() == cluster.origins().size()) {
+      holdings = holdings(false);
     }
+    if (holdings.silent().size() == cluster.origins().size()) {
+      throw new IOException("no origin answers: " + String.join("; ", holdings.silent().values()));
+    }
+    return holdings;
+  }
+
+  private Holdings holdings(boolean current) {
+    String path = OriginServer.SHOWS_PATH + (current ? "" : "?" + OriginServer.LAST_KNOWN + "=1");
+    List<NodePoll.Answer<FolderStorage.Show[]>> answers =
+        NodePoll.ask(cluster.origins(), id -> client.get(id, path, FolderStorage.Show[].class));
     Map<String, Holding> byId = new LinkedHashMap<>();
-    Map<String, String> silent = new LinkedHashMap<>();
     for (NodePoll.Answer<FolderStorage.Show[]> answer : answers) {
-      if (answer.value() == null) {
-        silent.put(answer.node().id(), String.valueOf(answer.failure()));
-      }
       for (FolderStorage.Show show :
           Objects.requireNonNullElse(answer.value(), new FolderStorage.Show[0])) {
-        Holding holding =
-            byId.computeIfAbsent(show.id(), _ -> new Holding(show, new ArrayList<>()));
-        holding.origins().add(answer.node().id());
-        // Origins with folders of their own have a stamp each, and an unpublishing must pass all.
-        if (Objects.requireNonNullElse(show.stamp(), 0L)
-            > Objects.requireNonNullElse(holding.show().stamp(), 0L)) {
-          byId.put(show.id(), new Holding(show, holding.origins()));
-        }
+        byId.computeIfAbsent(show.id(), _ -> new Holding(show, new ArrayList<>()))
+            .origins()
+            .add(answer.node().id());
       }
     }
     return new Holdings(
@@ -105,35 +112,16 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
             .sorted(
                 Comparator.comparing((Holding holding) -> holding.show().published()).reversed())
             .toList(),
-        silent);
+        silent(answers),
+        current);
   }
 
-  /** Until their next round of news, they would sell the version that this one replaces. */
-  public void tellThoseThatLack(String showId, Holdings holdings) {
-    List<Member> having =
-        holdings.shows().stream()
-            .filter(holding -> holding.show().id().equals(showId))
-            .flatMap(holding -> holding.origins().stream())
-            .map(cluster::member)
-            .toList();
-    List<Member> lacking =
-        cluster.origins().stream()
-            .filter(each -> !having.contains(each) && !holdings.silent().containsKey(each.id()))
-            .toList();
-    if (!lacking.isEmpty()) {
-      new AccessClient(cluster, client).tellOriginsOfShow(showId, having, lacking);
-    }
-  }
-
-  public Holding find(String idOrTitle) throws IOException {
-    return find(shows(), idOrTitle);
-  }
-
-  public static Holding find(List<Holding> holdings, String idOrTitle) {
-    List<FolderStorage.Show> shows = holdings.stream().map(Holding::show).toList();
-    return FolderStorage.find(shows, idOrTitle)
-        .map(show -> holdings.get(shows.indexOf(show)))
-        .orElseThrow(() -> unknown(idOrTitle));
+  private static <T> Map<String, String> silent(List<NodePoll.Answer<T>> answers) {
+    Map<String, String> silent = new LinkedHashMap<>();
+    answers.stream()
+        .filter(answer -> answer.value() == null)
+        .forEach(answer -> silent.put(answer.node().id(), String.valueOf(answer.failure())));
+    return silent;
   }
 
   /** A ticket for each viewer, all for one version of the show. */
@@ -149,65 +137,27 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     if (lifeS != null) {
       TicketOffice.checkLife(lifeS);
     }
-    List<String> sellers = sellers(idOrTitle);
     String show = idOrTitle;
     List<String> tickets = new ArrayList<>();
     while (tickets.size() < viewers.size()) {
       int end = Math.min(viewers.size(), tickets.size() + BATCH);
       List<@Nullable String> batch = new ArrayList<>(viewers.subList(tickets.size(), end));
-      Map<String, @Nullable String> after = receipts(viewers.subList(tickets.size(), end));
-      TicketOffice.Issued issued =
-          buy(sellers, new TicketOffice.Order(show, batch, lifeS, opens, after));
+      TicketOffice.Issued issued = buy(new TicketOffice.Order(show, batch, lifeS, opens, null));
       show = issued.show();
       tickets.addAll(issued.tickets());
     }
     return tickets;
   }
 
-  private Map<String, @Nullable String> receipts(List<String> viewers) {
-    ReceiptLog log = ReceiptLog.of(cluster);
-    Map<String, @Nullable String> texts = new LinkedHashMap<>();
-    viewers.forEach(viewer -> log.latest(viewer).ifPresent(last -> texts.put(viewer, last.text())));
-    return texts;
-  }
-
-  /**
-   * The origins that hold the newest version that any lists. Each is still asked for the title,
-   * since only it knows whether it has a version that it cannot read.
-   */
-  private List<String> sellers(String idOrTitle) throws IOException {
-    try {
-      Holdings holdings = holdings();
-      if (FolderStorage.find(holdings.shows().stream().map(Holding::show).toList(), idOrTitle)
-          .isPresent()) {
-        return find(holdings.shows(), idOrTitle).origins();
-      }
-    } catch (IOException noneLists) {
-      if (!idOrTitle.matches("[0-9a-fA-F]{64}")) {
-        throw noneLists;
-      }
-    }
-    return cluster.origins().stream().map(Member::id).toList();
-  }
-
-  /** From the first that sells it. One that knows no receipts is the last resort. */
-  private TicketOffice.Issued buy(List<String> sellers, TicketOffice.Order order)
-      throws IOException {
+  /** From the first that sells it. */
+  private TicketOffice.Issued buy(TicketOffice.Order order) throws IOException {
     List<String> failures = new ArrayList<>();
     boolean unknown = false;
     boolean unreadable = false;
-    Queue<Attempt> attempts = new ArrayDeque<>();
-    sellers.forEach(origin -> attempts.add(new Attempt(origin, order)));
-    for (Attempt next; (next = attempts.poll()) != null; ) {
+    for (Member origin : answeringFirst()) {
       try {
-        return client.post(
-            next.origin, TicketOffice.ISSUE_PATH, next.order, TicketOffice.Issued.class);
+        return client.post(origin.id(), TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
       } catch (HttpError e) {
-        if (next.order.after() != null
-            && String.valueOf(e.getMessage()).contains(KNOWS_NO_RECEIPTS)) {
-          attempts.add(new Attempt(next.origin, order.withoutReceipts()));
-          continue;
-        }
         if (e.status() != 404 && e.status() != 503) {
           throw e;
         }
@@ -224,44 +174,35 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     throw new IOException("no origin can sell the show now: " + String.join("; ", failures));
   }
 
+  /** So that a silent origin costs no timeout while another answers. */
+  private List<Member> answeringFirst() {
+    CompletableFuture<Member> first = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          NodePoll.ask(
+              cluster.origins(), id -> client.isReady(id) && first.complete(cluster.member(id)));
+          first.complete(cluster.origins().getFirst());
+        });
+    return Stream.concat(Stream.of(first.join()), cluster.origins().stream()).distinct().toList();
+  }
+
   public static BadInputException unknown(String idOrTitle) {
     return new BadInputException(
         "no origin that answers has the show '" + idOrTitle + "'; see 'lumen shows'");
   }
 
-  /**
-   * What interrupted publishes have left on the origins' machines, by origin. An origin of version
-   * 0.4.0 or earlier does not say.
-   */
+  /** What interrupted publishes have left on the origins' machines, by origin. */
   public List<NodePoll.Answer<LocalLeftovers.Search>> drafts() {
-    return askAboutDrafts(
+    return NodePoll.ask(
+        cluster.origins(),
         id -> client.get(id, OriginServer.DRAFTS_PATH, LocalLeftovers.Search.class));
   }
 
   /** Has each origin delete its {@link #drafts} of the show, and says which went. */
   public List<NodePoll.Answer<LocalLeftovers.Search>> discardDrafts(String idOrTitle) {
-    return askAboutDrafts(
-        id ->
-            client.post(
-                id,
-                OriginServer.DISCARD_PATH,
-                new OriginServer.Discard(idOrTitle),
-                LocalLeftovers.Search.class));
-  }
-
-  private List<NodePoll.Answer<LocalLeftovers.Search>> askAboutDrafts(
-      NodePoll.Question<LocalLeftovers.Search> question) {
+    OriginServer.Named show = new OriginServer.Named(idOrTitle);
     return NodePoll.ask(
         cluster.origins(),
-        id -> {
-          try {
-            return question.ask(id);
-          } catch (HttpError e) {
-            if (e.status() == 404) {
-              return new LocalLeftovers.Search(List.of(), List.of());
-            }
-            throw e;
-          }
-        });
+        id -> client.post(id, OriginServer.DISCARD_PATH, show, LocalLeftovers.Search.class));
   }
 }

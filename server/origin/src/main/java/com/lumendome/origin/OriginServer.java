@@ -12,7 +12,8 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.node.tickets.SaleOrder;
 import com.lumendome.origin.ShowStorage.OpenRange;
 import com.lumendome.origin.ShowStorage.Span;
 import io.micrometer.core.instrument.Counter;
@@ -28,38 +29,48 @@ public final class OriginServer {
   public static final String SHOWS_PATH = "/v1/shows";
   static final String UNFINISHED_PATH = "/v1/unfinished-shows";
 
+  static final String LOOK_PATH = "/v1/look";
+
+  /** The query that makes do with this origin's copy of the control log. */
+  static final String LAST_KNOWN = "last-known";
+
   static final String DRAFTS_PATH = "/v1/drafts";
   static final String DISCARD_PATH = DRAFTS_PATH + "/discard";
 
   /** The operator's command waits 15 s. */
   private static final int DISCARD_WAIT_MS = 12_000;
 
-  /** Names a show, by id or title, whose drafts are to go. */
-  record Discard(String show) {
-    Discard {
+  /** A show, by its id or title. */
+  record Named(String show) {
+    Named {
       Json.requirePresent(show);
     }
   }
+
+  /** Whether the origin has a whole copy of the id that was named, and what is not on sale. */
+  public record Sighting(boolean holds, List<UnfinishedShow> unfinished) {}
 
   /** Stays in a core's cache between the read and TLS. */
   private static final int PIECE_BYTES = 256 << 10;
 
   private final ShowStorage storage;
   private final StorageThreads threads;
-  private final SharedAccess access;
-  private final Unpublisher unpublisher;
+  private final NodeAccess access;
+  private final StoredShows stored;
   private final ShowList shows;
   private final StorageWatch watch;
   private final Counter sentBytes;
   private final Counter missing;
 
-  private OriginServer(Node node, ShowStorage storage) {
+  private OriginServer(Node node, ShowStorage storage, NodeAccess access) {
     this.storage = storage;
+    this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
-    access = SharedAccess.install(node);
-    unpublisher = node.own(new Unpublisher(node.id(), storage, threads, access, node.parts()));
-    shows = new ShowList(storage, threads, access, unpublisher, node.parts());
-    watch = node.own(new StorageWatch(storage, threads, shows, unpublisher, node.parts()));
+    stored = new StoredShows(storage, threads, access.log(), access::informed, node.parts());
+    Unpublisher unpublisher = node.own(new Unpublisher(storage, threads, stored, node.parts()));
+    access.reportWorkLeftWith(unpublisher::workLeft);
+    watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
+    shows = new ShowList(storage, threads, stored, watch::awaitFirstScan);
     sentBytes = node.metrics().counter("lumen.origin.sent.bytes");
     missing = node.metrics().counter("lumen.origin.missing");
   }
@@ -70,15 +81,26 @@ public final class OriginServer {
   }
 
   public static void install(Node node, ShowStorage storage) {
-    OriginServer server = new OriginServer(node, storage);
+    install(node, storage, NodeAccess.install(node));
+  }
+
+  static void install(Node node, ShowStorage storage, NodeAccess access) {
+    OriginServer server = new OriginServer(node, storage, access);
     ShowList shows = server.shows;
-    server.unpublisher.start();
     server.watch.start();
     node.readyUnless(server.watch::notYetLooked);
-    TicketOffice.install(node, shows, server.access);
+    TicketOffice.install(node, access, shows::find);
     String show = SHOWS_PATH + "/{show}";
     node.routes()
-        .get(SHOWS_PATH, Access.NODE_OR_TICKETS, _ -> Response.json(shows.list()))
+        .get(SHOWS_PATH, Access.NODE_OR_TICKETS, server::list)
+        .post(
+            LOOK_PATH,
+            Access.OPERATOR,
+            r -> {
+              String named = r.json(Named.class).show();
+              new SaleOrder(access).catchUp();
+              return Response.json(shows.lookFor(named));
+            })
         .get(UNFINISHED_PATH, Access.OPERATOR, _ -> Response.json(shows.unfinished()))
         .get(
             DRAFTS_PATH,
@@ -89,7 +111,7 @@ public final class OriginServer {
             DISCARD_PATH,
             Access.OPERATOR,
             r -> {
-              String named = r.json(Discard.class).show();
+              String named = r.json(Named.class).show();
               return Response.json(
                   server.threads.call(
                       DRAFTS_PATH,
@@ -122,15 +144,36 @@ public final class OriginServer {
               r -> server.file(r, r.pathInt("segment") + pack));
     }
     node.describeWith(
-        () -> Map.of("shows", shows.count(), "sent_bytes", (long) server.sentBytes.count()));
+        () ->
+            Map.of(
+                "shows",
+                server.stored.listed().size(),
+                "sent_bytes",
+                (long) server.sentBytes.count()));
   }
 
+  private Response list(Request request) {
+    if (request.query(LAST_KNOWN).isEmpty()) {
+      new SaleOrder(access).catchUp();
+    }
+    return Response.json(shows.list());
+  }
+
+  /** The folder of the show that the request names. */
   private String show(Request request) {
     String id = Digest.parse(request.path("show")).toString();
-    if (access.rules().listing(id).unpublished()) {
+    if (stored.catalogue().listing(id).unpublished()) {
+      checkStillUnpublished(id);
+    }
+    return stored.folderOf(stored.catalogue().listing(id));
+  }
+
+  /** Status 404 ends viewings, and a site may have heard of the show's return before this has. */
+  private void checkStillUnpublished(String id) {
+    new SaleOrder(access).catchUp();
+    if (stored.catalogue().listing(id).unpublished()) {
       throw new HttpError(404, "the show has been unpublished");
     }
-    return id;
   }
 
   private Response ranges(Request request) {

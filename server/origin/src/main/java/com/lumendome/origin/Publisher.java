@@ -12,21 +12,19 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
-import com.lumendome.node.tickets.AccessRules;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -44,29 +42,18 @@ public final class Publisher {
 
   private final FolderStorage shows;
   private final Drafts drafts;
-  private final LongSupplier lowestStamp;
-  private final Supplier<AccessRules> rules;
+  private final VersionOrder order;
   private final Consumer<String> notes;
 
   public Publisher(Path shows) {
-    this(shows, () -> 0, _ -> {});
+    this(shows, VersionOrder.BY_STORAGE, _ -> {});
   }
 
-  public Publisher(Path shows, LongSupplier lowestStamp, Consumer<String> notes) {
-    this(shows, lowestStamp, () -> AccessRules.NONE, notes);
-  }
-
-  /**
-   * {@code lowestStamp} covers the unpublishings that have left no {@link UnpublishMarks mark}, and
-   * {@code rules} the {@link VersionOrder versions} that are not in this folder.
-   */
-  public Publisher(
-      Path shows, LongSupplier lowestStamp, Supplier<AccessRules> rules, Consumer<String> notes) {
-    this.rules = rules;
-    this.notes = notes;
+  public Publisher(Path shows, VersionOrder order, Consumer<String> notes) {
     this.shows = new FolderStorage(shows);
     this.drafts = new Drafts(this.shows);
-    this.lowestStamp = lowestStamp;
+    this.order = order;
+    this.notes = notes;
   }
 
   /** The shows that a publish is making here, or was making when it was interrupted. */
@@ -78,7 +65,7 @@ public final class Publisher {
   public List<UnfinishedShow> waiting() throws IOException {
     List<UnfinishedShow> waiting = new ArrayList<>();
     for (Digest id : FolderStorage.ids(shows)) {
-      waiting.add(new UnfinishedShow(id.toString(), Drafts.title(shows.folder(id)), 0));
+      waiting.add(new UnfinishedShow(id.toString(), Drafts.title(shows.folder(id))));
     }
     return waiting;
   }
@@ -161,7 +148,6 @@ public final class Publisher {
         Optional<Catalog> earlier = findEarlier();
         Manifest show =
             earlier.isPresent() && repair(earlier.get()) ? earlier.get().manifest() : create();
-        new UnpublishMarks(shows).follow(show.id(), rules.get());
         drafts.delete(Drafts.CURRENT);
         return show;
       } finally {
@@ -198,37 +184,35 @@ public final class Publisher {
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
-      stamp(Drafts.CURRENT, catalog.manifest().id());
-      date(Drafts.CURRENT, catalog.manifest());
-      putInPlace(catalog);
+      putInPlace(catalog, order.nextDate(shows, catalog.manifest()));
       return catalog.manifest();
     }
 
-    private void putInPlace(Catalog catalog) throws IOException {
+    private void putInPlace(Catalog catalog, Instant date) throws IOException {
       Digest id = catalog.manifest().id();
       ShowFolder place = shows.folder(id);
       if (!Files.isDirectory(place.path())) {
+        new StoredCopy(shows, Drafts.CURRENT).date(date);
         Folders.delete(place.path());
         Files.move(draft.path(), place.path(), StandardCopyOption.ATOMIC_MOVE);
       } else {
-        // An origin may take the copy away, stamp and all, for an unpublishing that came before.
-        for (int tries = 0; tries == 0 || !isStamped(id); tries++) {
+        // An origin may take the copy away, date and all, for an unpublishing that came before.
+        StoredCopy copy = new StoredCopy(shows, id.toString());
+        for (int tries = 0; tries == 0 || !copy.date().equals(Optional.of(date)); tries++) {
           if (tries == MENDING_TRIES) {
             throw new IOException("the show is being unpublished; publish it again after that");
           }
-          stamp(id.toString(), id);
+          redate(id, date);
           new ShowMending(place, draft, catalog).all();
         }
       }
       AtomicFiles.sync(shows.path());
     }
 
-    private boolean isStamped(Digest id) throws IOException {
-      return new UnpublishMarks(shows).findStamp(id.toString()).isPresent();
-    }
-
-    private void date(String copy, Manifest show) throws IOException {
-      VersionOrder.date(shows, copy, VersionOrder.nextDate(shows, show, rules.get()));
+    /** Makes it a new copy, which no unpublishing of any release has withdrawn. */
+    private void redate(Digest id, Instant date) throws IOException {
+      Files.deleteIfExists(shows.folder(id).path().resolve(StoredCopy.STAMP_FILE));
+      new StoredCopy(shows, id.toString()).date(date);
     }
 
     /** The whole segments that an interrupted publish of this show left. */
@@ -240,10 +224,9 @@ public final class Publisher {
       return matching(begun, _ -> {}, segment -> new SegmentFiles(draft, segment).syncIfWhole());
     }
 
-    /** False if an origin took the copy away, for an unpublishing that came before the stamp. */
+    /** False if an origin took the copy away, for an unpublishing that came before the date. */
     private boolean repair(Catalog catalog) throws IOException {
       ShowFolder show = shows.folder(catalog.manifest().id());
-      stamp(catalog.manifest().id().toString(), catalog.manifest().id());
       int segments = catalog.manifest().segments();
       Set<Integer> intact =
           matching(
@@ -263,7 +246,7 @@ public final class Publisher {
       } finally {
         Folders.delete(mended.path());
       }
-      date(catalog.manifest().id().toString(), catalog.manifest());
+      redate(catalog.manifest().id(), order.nextDate(shows, catalog.manifest()));
       return Files.exists(show.manifest());
     }
   }
@@ -272,10 +255,5 @@ public final class Publisher {
       int segments, IntConsumer progress, EachSegment.Work<Boolean> test) throws IOException {
     List<Boolean> passed = EachSegment.map(segments, progress, test);
     return IntStream.range(0, segments).filter(passed::get).boxed().collect(Collectors.toSet());
-  }
-
-  private void stamp(String copy, Digest id) throws IOException {
-    UnpublishMarks marks = new UnpublishMarks(shows);
-    marks.stamp(copy, marks.nextStamp(id, lowestStamp.getAsLong()));
   }
 }

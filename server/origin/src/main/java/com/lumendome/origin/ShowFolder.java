@@ -18,9 +18,9 @@ public record ShowFolder(Path path) {
     return path.resolve("catalog");
   }
 
-  /** The time of publishing, which orders the versions of a title. */
+  /** See {@link VersionOrder}. */
   public Path published() {
-    return path.resolve("published");
+    return path.resolve(StoredCopy.DATE_FILE);
   }
 
   /** See {@link ShowMaker#recipe}. */

@@ -28,7 +28,6 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
         });
     swap(sound.catalog(), show.catalog());
     swap(sound.recipe(), show.recipe());
-    swap(sound.published(), show.published());
     swap(sound.manifest(), show.manifest());
     AtomicFiles.sync(show.path());
   }

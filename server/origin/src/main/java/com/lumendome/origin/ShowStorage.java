@@ -1,19 +1,16 @@
 package com.lumendome.origin;
 
-import com.lumendome.media.Digest;
 import com.lumendome.node.http.ByteRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
- * Where published shows lie. A path is {@code <show>/<file>}. Calls block, perhaps for ever, and
+ * Where published shows lie. A path is {@code <folder>/<file>}. Calls block, perhaps for ever, and
  * throw {@link java.nio.file.NoSuchFileException} only for what is surely not there.
  */
 public interface ShowStorage {
@@ -23,20 +20,28 @@ public interface ShowStorage {
   /** A range of a file, to be read from its start to its end. */
   record OpenRange(ByteRange range, ReadableByteChannel bytes) {}
 
+  /** Tells whether the copy that now lies in a folder is to be deleted. */
+  interface Withdrawn {
+    boolean test(String folder) throws IOException;
+  }
+
   /** As an operator knows it, such as "the folder /srv/shows". */
   String name();
 
   /** How many reads of one show keep this storage busy. */
   int readsAtOnce();
 
-  /** How often an idle origin should look for shows that have come or gone. */
-  Duration listingPeriod();
+  /** A bucket is slow to list, bills for it, and cannot rename a folder. */
+  boolean isBucket();
 
   /** The names in a folder, which is {@code ""} at the top. None if there is no such folder. */
   List<String> names(String folder) throws IOException;
 
-  /** The path of each file that the show has. */
-  Set<String> filesOf(Digest show) throws IOException;
+  /** The {@link StoredCopy folders} in which there may be something of this show. */
+  List<String> foldersOf(String id) throws IOException;
+
+  /** False while a tool is still copying the show in. Sites check what is in the files. */
+  boolean hasEveryFile(String folder, int segments) throws IOException;
 
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;
@@ -58,15 +63,10 @@ public interface ShowStorage {
   void write(String path, byte[] bytes) throws IOException;
 
   /**
-   * Deletes every byte of a show, however long it takes. It spares a copy that is published after
-   * the unpublishing with this serial, even meanwhile. Several origins may call it at once.
+   * Deletes every byte of a copy if it is withdrawn, however long that takes. Several origins may
+   * call it at once.
    *
    * @return a folder elsewhere that the show was only a link to, and which stays
    */
-  Optional<Path> remove(Digest show, long serial, String origin) throws IOException;
-
-  /**
-   * Clears away what this origin's removals had to leave behind. It is called every few seconds.
-   */
-  default void tidy(String origin) throws IOException {}
+  Optional<Path> remove(String folder, Withdrawn withdrawn) throws IOException;
 }

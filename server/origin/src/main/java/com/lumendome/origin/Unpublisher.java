@@ -1,208 +1,100 @@
 package com.lumendome.origin;
 
-import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
-import com.lumendome.node.MachineLoop;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.http.HttpError;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.AccessRules.Listing;
-import com.lumendome.node.tickets.SharedAccess;
-import com.lumendome.origin.CopyOrder.Verdict;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Removes unpublished shows from an origin's storage, and notices when one is published again. */
+/** Deletes from an origin's storage the copies that the catalogue has withdrawn. */
 final class Unpublisher implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Unpublisher.class);
-
-  /** The operator's command waits 15 s, of which saving the rules may take 3. */
+  /** The operator's command waits 15 s, of which the change may take 3 to get here. */
   private static final Duration REPORT_WAIT = Duration.ofSeconds(8);
 
   private static final long FIRST_RETRY_MS = 100;
   private static final long LAST_RETRY_MS = 15_000;
+  private static final int SHOWS_AT_ONCE = 16;
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{64}");
 
   private final ShowStorage storage;
   private final StorageThreads threads;
-  private final SharedAccess access;
+  private final StoredShows stored;
   private final FailingParts parts;
-  private final UnpublishMarks marks;
+  private final Semaphore turns = new Semaphore(SHOWS_AT_ONCE);
 
-  /** The latest for each show. One that is done stays, so that an idle origin asks nothing. */
+  /** The latest for each show. */
   private final Map<String, Removal> removals = new ConcurrentHashMap<>();
 
-  private final String origin;
-  private final ArrivingCopies arriving;
-  private final CopyOrder order;
-  private final Set<Digest> spared = ConcurrentHashMap.newKeySet();
+  /** The serial of each show's mark. */
+  private final Map<String, Long> marked = new ConcurrentHashMap<>();
 
-  private volatile String lastNews = "";
+  private volatile boolean marksRead;
   private volatile boolean closed;
 
-  Unpublisher(
-      String origin,
-      ShowStorage storage,
-      StorageThreads threads,
-      SharedAccess access,
-      FailingParts parts) {
-    this.origin = origin;
-    arriving = new ArrivingCopies(storage);
+  Unpublisher(ShowStorage storage, StorageThreads threads, StoredShows stored, FailingParts parts) {
     this.storage = storage;
     this.threads = threads;
-    this.access = access;
+    this.stored = stored;
     this.parts = parts;
-    marks = new UnpublishMarks(storage);
-    order = new CopyOrder(marks, access, arriving);
   }
 
-  void start() {
-    access.onChange(
-        () -> CompletableFuture.runAsync(this::followRules, Thread::startVirtualThread));
-    access.reportWorkLeftWith(this::workLeft);
-    Thread.startVirtualThread(this::followRules);
+  /** Carries out each unpublishing that has left no mark, and so costs the others nothing. */
+  void followCatalogue() throws IOException {
+    if (!marksRead) {
+      marked.putAll(
+          threads.call(
+              UnpublishMarks.FOLDER,
+              StoredShows.LISTING_WAIT_MS,
+              new UnpublishMarks(storage)::all));
+      marksRead = true;
+    }
+    for (ShowEntry show : stored.catalogue().unpublished()) {
+      Removal last = removals.get(show.id());
+      long done = last == null ? marked.getOrDefault(show.id(), 0L) : last.serial;
+      if (done != show.serial()) {
+        begin(show, false);
+      }
+    }
   }
 
-  /**
-   * Looks at those of these shows that are unpublished. Each has been published again, is still
-   * being copied in, or is a restored copy or a leftover, which is removed.
-   *
-   * @return why it could not be told, for those of which it could not
-   */
-  Map<Digest, String> review(List<Digest> stored) {
-    Map<Digest, String> unknown = new HashMap<>();
-    for (Digest show : stored) {
-      Listing listing = access.caughtUpRules().listing(show.toString());
-      if (listing.unpublished()) {
-        try {
-          threads.call(show.toString(), () -> review(show, listing));
-        } catch (IOException | HttpError e) {
-          LOG.debug("show {} stays unpublished", show, e);
-          unknown.put(show, Causes.describe(e));
+  /** Looks again at each of these that may be a restored copy, or what a removal has left. */
+  void review(List<String> names) {
+    for (String name : names) {
+      Matcher id = ID.matcher(name);
+      if (id.find()) {
+        ShowEntry show = stored.catalogue().listing(id.group());
+        Removal last = removals.get(show.id());
+        if (show.serial() > 0
+            && (show.unpublished() || !name.equals(stored.folderOf(show)))
+            && (last == null || last.done.isDone())) {
+          begin(show, false);
         }
       }
     }
-    return unknown;
   }
 
-  private Listing review(Digest show, Listing listing) throws IOException {
-    String id = show.toString();
-    Verdict verdict = judge(show, listing.serial());
-    if (verdict == Verdict.BEFORE) {
-      removals.computeIfPresent(id, (_, last) -> last.done.isDone() ? null : last);
-      removal(id, listing.serial());
-    } else if (verdict == Verdict.AFTER && arriving.isWhole(show)) {
-      access.merge(AccessRules.ofShows(Map.of(id, listing.returned())));
-      LOG.info("show {} has been published again", id);
-    }
-    return listing;
-  }
-
-  private Verdict judge(Digest show, long serial) throws IOException {
-    Verdict verdict = order.of(show, serial);
-    if (verdict == Verdict.UNKNOWN) {
-      spared.add(show);
-    } else {
-      spared.remove(show);
-    }
-    return verdict;
-  }
-
-  /** Notes the stamp of a copy that is on sale. */
-  void saw(String id, long stamp) {
-    if (stamp > 0 && !SeenStamps.ON_SALE.has(access.rules(), id, stamp)) {
-      access.merge(SeenStamps.ON_SALE.note(id, stamp));
-    }
-  }
-
-  /** Whether a copy of this unpublished show may be older or newer, and so was left alone. */
-  boolean spares(Digest show) {
-    return spared.contains(show);
-  }
-
-  /**
-   * For storage that is seldom listed: notices a publisher's {@link UnpublishMarks#announce word}.
-   */
-  void followNews() throws IOException {
-    List<Digest> down =
-        access.caughtUpRules().shows().entrySet().stream()
-            .filter(show -> show.getValue().unpublished())
-            .map(show -> Digest.parse(show.getKey()))
-            .toList();
-    if (down.isEmpty()) {
-      return;
-    }
-    try {
-      String news = marks.news();
-      if (!news.equals(lastNews)) {
-        for (Digest show : down) {
-          Listing listing = access.rules().listing(show.toString());
-          if (listing.unpublished() && marks.stampOf(show.toString()) >= listing.serial()) {
-            review(show, listing);
-          }
-        }
-        lastNews = news;
-      }
-    } catch (NoSuchFileException noneYet) {
-      // To make sure that a file is missing takes a listing each time.
-      marks.announce();
-    }
-  }
-
-  /** See {@link ShowStorage#tidy}. */
-  void tidy() throws IOException {
-    storage.tidy(origin);
-  }
-
-  @Override
-  public void close() {
-    closed = true;
-  }
-
-  /** A node that has just started may hold an unpublishing that has since been undone. */
-  private void followRules() {
-    removalsOf(access.caughtUpRules());
-  }
-
-  private List<Removal> removalsOf(AccessRules rules) {
-    return rules.shows().entrySet().stream()
-        .filter(show -> show.getValue().unpublished())
-        .map(show -> removal(show.getKey(), show.getValue().serial()))
-        .toList();
-  }
-
-  private Removal removal(String id, long serial) {
-    return removals.compute(
-        id,
-        (_, last) ->
-            last != null && last.serial >= serial ? last : new Removal(id, serial).start());
-  }
-
-  private Optional<String> workLeft(AccessRules change) {
-    change.shows().entrySet().stream()
-        .filter(show -> show.getValue().unpublished())
-        .forEach(show -> order.toldDirectly(show.getKey(), show.getValue().serial()));
-    long untilUs = MachineLoop.nowUs() + REPORT_WAIT.toNanos() / 1_000;
-    for (Removal first : await(removalsOf(change), untilUs)) {
-      // It may have begun before the line above, and spared the copy.
-      if (first.done.isDone() && spares(Digest.parse(first.id))) {
-        removals.remove(first.id, first);
-      }
-    }
-    List<Removal> all = await(removalsOf(change), untilUs);
+  /** For the command that has just unpublished these. Throws status 500 if a removal fails. */
+  Optional<String> workLeft(List<String> ids) {
+    List<Removal> all =
+        ids.stream().map(id -> begin(stored.catalogue().listing(id), true)).toList();
+    CompletableFuture.allOf(
+            all.stream().map(each -> each.done).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, REPORT_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
     List<Removal> left = all.stream().filter(each -> !each.done.isDone()).toList();
     for (Removal removal : left) {
       if (removal.failure != null) {
@@ -213,12 +105,12 @@ final class Unpublisher implements AutoCloseable {
       return Optional.of(
           "is still deleting files from " + storage.name() + ", and finishes by itself");
     }
-    Optional<Removal> undecided =
-        all.stream().filter(each -> spares(Digest.parse(each.id))).findFirst();
-    if (undecided.isPresent()) {
-      return Optional.of(
-          "keeps a copy of %s off sale, which may be newer than this command; repeat it to delete that"
-              .formatted(undecided.get().id));
+    for (Removal removal : all) {
+      if (removal.heldBack) {
+        return Optional.of(
+            "keeps a copy of %s off sale, which may be newer than this command; repeat it to delete that"
+                .formatted(removal.id));
+      }
     }
     List<String> kept =
         all.stream().flatMap(each -> Stream.ofNullable(each.linked)).map(Path::toString).toList();
@@ -227,67 +119,142 @@ final class Unpublisher implements AutoCloseable {
         : Optional.of("deleted only a link; the files stay in " + String.join(", ", kept));
   }
 
-  private static List<Removal> await(List<Removal> all, long untilUs) {
-    CompletableFuture.allOf(
-            all.stream().map(each -> each.done).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, untilUs - MachineLoop.nowUs(), TimeUnit.MICROSECONDS)
-        .join();
-    return all;
+  @Override
+  public void close() {
+    closed = true;
   }
 
-  /** Tries until the files are gone, or the rules have moved on. */
+  /** One that is under way goes on, and looks once more when it has ended. */
+  private Removal begin(ShowEntry show, boolean ordered) {
+    return removals.compute(
+        show.id(),
+        (id, last) -> {
+          if (last != null && last.extend(show.serial(), ordered)) {
+            return last;
+          }
+          Removal next = new Removal(id, show.serial(), ordered);
+          next.linked = last != null && last.serial == show.serial() ? last.linked : null;
+          threads.execute(next::run);
+          return next;
+        });
+  }
+
+  /** Tries until the withdrawn copies of one show are gone. */
   private final class Removal {
     final String id;
-    final long serial;
     final CompletableFuture<Void> done = new CompletableFuture<>();
+    volatile long serial;
+
+    /** The operator's command is waiting, so files that have no date yet came before it. */
+    volatile boolean ordered;
+
+    volatile boolean heldBack;
     volatile @Nullable String failure;
     volatile @Nullable Path linked;
 
-    Removal(String id, long serial) {
+    /** Guarded by this. */
+    private boolean again;
+
+    Removal(String id, long serial, boolean ordered) {
       this.id = id;
       this.serial = serial;
+      this.ordered = ordered;
     }
 
-    Removal start() {
-      threads.execute(this::run);
-      return this;
+    synchronized boolean extend(long newSerial, boolean nowOrdered) {
+      if (done.isDone()) {
+        return false;
+      }
+      serial = newSerial;
+      ordered |= nowOrdered;
+      again = true;
+      return true;
+    }
+
+    private synchronized boolean finish() {
+      boolean finished = !again && done.complete(null);
+      again = false;
+      return finished;
     }
 
     private void run() {
       String part = "the deleting of unpublished show " + id;
       try {
-        for (long pauseMs = FIRST_RETRY_MS;
-            !closed && access.rules().listing(id).serial() == serial && !attempt();
-            pauseMs = Math.min(2 * pauseMs, LAST_RETRY_MS)) {
-          parts.fails(part, String.valueOf(failure));
-          Thread.sleep(pauseMs);
-        }
-        parts.works(part);
-        done.complete(null);
+        do {
+          for (long pauseMs = FIRST_RETRY_MS;
+              !closed && !attempt();
+              pauseMs = Math.min(2 * pauseMs, LAST_RETRY_MS)) {
+            parts.fails(part, String.valueOf(failure));
+            Thread.sleep(pauseMs);
+          }
+          parts.works(part);
+        } while (!finish());
       } catch (InterruptedException stopping) {
         Thread.currentThread().interrupt();
       }
     }
 
-    /** The mark comes last, since a full disk has room for it only then. */
-    private boolean attempt() {
-      Digest show = Digest.parse(id);
+    private boolean attempt() throws InterruptedException {
+      turns.acquire();
       try {
-        Verdict verdict = judge(show, serial);
-        if (verdict != Verdict.UNKNOWN) {
-          storage.remove(show, serial, origin).ifPresent(folder -> linked = folder);
-        }
-        // Beside a copy whose stamp reaches the serial, or is yet to come, a mark would settle it.
-        long stamp = marks.stampOf(id);
-        boolean mayMark = verdict != Verdict.UNKNOWN || (stamp > 0 && stamp < serial);
-        if (mayMark && marks.latest(show) < serial) {
-          marks.leave(show, serial);
-        }
+        removeCopies();
+        failure = null;
         return true;
       } catch (IOException | RuntimeException e) {
         failure = Causes.describe(e);
         return false;
+      } finally {
+        turns.release();
       }
+    }
+
+    private void removeCopies() throws IOException {
+      ShowEntry before = stored.catalogue().listing(id);
+      List<String> folders = storage.foldersOf(id);
+      try {
+        // First, so that no publisher writes where this deletes.
+        offerAndMark(before, folders);
+      } catch (IOException fullOrUnreadable) {
+        // What is withdrawn goes all the same, and makes room.
+      }
+      for (String folder : folders) {
+        storage.remove(folder, copy -> isWithdrawn(copy, folders)).ifPresent(to -> linked = to);
+        stored.forget(folder);
+      }
+      List<String> left = storage.foldersOf(id);
+      offerAndMark(before, left);
+      ShowEntry show = stored.catalogue().listing(id);
+      heldBack =
+          show.unpublished() && left.stream().anyMatch(at -> stored.holdsOneOf(at, show.copies()));
+    }
+
+    private void offerAndMark(ShowEntry show, List<String> folders) throws IOException {
+      stored.read(folders);
+      stored.offer();
+      if (folders.stream().anyMatch(stored.unread()::contains)) {
+        throw new IOException("a copy of it cannot be read");
+      }
+      if (show.unpublished() && marked.getOrDefault(id, 0L) != show.serial()) {
+        new UnpublishMarks(storage).leave(id, show.serial());
+        marked.put(id, show.serial());
+      }
+    }
+
+    private boolean isWithdrawn(String folder, List<String> all) throws IOException {
+      ShowEntry show = stored.catalogue().listing(id);
+      boolean current = folder.equals(show.folder());
+      boolean setAside = folder.startsWith(".");
+      if (!setAside && !show.unpublished() && (current || !all.contains(show.folder()))) {
+        return false;
+      }
+      StoredCopy copy = new StoredCopy(storage, folder);
+      Optional<Instant> date = copy.date();
+      if (date.isEmpty()) {
+        return setAside || (ordered && !current);
+      }
+      return show.withdrawn().contains(date.get())
+          || (!show.withdrawnStamps().isEmpty()
+              && show.withdrawnStamps().contains(copy.stamp().orElse(-1)));
     }
   }
 }

@@ -1,89 +1,66 @@
 package com.lumendome.store;
 
-import com.lumendome.media.Digest;
-import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.origin.StoredCopy;
 import com.lumendome.store.S3Storage.Stored;
-import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /**
- * Deletes a show from a bucket, old versions too, while somebody may begin to publish it again.
- *
- * <p>A bucket has no locks. A remover raises a flag, and then reads the stamp before each batch. A
- * publisher writes its stamp, and then waits until no flag is up. So one of them sees the other.
+ * Deletes one copy of a show from a bucket, old versions too. It may be paused for any time, since
+ * the catalogue publishes nothing under this prefix again.
  */
-final class BucketRemoval {
-  /** At 100 ms each, a two-hour show goes in 80 s. */
+record BucketRemoval(S3Storage store, String folder) {
+  /** S3 gives a prefix 3,500 deletes a second. At 25 ms each, these are 2,560. */
   private static final int DELETES_AT_ONCE = 64;
 
-  private static final int BATCH = 4 * DELETES_AT_ONCE;
+  /** A page of a listing. */
+  private static final int SMALLEST_ROUND = 1_000;
 
-  private final S3Storage store;
-  private final RemovalFlags flags;
-  private final Digest show;
-  private final long serial;
-  private final String origin;
-
-  private Optional<Stored> flag = Optional.empty();
-  private boolean holdsSpare;
-
-  /** Whether a delete got no answer, so that the store may yet carry it out. */
-  private boolean inDoubt;
-
-  BucketRemoval(S3Storage store, RemovalFlags flags, Digest show, long serial, String origin) {
-    this.store = store;
-    this.flags = flags;
-    this.show = show;
-    this.serial = serial;
-    this.origin = origin;
+  private interface Listing {
+    List<Stored> get() throws IOException;
   }
 
+  /** The manifest goes first, so that nobody lists half a show, and the date that names it last. */
   void run() throws IOException {
-    // So a key that may write and not delete leaves one flag, and not one for each attempt.
-    flags.lowerDue(show);
-    // An origin comes here for every unpublished show as it starts, and a stop would leave the
-    // flag.
-    if (store.names(show.toString()).isEmpty() && versions(false).isEmpty()) {
-      return;
-    }
-    flag = flags.raise(show, origin);
-    try (Closeable _ = this::lowerFlag) {
-      boolean keepsVersions = flag.filter(Stored::isVersion).isPresent();
-      // The manifest first, so that no origin lists half a show.
-      if (!delete(current(show + "/manifest"))) {
-        return;
-      }
+    boolean keepsVersions = keepsVersions();
+    delete(current(folder + "/manifest"));
+    Predicate<Stored> isDate = file -> file.path().equals(folder + "/" + StoredCopy.DATE_FILE);
+    for (Predicate<Stored> which : List.<Predicate<Stored>>of(isDate.negate(), _ -> true)) {
       // To name a version takes a right of its own, even where it is the only one, "null".
-      if ((keepsVersions || delete(current(show + "/"))) && delete(versions(keepsVersions))) {
-        delete(current(show + "/"));
+      if (!keepsVersions) {
+        deleteAll(() -> current(folder + "/").stream().filter(which).toList());
       }
+      deleteAll(() -> versions(keepsVersions).stream().filter(which).toList());
     }
   }
 
-  private void lowerFlag() throws IOException {
-    Duration wait = inDoubt ? RemovalFlags.REQUEST_LIFE : Duration.ZERO;
-    flag.ifPresent(up -> flags.release(up, wait));
-    if (holdsSpare) {
-      flags.spare().release(wait);
-      flags.spare().tidy(origin);
+  private boolean keepsVersions() throws IOException {
+    for (String name : store.names(folder)) {
+      try {
+        if (!name.matches("[0-9]+")) {
+          return store.current(folder + "/" + name).isVersion();
+        }
+      } catch (NoSuchFileException e) {
+        // Another origin was first.
+      }
     }
-    flags.lowerDue(show);
+    return false;
   }
 
   private List<Stored> current(String pathStart) throws IOException {
-    return store.files(pathStart).stream().map(path -> new Stored(path, null)).toList();
+    return store.tags(pathStart).keySet().stream().map(path -> new Stored(path, null)).toList();
   }
 
   /** A store that keeps no versions need not be able to list them. */
   private List<Stored> versions(boolean keepsVersions) throws IOException {
     try {
-      return store.versions(show + "/");
+      return store.versions(folder + "/");
     } catch (IOException e) {
       if (!S3Storage.isRefusal(e)) {
         throw e;
@@ -95,57 +72,32 @@ final class BucketRemoval {
     }
   }
 
-  /**
-   * False if it stopped for a new copy. The stamp goes last, since a part of a show that has none
-   * is taken for a copy that is still arriving.
-   */
-  private boolean delete(List<Stored> files) throws IOException {
-    Map<Boolean, List<Stored>> isStamp =
-        files.stream()
-            .collect(
-                Collectors.partitioningBy(file -> file.path().endsWith(UnpublishMarks.STAMP_FILE)));
-    return deleteInBatches(isStamp.getOrDefault(false, List.of()))
-        && deleteInBatches(isStamp.getOrDefault(true, List.of()));
-  }
-
-  private boolean deleteInBatches(List<Stored> files) throws IOException {
-    for (List<Stored> batch : files.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-      if (flag.isEmpty() && !holdsSpare) {
-        raiseSpare();
-      }
-      if (new UnpublishMarks(store).stampOf(show.toString()) >= serial) {
-        return false;
-      }
-      // All of a batch is waited for, so that no delete is under way once the flag is down.
-      List<IOException> failures =
-          batch.stream()
-              .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::tryToDelete))
-              .flatMap(Optional::stream)
-              .toList();
-      if (!failures.isEmpty()) {
-        inDoubt = failures.stream().anyMatch(S3Storage::wentUnanswered);
-        throw failures.getFirst();
-      }
-    }
-    return true;
-  }
-
-  private void raiseSpare() throws IOException {
-    holdsSpare = flags.spare().raise(origin);
-    if (!holdsSpare) {
-      throw new IOException(
-          ("%s takes no file, and %s has no spare flag in it to hold publishers off while it"
-                  + " deletes. Make room for an empty file, or let the key write")
-              .formatted(store.name(), origin));
+  /** Each round takes a random quarter of what is left, so origins seldom take the same files. */
+  private void deleteAll(Listing listing) throws IOException {
+    for (boolean last = false; !last; ) {
+      List<Stored> left = new ArrayList<>(listing.get());
+      Collections.shuffle(left);
+      last = left.size() <= SMALLEST_ROUND;
+      delete(last ? left : left.subList(0, left.size() / 4));
     }
   }
 
-  private Optional<IOException> tryToDelete(Stored file) {
+  private void delete(List<Stored> files) throws IOException {
     try {
-      store.erase(file);
-      return Optional.empty();
+      files.stream()
+          .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::deleteOne))
+          .forEach(_ -> {});
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private Stored deleteOne(Stored file) {
+    try {
+      store.delete(file);
+      return file;
     } catch (IOException e) {
-      return Optional.of(e);
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -3,7 +3,6 @@ package com.lumendome.store;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
 import java.time.Duration;
-import java.util.List;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -15,11 +14,9 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * Sets the SDK up from the cluster file and the keys folder alone. It talks to that endpoint and no
@@ -44,37 +41,16 @@ final class S3Clients {
   private static final BackoffStrategy QUICK_PAUSES =
       BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofMillis(400));
 
-  /** For a request that is tried again only if the store has said that it did not carry it out. */
-  static final SdkPlugin RETRY_IF_TURNED_AWAY =
+  /** For a request in a mass delete, which slows down to the rate that the store allows. */
+  static final SdkPlugin SIT_OUT_THROTTLING =
       client ->
           client.overrideConfiguration(
-              client.overrideConfiguration().toBuilder()
-                  .retryStrategy(
-                      DefaultRetryStrategy.standardStrategyBuilder()
-                          .useClientDefaults(false)
-                          .maxAttempts(QUICK_ATTEMPTS)
-                          .backoffStrategy(QUICK_PAUSES)
-                          .throttlingBackoffStrategy(QUICK_PAUSES)
-                          .circuitBreakerEnabled(false)
-                          .retryOnException(
-                              e ->
-                                  e instanceof S3Exception refusal
-                                      && List.of(429, 500, 503).contains(refusal.statusCode()))
-                          .build())
-                  .build());
+              client.overrideConfiguration().toBuilder().retryStrategy(retries(true)).build());
 
   private S3Clients() {}
 
   /** A patient client sits out a store that throttles, or is away, for half a minute. */
   static S3Client of(Bucket bucket, Keys keys, boolean patient) {
-    BackoffStrategy pauses = patient ? PATIENT_PAUSES : QUICK_PAUSES;
-    RetryStrategy retries =
-        AwsRetryStrategy.standardRetryStrategy().toBuilder()
-            .maxAttempts(patient ? PATIENT_ATTEMPTS : QUICK_ATTEMPTS)
-            .backoffStrategy(pauses)
-            .throttlingBackoffStrategy(pauses)
-            .circuitBreakerEnabled(!patient)
-            .build();
     // Fails now, with advice, if the file is missing or wrong.
     credentials(keys);
     return S3Client.builder()
@@ -84,7 +60,9 @@ final class S3Clients {
         .credentialsProvider(() -> credentials(keys))
         .defaultsMode(DefaultsMode.STANDARD)
         .overrideConfiguration(
-            c -> c.defaultProfileFile(ProfileFile.aggregator().build()).retryStrategy(retries))
+            c ->
+                c.defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(retries(patient)))
         // The environment may ask for these, and the SDK then refuses any endpoint that it is
         // given.
         .dualstackEnabled(false)
@@ -105,6 +83,16 @@ final class S3Clients {
                         .useEnvironmentVariableValues(false)
                         .useSystemPropertyValues(false)
                         .build()))
+        .build();
+  }
+
+  private static RetryStrategy retries(boolean patient) {
+    BackoffStrategy pauses = patient ? PATIENT_PAUSES : QUICK_PAUSES;
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(patient ? PATIENT_ATTEMPTS : QUICK_ATTEMPTS)
+        .backoffStrategy(pauses)
+        .throttlingBackoffStrategy(pauses)
+        .circuitBreakerEnabled(!patient)
         .build();
   }
 

@@ -1,19 +1,15 @@
 package com.lumendome.store;
 
-import com.lumendome.media.Digest;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.origin.ShowStorage;
+import com.lumendome.origin.StoredCopy;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.SocketTimeoutException;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
@@ -21,19 +17,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
@@ -42,19 +36,20 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** Shows in a bucket, laid out as in a folder. Any thread may use it. */
 public final class S3Storage implements ShowStorage, AutoCloseable {
-  /** A read takes a round trip, so at 100 ms these are 10,000 a second: a showing at 400 sites. */
-  private static final int READS_AT_ONCE = 1_024;
+  /** S3 gives a prefix 5,500 reads a second. At 100 ms each, these are 5,120. */
+  private static final int READS_AT_ONCE = 512;
 
   private static final int SPANS_AT_ONCE = 16;
 
-  /** Listings are billed. A publish, and each sale, has the origins look at once. */
-  private static final Duration LISTING_PERIOD = Duration.ofMinutes(1);
+  /** An ETag is not the MD5 under SSE-KMS or after a multipart copy, so each file says its own. */
+  private static final String MD5_METADATA = "lumen-md5";
 
   /** One stored version of a file. The version is null for whichever is the current one. */
   record Stored(String path, @Nullable String version) {
@@ -66,7 +61,6 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   private final Bucket bucket;
   private final S3Client s3;
-  private final RemovalFlags flags = new RemovalFlags(this, System::nanoTime);
 
   private S3Storage(Bucket bucket, Keys keys, boolean patient) {
     this.bucket = bucket;
@@ -94,24 +88,39 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   @Override
-  public Duration listingPeriod() {
-    return LISTING_PERIOD;
+  public boolean isBucket() {
+    return true;
   }
 
   @Override
   public List<String> names(String folder) throws IOException {
-    String prefix = key(folder.isEmpty() ? "" : folder + "/");
+    return names(folder.isEmpty() ? "" : folder + "/", "");
+  }
+
+  @Override
+  public List<String> foldersOf(String id) throws IOException {
+    return StoredCopy.among(names("", id));
+  }
+
+  /** To list them all is slow, and {@code publish} sends the manifest last. */
+  @Override
+  public boolean hasEveryFile(String folder, int segments) {
+    return true;
+  }
+
+  private List<String> names(String folder, String start) throws IOException {
     return call(
         () -> {
           List<String> names = new ArrayList<>();
-          s3.listObjectsV2Paginator(r -> r.bucket(bucket.name()).prefix(prefix).delimiter("/"))
+          s3.listObjectsV2Paginator(
+                  r -> r.bucket(bucket.name()).prefix(key(folder + start)).delimiter("/"))
               .forEach(
                   page -> {
                     page.contents().forEach(file -> names.add(file.key()));
                     page.commonPrefixes().forEach(sub -> names.add(sub.prefix()));
                   });
           return names.stream()
-              .map(key -> key.substring(prefix.length()).replace("/", ""))
+              .map(key -> key.substring(key(folder).length()).replace("/", ""))
               .toList();
         });
   }
@@ -172,35 +181,41 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   /** The version is null unless the bucket keeps them. */
   Stored put(String path, byte[] bytes) throws IOException {
-    String md5 = Base64.getEncoder().encodeToString(md5(bytes));
+    byte[] md5 = md5(bytes);
     return new Stored(
         path,
         call(() ->
                 s3.putObject(
-                    r -> r.bucket(bucket.name()).key(key(path)).contentMD5(md5),
+                    r ->
+                        r.bucket(bucket.name())
+                            .key(key(path))
+                            .contentMD5(Base64.getEncoder().encodeToString(md5))
+                            .metadata(Map.of(MD5_METADATA, HexFormat.of().formatHex(md5))),
                     RequestBody.fromBytes(bytes)))
             .versionId());
   }
 
+  /** Whether the file, which a listing gave with this ETag, has these bytes. */
+  boolean holds(String path, String tag, byte[] bytes) throws IOException {
+    String md5 = HexFormat.of().formatHex(md5(bytes));
+    return md5.equals(tag) || md5.equals(head(path).metadata().get(MD5_METADATA));
+  }
+
+  /** The file's current version. */
+  Stored current(String path) throws IOException {
+    return new Stored(path, head(path).versionId());
+  }
+
+  private HeadObjectResponse head(String path) throws IOException {
+    return find(path, () -> s3.headObject(r -> r.bucket(bucket.name()).key(key(path))));
+  }
+
   @Override
-  public Optional<Path> remove(Digest show, long serial, String origin) throws IOException {
-    new BucketRemoval(this, flags, show, serial, origin).run();
+  public Optional<Path> remove(String folder, Withdrawn withdrawn) throws IOException {
+    if (withdrawn.test(folder)) {
+      new BucketRemoval(this, folder).run();
+    }
     return Optional.empty();
-  }
-
-  @Override
-  public void tidy(String origin) throws IOException {
-    flags.tidy(origin);
-  }
-
-  @Override
-  public Set<String> filesOf(Digest show) throws IOException {
-    return files(show + "/");
-  }
-
-  /** The paths that begin so. */
-  Set<String> files(String pathStart) throws IOException {
-    return tags(pathStart).keySet();
   }
 
   /** Every version of the files whose path begins so, and the markers of deleted ones. */
@@ -221,14 +236,6 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
    * One request for one file. Stores disagree on which checksum a batch needs, and some take none.
    */
   void delete(Stored file) throws IOException {
-    call(
-        () ->
-            s3.deleteObject(
-                r -> r.bucket(bucket.name()).key(key(file.path())).versionId(file.version())));
-  }
-
-  /** As {@link #delete}, but no second try hides a first that {@link #wentUnanswered}. */
-  void erase(Stored file) throws IOException {
     try {
       call(
           () ->
@@ -237,8 +244,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
                       r.bucket(bucket.name())
                           .key(key(file.path()))
                           .versionId(file.version())
-                          .overrideConfiguration(
-                              c -> c.addPlugin(S3Clients.RETRY_IF_TURNED_AWAY))));
+                          .overrideConfiguration(c -> c.addPlugin(S3Clients.SIT_OUT_THROTTLING))));
     } catch (IOException e) {
       if (status(e) != 404) {
         throw status(e) == 403 && file.isVersion() ? forVersions(e) : e;
@@ -253,28 +259,6 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
         refusal);
   }
 
-  /** Whether the request was sent, and may still be on its way to the store. */
-  static boolean wentUnanswered(IOException failure) {
-    return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-        .noneMatch(cause -> isStoresAnswer(cause) || isFailureToConnect(cause));
-  }
-
-  /** The statuses 502 and 504 are a gateway's word. */
-  private static boolean isStoresAnswer(Throwable cause) {
-    return cause instanceof S3Exception refusal
-        && !List.of(502, 504).contains(refusal.statusCode());
-  }
-
-  private static boolean isFailureToConnect(Throwable cause) {
-    return cause instanceof ConnectException
-        || cause instanceof NoRouteToHostException
-        || cause instanceof UnknownHostException
-        || cause instanceof SSLHandshakeException
-        // A connect that times out throws a subclass.
-        || (cause instanceof SocketTimeoutException
-            && cause.getClass() != SocketTimeoutException.class);
-  }
-
   static boolean isRefusal(IOException failure) {
     return List.of(400, 403, 404, 405, 501).contains(status(failure));
   }
@@ -284,7 +268,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
     return failure.getCause() instanceof S3Exception refusal ? refusal.statusCode() : 0;
   }
 
-  /** The ETag of every file whose path begins so. As a rule it is the MD5, in hex. */
+  /** The ETag of every file whose path begins so. */
   Map<String, String> tags(String pathStart) throws IOException {
     return call(
         () -> {

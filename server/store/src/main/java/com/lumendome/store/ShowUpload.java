@@ -2,66 +2,39 @@ package com.lumendome.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.UnfinishedShow;
-import com.lumendome.origin.UnpublishMarks;
 import com.lumendome.origin.VersionOrder;
 import com.lumendome.store.S3Storage.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HexFormat;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Copies a show from a folder to a bucket. It skips files that are there with the right bytes, so
- * it resumes and repairs. The manifest goes last, and origins list nothing without one.
+ * Copies a show to a prefix of a bucket. It skips files that are there with the right bytes, so it
+ * resumes and repairs. The manifest goes last, and origins offer nothing without one.
  */
-public final class ShowUpload {
+public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
   /** Each holds one pack, of up to 10 MB, in memory. */
   private static final int SEGMENTS_AT_ONCE = 8;
 
-  /** Counts of files. */
-  public record Result(int sent, int alreadyThere) {}
+  /** The new copy, and counts of files. */
+  public record Result(Copy copy, int sent, int alreadyThere) {}
 
-  private final ShowFolder folder;
-  private final S3Storage store;
-  private final Manifest manifest;
-  private final Digest id;
-
-  public ShowUpload(ShowFolder folder, S3Storage store) throws IOException {
-    this.folder = folder;
-    this.store = store;
-    manifest = folder.readManifest();
-    id = manifest.id();
-  }
-
-  /**
-   * Uploads what is missing.
-   *
-   * @param lowestStamp covers the unpublishings that have left no mark in the bucket
-   * @param rules see {@link VersionOrder#nextDate}
-   * @param progress is told how many segments are done, on the calling thread
-   */
-  public Result run(long lowestStamp, AccessRules rules, IntConsumer progress) throws IOException {
-    UnpublishMarks marks = new UnpublishMarks(store);
-    long stamp = marks.nextStamp(id, lowestStamp);
-    new BucketClaim(store, id).make(stamp, BucketClaim.PATIENCE);
-    marks.follow(id, rules);
-    Stored title =
-        store.put(id + "/" + UnfinishedShow.TITLE_FILE, manifest.title().getBytes(UTF_8));
-    Map<String, String> stored = store.tags(id + "/");
-    int sent = send(List.of(folder.catalog()), stored);
+  /** {@code progress} is told how many segments are done, on the calling thread. */
+  public Result run(VersionOrder order, IntConsumer progress) throws IOException {
+    Manifest manifest = source.manifest();
+    Stored title = store.put(key(UnfinishedShow.TITLE_FILE), manifest.title().getBytes(UTF_8));
+    Map<String, String> stored = store.tags(key(""));
+    int sent = send(List.of("catalog"), stored);
     int done = 0;
     try (var counts =
         IntStream.range(0, manifest.segments())
@@ -73,38 +46,43 @@ public final class ShowUpload {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    checkAllAreThere();
-    VersionOrder.date(store, id.toString(), VersionOrder.nextDate(store, manifest, rules));
-    sent += send(List.of(folder.manifest()), Map.of());
-    marks.announce();
-    store.delete(title);
-    return new Result(sent, manifest.segments() * (Grid.LEVELS + 1) + 2 - sent);
-  }
-
-  /** The show may have been unpublished since the upload began. */
-  private void checkAllAreThere() throws IOException {
-    Map<String, String> stored = store.tags(id + "/");
-    List<Path> all = new ArrayList<>(List.of(folder.catalog()));
-    IntStream.range(0, manifest.segments()).forEach(segment -> all.addAll(files(segment)));
-    if (!all.stream().map(this::key).allMatch(stored::containsKey)) {
+    if (stored.containsKey(key(StoredCopy.STAMP_FILE))) {
+      store.delete(new Stored(key(StoredCopy.STAMP_FILE), null));
+    }
+    List<String> files =
+        Stream.concat(
+                Stream.of("catalog"),
+                IntStream.range(0, manifest.segments())
+                    .mapToObj(StoredCopy::filesOf)
+                    .flatMap(List::stream))
+            .map(this::key)
+            .toList();
+    // The show may have been unpublished since the upload began.
+    if (!store.tags(key("")).keySet().containsAll(files)) {
       throw new IOException("files of the show were deleted from " + store.name() + " meanwhile");
     }
+    StoredCopy copy = new StoredCopy(store, folder);
+    Instant date = order.nextDate(store, manifest);
+    copy.date(date);
+    sent += send(List.of("manifest"), Map.of());
+    store.delete(title);
+    return new Result(copy.describe(manifest, date), sent, files.size() + 1 - sent);
   }
 
   private int sendSegment(int segment, Map<String, String> stored) {
     try {
-      return send(files(segment), stored);
+      return send(StoredCopy.filesOf(segment), stored);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private int send(List<Path> files, Map<String, String> stored) throws IOException {
+  private int send(List<String> files, Map<String, String> stored) throws IOException {
     int sent = 0;
-    for (Path file : files) {
-      byte[] bytes = Files.readAllBytes(file);
+    for (String file : files) {
+      byte[] bytes = source.storage().read(source.folder() + "/" + file);
       String tag = stored.get(key(file));
-      if (tag == null || !tag.equals(HexFormat.of().formatHex(S3Storage.md5(bytes)))) {
+      if (tag == null || !store.holds(key(file), tag, bytes)) {
         store.write(key(file), bytes);
         sent++;
       }
@@ -112,13 +90,7 @@ public final class ShowUpload {
     return sent;
   }
 
-  private List<Path> files(int segment) {
-    List<Path> files = new ArrayList<>(List.of(folder.index(segment)));
-    IntStream.range(0, Grid.LEVELS).forEach(level -> files.add(folder.pack(segment, level)));
-    return files;
-  }
-
-  private String key(Path file) {
-    return id + "/" + folder.path().relativize(file);
+  private String key(String file) {
+    return folder + "/" + file;
   }
 }

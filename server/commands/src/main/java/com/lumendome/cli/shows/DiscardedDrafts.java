@@ -5,6 +5,7 @@ import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine;
 
 /**
@@ -14,14 +15,15 @@ import picocli.CommandLine;
  * @param failures those in which one may be left, with the cause
  */
 record DiscardedDrafts(List<String> folders, List<String> failures) {
-  static DiscardedDrafts of(OriginClient origins, ShowVersions versions, String idOrTitle) {
+  /** An origin that is already known to be {@code silent} counts as no failure. */
+  static DiscardedDrafts of(OriginClient origins, Set<String> silent, String idOrTitle) {
     DiscardedDrafts all = new DiscardedDrafts(new ArrayList<>(), new ArrayList<>());
     all.add(new LocalLeftovers(origins.cluster()).discard(idOrTitle), "");
     for (NodePoll.Answer<LocalLeftovers.Search> answer : origins.discardDrafts(idOrTitle)) {
       LocalLeftovers.Search far = answer.value();
       if (far != null) {
         all.add(far, answer.node().id() + "'s ");
-      } else if (!versions.unsearched().containsKey(answer.node().id())) {
+      } else if (!silent.contains(answer.node().id())) {
         all.failures.add(String.valueOf(answer.failure()));
       }
     }

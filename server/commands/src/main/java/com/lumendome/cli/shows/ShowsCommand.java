@@ -41,21 +41,24 @@ public final class ShowsCommand implements Callable<Integer> {
       print(local, "");
       CompletableFuture<List<NodePoll.Answer<LocalLeftovers.Search>>> drafts =
           CompletableFuture.supplyAsync(origins::drafts, Thread::startVirtualThread);
-      CompletableFuture<OriginClient.Unfinished> unfinished =
+      CompletableFuture<OriginClient.Sightings> unfinished =
           CompletableFuture.supplyAsync(origins::unfinished, Thread::startVirtualThread);
       CompletableFuture<AccessClient.Survey> survey =
           CompletableFuture.supplyAsync(
               new AccessClient(cluster, client)::survey, Thread::startVirtualThread);
       OriginClient.Holdings holdings = origins.holdings();
-      SoldVersion.among(holdings.shows(), survey.join())
-          .forEach(sold -> err.println(sold.notice()));
+      SoldVersion.among(holdings.versions(), survey.join())
+          .forEach(sold -> err.println("lumen: " + sold.notice()));
+      if (!holdings.current()) {
+        err.println("lumen: no origin reaches the control log, so this is what they last knew");
+      }
       holdings
           .silent()
           .values()
           .forEach(cause -> err.println("lumen: this lacks the shows of " + cause));
       unfinished
           .join()
-          .shows()
+          .unfinished()
           .forEach(show -> err.println(unfinished(show, "the origins' storage")));
       unfinished.join().silent().entrySet().stream()
           .filter(origin -> !holdings.silent().containsKey(origin.getKey()))
@@ -97,7 +100,9 @@ public final class ShowsCommand implements Callable<Integer> {
     String advice =
         show.title().isEmpty() && show.id().isEmpty()
             ? "The next publish there removes it"
-            : "Publish it again, or unpublish it";
+            : Boolean.TRUE.equals(show.heldBack())
+                ? "Put it on sale with 'publish --keep', or delete it with 'unpublish'"
+                : "Publish it again, or unpublish it";
     return "lumen: %s%s is %s. %s"
         .formatted(
             title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place), advice);

@@ -2,8 +2,7 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.FolderStorage.Show;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,14 +16,12 @@ import java.util.Set;
  * @param until no ticket of it expires later
  */
 record SoldVersion(String id, String title, Instant until) {
-  static List<SoldVersion> among(
-      List<OriginClient.Holding> newestFirst, AccessClient.Survey survey) {
+  static List<SoldVersion> among(List<Show> newestFirst, AccessClient.Survey survey) {
     Instant now = survey.originTime().orElseGet(Instant::now);
     Set<String> titles = new HashSet<>();
     List<SoldVersion> sold = new ArrayList<>();
-    for (OriginClient.Holding holding : newestFirst) {
-      FolderStorage.Show show = holding.show();
-      Instant until = Instant.ofEpochSecond(survey.rules().keyUse(show.id()).lastExpiryS());
+    for (Show show : newestFirst) {
+      Instant until = Instant.ofEpochSecond(survey.lastExpiryS(show.id()));
       if (!titles.add(show.title()) && until.isAfter(now)) {
         sold.add(new SoldVersion(show.id(), show.title(), until));
       }
@@ -33,7 +30,7 @@ record SoldVersion(String id, String title, Instant until) {
   }
 
   String notice() {
-    return "lumen: tickets that were sold for '%s' play its earlier version %s, until %s at the latest. To move their holders, sell them new ones and unpublish that id"
+    return "tickets that were sold for '%s' play its earlier version %s, until %s at the latest. To move their holders, sell them new ones and unpublish that id"
         .formatted(Excerpt.of(title), id, until);
   }
 }

@@ -4,9 +4,12 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.media.Excerpt;
+import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
@@ -14,7 +17,6 @@ import com.lumendome.node.ops.Table;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.VersionOrder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -97,16 +99,24 @@ public final class WarmCommand implements Callable<Integer> {
     CompletableFuture<AccessClient.Survey> survey =
         CompletableFuture.supplyAsync(
             new AccessClient(cluster, client)::survey, Thread::startVirtualThread);
-    List<OriginClient.Holding> shows = new OriginClient(cluster, client).shows();
-    FolderStorage.Show found = OriginClient.find(shows, idOrTitle).show();
-    Optional<String> newer = VersionOrder.successor(survey.join().rules(), found);
-    if (newer.isPresent() && !found.id().equalsIgnoreCase(idOrTitle)) {
-      throw new IOException("no origin lists the title's newest version, " + newer.get());
+    OriginClient.Holdings holdings = new OriginClient(cluster, client).holdings();
+    FolderStorage.Show found =
+        FolderStorage.find(holdings.versions(), idOrTitle)
+            .orElseThrow(() -> OriginClient.unknown(idOrTitle));
+    if (holdings.current() && !found.id().equalsIgnoreCase(idOrTitle)) {
+      try (ControlClient log = new ControlClient(cluster)) {
+        Optional<ShowEntry> newest =
+            new CatalogueClient(log)
+                .named(idOrTitle).stream().filter(ShowEntry::isPublished).findFirst();
+        if (newest.filter(show -> !show.id().equals(found.id())).isPresent()) {
+          throw new IOException("no origin lists the title's newest version, " + newest.get().id());
+        }
+      }
     }
     List<String> ids = new ArrayList<>(List.of(found.id()));
-    for (SoldVersion sold : SoldVersion.among(shows, survey.join())) {
+    for (SoldVersion sold : SoldVersion.among(holdings.versions(), survey.join())) {
       if (sold.title().equals(idOrTitle)) {
-        spec.commandLine().getErr().println(sold.notice() + ". It is warmed too");
+        spec.commandLine().getErr().println("lumen: " + sold.notice() + ". It is warmed too");
         ids.add(sold.id());
       }
     }

@@ -4,24 +4,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.cli.shows.ShowVersions;
 import com.lumendome.cli.viewings.RemovedSites;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +38,6 @@ import picocli.CommandLine.Spec;
     description =
         "Deletes a viewer's traces and refuses its later ones, or deletes a show's. It cannot be undone.")
 final class TracesDeleteCommand implements Callable<Integer> {
-  private static final Duration ORIGIN_TIMEOUT = Duration.ofSeconds(5);
-
   @Spec CommandSpec spec;
 
   @Mixin ClusterArgument clusterFile;
@@ -107,7 +105,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
     }
   }
 
-  /** An id needs no origin, since traces outlast their show. */
+  /** An id needs no catalogue, since traces outlast their show. */
   private Set<String> ids(ClusterFile cluster, TraceClient stores, String idOrTitle)
       throws IOException {
     Set<String> held = stores.shows();
@@ -115,26 +113,21 @@ final class TracesDeleteCommand implements Callable<Integer> {
     if (held.contains(asId)) {
       return Set.of(asId);
     }
-    try (OperatorClient client = new OperatorClient(cluster, ORIGIN_TIMEOUT)) {
-      ShowVersions versions = ShowVersions.ask(cluster, client);
-      Set<String> ids = versions.named(idOrTitle).keySet();
-      if (ids.isEmpty()) {
-        throw new BadInputException(
-            "no origin that answers has a show titled '%s', and an id is 64 hex digits; see 'lumen shows'"
-                .formatted(idOrTitle));
-      }
+    try (ControlClient log = new ControlClient(cluster)) {
+      CatalogueClient catalogue = new CatalogueClient(log);
+      Set<String> ids = new TreeSet<>(catalogue.ids(idOrTitle));
       if (!ids.contains(asId)) {
-        doubtUntitled(stores, held, versions);
+        doubtUntitled(stores, held, catalogue);
       }
       return ids;
     }
   }
 
   /** Traces can outlast every record of their show's title, as when a backup is restored. */
-  private void doubtUntitled(TraceClient stores, Set<String> held, ShowVersions versions)
+  private void doubtUntitled(TraceClient stores, Set<String> held, CatalogueClient catalogue)
       throws IOException {
     for (String id : held) {
-      if (versions.titles().getOrDefault(id, "").isEmpty()
+      if (catalogue.named(id).getFirst().title().isEmpty()
           && (viewer == null || stores.count(new DeleteRequest(viewer, id)) > 0)) {
         doubts.add(
             "no node knows the title of show %s, whose chunks were kept. If it is a version of '%s', delete it by that id"

@@ -4,11 +4,12 @@ import com.lumendome.node.Background;
 import com.lumendome.node.Causes;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
-import com.lumendome.node.tickets.SharedAccess;
+import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.server.DeletesFeed;
 import io.micrometer.core.instrument.Gauge;
@@ -62,7 +63,7 @@ public final class ViewingDesk implements AutoCloseable {
   private boolean warned;
 
   /** For a node that has not started yet. Close it after the viewer port. */
-  public ViewingDesk(Node node, SharedAccess access) {
+  public ViewingDesk(Node node, NodeAccess access) {
     this.node = node;
     deletes =
         new DeleteWatch(
@@ -72,7 +73,7 @@ public final class ViewingDesk implements AutoCloseable {
     viewings =
         new Viewings(
             node.id(),
-            show -> access.rules().listing(show.toString()).title(),
+            show -> access.log().part(ShowCatalogue.KIND).listing(show.toString()).title(),
             wall,
             MachineLoop::nowUs,
             node.metrics());

@@ -63,6 +63,11 @@ public final class ShowCatalogue implements ControlPart {
     return entry == null ? ShowEntry.unknown(id) : entry;
   }
 
+  /** In no order. It takes no lock. */
+  public List<ShowEntry> unpublished() {
+    return entries.values().stream().filter(ShowEntry::unpublished).toList();
+  }
+
   /** The newest first. */
   public synchronized List<ShowEntry> all() {
     return entries.values().stream().sorted(ShowEntry.NEWEST_FIRST).toList();

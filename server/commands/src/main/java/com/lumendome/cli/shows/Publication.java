@@ -1,0 +1,213 @@
+package com.lumendome.cli.shows;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Manifest;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.origin.FolderStorage.Show;
+import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.ShowStorage;
+import com.lumendome.origin.UnfinishedShow;
+import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.origin.VersionOrder;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A publish's dealings with the catalogue. Before the cluster runs, or without the operator's
+ * credential, it goes by the storage alone, and leaves the commit to an origin.
+ */
+final class Publication implements VersionOrder, AutoCloseable {
+  /** Publishing needs no origin, so a silent one must not hold it up for long. */
+  private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
+
+  private record Clients(OriginClient origins, ControlClient log) {}
+
+  private final ClusterFile cluster;
+  private final Consumer<String> notes;
+  private final Optional<Clients> clients;
+
+  /** Set once a running cluster's log has not answered, which is not waited for again. */
+  private @Nullable String logFailure;
+
+  Publication(ClusterFile cluster, Consumer<String> notes) {
+    this.cluster = cluster;
+    this.notes = notes;
+    clients = connect(cluster);
+  }
+
+  /** The prefix that a bucket must take this show under. */
+  String folderIn(ShowStorage bucket, String id) throws IOException {
+    Optional<List<ShowEntry>> known = running().flatMap(up -> ask(up, id));
+    return known.isPresent()
+        ? known.get().getFirst().folder()
+        : ShowEntry.folderAfter(id, new UnpublishMarks(bucket).latest(id));
+  }
+
+  /** Origins that answer have given the catalogue every version that they store. */
+  @Override
+  public Instant nextDate(ShowStorage storage, Manifest show) throws IOException {
+    Optional<Clients> up = running();
+    boolean looked = up.filter(it -> !it.origins.look(show.title()).seen().isEmpty()).isPresent();
+    Optional<List<ShowEntry>> versions = up.flatMap(it -> ask(it, show.title()));
+    List<Instant> dates = new ArrayList<>();
+    versions.orElse(List.of()).forEach(version -> dates.add(version.published()));
+    if (!looked || versions.isEmpty()) {
+      dates.add(VersionOrder.newestStored(storage, show));
+    }
+    return VersionOrder.after(dates.stream());
+  }
+
+  /** The one copy of this id or title that an origin keeps off sale. */
+  Copy heldBack(String idOrTitle) throws IOException {
+    Clients up = running().orElseThrow(() -> new IOException("no node answers the operator"));
+    OriginClient.Sightings look = up.origins.look(idOrTitle);
+    List<Copy> held = new ArrayList<>();
+    for (ShowEntry show : new CatalogueClient(up.log).named(idOrTitle)) {
+      for (UnfinishedShow copy : look.unfinished()) {
+        String folder = copy.folder();
+        Instant date = copy.date();
+        if (copy.id().equals(show.id())
+            && Boolean.TRUE.equals(copy.heldBack())
+            && folder != null
+            && date != null) {
+          held.add(
+              new Copy(show.id(), show.title(), show.seconds(), show.byteScale(), date, folder));
+        }
+      }
+    }
+    if (held.isEmpty() && !look.silent().isEmpty()) {
+      throw new IOException(
+          "no such copy was found, but " + String.join("; ", look.silent().values()));
+    }
+    if (held.stream().map(Copy::id).distinct().count() != 1) {
+      throw new BadInputException(
+          "--keep needs the id of one show that is kept off sale; see 'lumen shows'");
+    }
+    return held.getFirst();
+  }
+
+  /** Puts a stored copy on sale, or says why it is not on sale yet. */
+  void commit(ShowStorage storage, Copy copy) throws IOException {
+    Optional<Clients> up = running();
+    if (up.isEmpty()) {
+      leaveToOrigins(storage);
+      if (logFailure != null) {
+        throw stillPending(logFailure);
+      }
+      notes.accept(
+          "the show is stored, and not on sale yet, since %s. An origin publishes it on finding it"
+              .formatted(
+                  clients.isEmpty()
+                      ? "this machine has no operator's credential"
+                      : "no node answers"));
+      return;
+    }
+    OriginClient origins = up.get().origins;
+    if (!storage.isBucket() && origins.look(copy.id()).isNowhere()) {
+      notes.accept(
+          "the show is written, but no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
+      return;
+    }
+    CatalogueClient.Done done;
+    try {
+      done =
+          new CatalogueClient(up.get().log)
+              .commit(new CatalogueChange.Publish(copy, storage.isBucket()));
+    } catch (LogUnavailableException e) {
+      leaveToOrigins(storage);
+      throw stillPending(String.valueOf(e.getMessage()));
+    }
+    ShowEntry show = done.entries().getFirst();
+    if (!show.isPublished() || !show.copies().contains(copy.date())) {
+      throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
+    }
+    AccessClient nodes = new AccessClient(cluster, origins.client());
+    if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
+      // Until they have the change, sites refuse its earlier tickets.
+      nodes
+          .confirm(done.index(), List.of())
+          .inDoubt()
+          .forEach(why -> notes.accept("not yet known to " + why));
+    }
+    List<Show> versions =
+        ask(up.get(), copy.title()).orElse(List.of()).stream()
+            .filter(ShowEntry::isPublished)
+            .map(Show::of)
+            .toList();
+    if (versions.size() > 1) {
+      SoldVersion.among(versions, nodes.survey()).forEach(sold -> notes.accept(sold.notice()));
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.ifPresent(
+        both -> {
+          both.origins.client().close();
+          both.log.close();
+        });
+  }
+
+  private static IOException stillPending(String why) {
+    return new IOException(
+        "the show is stored, but is not published: "
+            + why.replaceFirst("\\. (Nothing was changed|The change may).*", "")
+            + ". The change may still take effect, since an origin publishes the show once the log answers");
+  }
+
+  private static void leaveToOrigins(ShowStorage storage) throws IOException {
+    if (storage.isBucket()) {
+      new UnpublishMarks(storage).announce();
+    }
+  }
+
+  private Optional<List<ShowEntry>> ask(Clients up, String idOrTitle) {
+    try {
+      return Optional.of(new CatalogueClient(up.log).named(idOrTitle));
+    } catch (LogUnavailableException e) {
+      logFailure = String.valueOf(e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** Asked anew each time, since a film may take a day. */
+  private Optional<Clients> running() {
+    List<Member> nodes =
+        Stream.concat(cluster.origins().stream(), cluster.registrarGroups().getFirst().stream())
+            .toList();
+    return clients
+        .filter(_ -> logFailure == null)
+        .filter(
+            both ->
+                NodePoll.ask(
+                        nodes, id -> both.origins.client().call(id, "GET", "/health", new byte[0]))
+                    .stream()
+                    .anyMatch(answer -> answer.value() != null));
+  }
+
+  private static Optional<Clients> connect(ClusterFile cluster) {
+    try {
+      OriginClient origins = new OriginClient(cluster, new OperatorClient(cluster, NODE_TIMEOUT));
+      return Optional.of(new Clients(origins, new ControlClient(cluster)));
+    } catch (BadInputException noCredential) {
+      return Optional.empty();
+    }
+  }
+}

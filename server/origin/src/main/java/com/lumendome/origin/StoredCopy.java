@@ -1,0 +1,104 @@
+package com.lumendome.origin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The small files of one copy of a show.
+ *
+ * @param folder the show's id, and in a bucket perhaps a dot and the serial of the unpublishing
+ *     that the copy follows
+ */
+public record StoredCopy(ShowStorage storage, String folder) {
+  public static final String DATE_FILE = "published";
+
+  /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
+  public static final String STAMP_FILE = "after-unpublish";
+
+  private static final int ID_LENGTH = 64;
+  private static final Pattern FOLDER = Pattern.compile("[0-9a-f]{64}(\\.[0-9]{1,18})?");
+
+  public static List<String> among(List<String> names) {
+    return names.stream().filter(FOLDER.asMatchPredicate()).toList();
+  }
+
+  static String idOf(String folder) {
+    return folder.substring(0, ID_LENGTH);
+  }
+
+  /** The serial in the folder's name, or 0. */
+  long follows() {
+    return folder.length() > ID_LENGTH ? Long.parseLong(folder.substring(ID_LENGTH + 1)) : 0;
+  }
+
+  /** Throws {@link BadInputException} if it is damaged. */
+  public Manifest manifest() throws IOException {
+    Manifest manifest = Manifest.decode(ByteBuffer.wrap(storage.read(folder + "/manifest")));
+    if (!manifest.id().toString().equals(idOf(folder))) {
+      throw new BadInputException("its manifest does not match its name");
+    }
+    return manifest;
+  }
+
+  /** Empty if it is missing or damaged. */
+  public Optional<Instant> date() throws IOException {
+    try {
+      return text(DATE_FILE).map(String::strip).map(Instant::parse);
+    } catch (DateTimeParseException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  public void date(Instant date) throws IOException {
+    storage.write(folder + "/" + DATE_FILE, (date + "\n").getBytes(UTF_8));
+  }
+
+  public Copy describe(Manifest manifest, Instant date) {
+    return new Copy(
+        idOf(folder), manifest.title(), manifest.segments(), manifest.byteScale(), date, folder);
+  }
+
+  OptionalLong stamp() throws IOException {
+    return text(STAMP_FILE).stream()
+        .map(String::strip)
+        .filter(stamp -> stamp.matches("[0-9]{1,18}"))
+        .mapToLong(Long::parseLong)
+        .findFirst();
+  }
+
+  /** The title that an unfinished publish has left, or "". */
+  String workingTitle() throws IOException {
+    return text(UnfinishedShow.TITLE_FILE).orElse("");
+  }
+
+  /** The paths within a show of one segment's files. */
+  public static List<String> filesOf(int segment) {
+    return Stream.concat(
+            Stream.of("index"), IntStream.range(0, Grid.LEVELS).mapToObj(level -> level + ".pack"))
+        .map(name -> segment + "/" + name)
+        .toList();
+  }
+
+  private Optional<String> text(String file) throws IOException {
+    try {
+      return Optional.of(new String(storage.read(folder + "/" + file), UTF_8));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+}

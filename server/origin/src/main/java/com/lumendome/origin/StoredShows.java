@@ -1,0 +1,256 @@
+package com.lumendome.origin;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Manifest;
+import com.lumendome.node.Causes;
+import com.lumendome.node.FailingParts;
+import com.lumendome.node.MachineLoop;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.CatalogueChange.Offer;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.http.HttpError;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one origin has found in its storage. It offers the catalogue each whole copy that is new to
+ * it, and remembers a copy whose files hang as it last was. Any thread may use it.
+ */
+final class StoredShows {
+  /** At 25 ms each, 5,000 new shows are read in 2 s. */
+  private static final int AT_ONCE = 128;
+
+  private static final long OVERDUE_US = 1_000_000;
+
+  /** Storage that is merely slow has answered by then. */
+  static final int LISTING_WAIT_MS = 8_000;
+
+  /**
+   * The last look at a folder.
+   *
+   * @param whole absent if the copy is missing, unfinished, damaged or unreadable
+   * @param damage why it is damaged or unreadable
+   * @param failed whether that is the storage's fault, and may pass
+   */
+  record Reading(@Nullable Offer whole, String title, @Nullable String damage, boolean failed) {}
+
+  private final ShowStorage storage;
+  private final StorageThreads threads;
+  private final ControlLog log;
+  private final BooleanSupplier informed;
+  private final FailingParts parts;
+  private final Map<String, Reading> readings = new ConcurrentHashMap<>();
+
+  /** A copy with a read that is overdue is not waited for again until that read ends. */
+  private final Map<String, Long> readingSinceUs = new ConcurrentHashMap<>();
+
+  /** The folders of the last listing, by their show's id. */
+  private volatile Map<String, List<String>> listed = Map.of();
+
+  /** {@code informed} says whether the log holds what was unpublished before this origin began. */
+  StoredShows(
+      ShowStorage storage,
+      StorageThreads threads,
+      ControlLog log,
+      BooleanSupplier informed,
+      FailingParts parts) {
+    this.storage = storage;
+    this.threads = threads;
+    this.log = log;
+    this.informed = informed;
+    this.parts = parts;
+  }
+
+  ShowCatalogue catalogue() {
+    return log.part(ShowCatalogue.KIND);
+  }
+
+  /** Whether the catalogue may be acted on. */
+  boolean isInformed() {
+    return informed.getAsBoolean();
+  }
+
+  Map<String, List<String>> listed() {
+    return listed;
+  }
+
+  Optional<Reading> reading(String folder) {
+    return Optional.ofNullable(readings.get(folder));
+  }
+
+  /** The folders of which the storage has not let it see a whole copy. */
+  List<String> unread() {
+    return readings.entrySet().stream()
+        .filter(read -> read.getValue().failed && read.getValue().whole == null)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  boolean isWhole(String folder) {
+    return reading(folder).map(Reading::whole).isPresent();
+  }
+
+  /** Where the catalogue says, unless the show was copied from another storage under its name. */
+  String folderOf(ShowEntry show) {
+    List<String> folders = listed.getOrDefault(show.id(), List.of());
+    return folders.contains(show.folder())
+        ? show.folder()
+        : folders.stream()
+            .filter(folder -> !storage.isBucket() || holdsOneOf(folder, show.copies()))
+            .findFirst()
+            .orElse(show.folder());
+  }
+
+  boolean holdsOneOf(String folder, List<Instant> dates) {
+    return reading(folder)
+        .map(Reading::whole)
+        .filter(offer -> dates.contains(offer.copy().date()))
+        .isPresent();
+  }
+
+  /** Has each copy read again before it is next sold. */
+  void forgetReadings() {
+    readings.clear();
+  }
+
+  /** Lists the storage and reads what is new, which in a bucket the catalogue tells. */
+  List<String> scan() throws IOException {
+    List<String> names = threads.call("", LISTING_WAIT_MS, () -> storage.names(""));
+    List<String> folders = StoredCopy.among(names);
+    listed = folders.stream().collect(Collectors.groupingBy(StoredCopy::idOf));
+    Set<String> present = Set.copyOf(folders);
+    readings.keySet().stream().filter(folder -> !present.contains(folder)).forEach(this::forget);
+    read(folders.stream().filter(this::mayBeNews).toList());
+    return names;
+  }
+
+  void forget(String folder) {
+    readings.remove(folder);
+    parts.works(part(folder));
+  }
+
+  void read(Collection<String> folders) {
+    folders.stream()
+        .gather(Gatherers.mapConcurrent(AT_ONCE, (String at) -> read(at)))
+        .forEach(_ -> {});
+  }
+
+  Reading read(String folder) {
+    Reading reading = look(folder);
+    readings.put(folder, reading);
+    return reading;
+  }
+
+  /** Returns once the catalogue knows every whole copy that was read. Throws status 503 if not. */
+  void offer() {
+    List<Offer> offers =
+        readings.values().stream()
+            .flatMap(reading -> Stream.ofNullable(reading.whole))
+            .filter(offer -> !catalogue().listing(offer.copy().id()).knows(offer.copy().date()))
+            .toList();
+    if (!offers.isEmpty() && !isInformed()) {
+      throw new HttpError(503, "this origin has not caught up with the control log");
+    }
+    try {
+      offers.stream()
+          .gather(Gatherers.windowFixed(CatalogueChange.BATCH))
+          .map(batch -> new CatalogueChange.Found(batch).proposeTo(log).join().orThrow().index())
+          .max(Long::compare)
+          .ifPresent(index -> log.await(index).join());
+    } catch (LogUnavailableException | CompletionException e) {
+      throw new HttpError(503, "a new show cannot be published: " + Causes.describe(e));
+    }
+  }
+
+  private boolean mayBeNews(String folder) {
+    ShowEntry show = catalogue().listing(StoredCopy.idOf(folder));
+    if (show.unpublished()) {
+      return true;
+    }
+    return reading(folder)
+        .map(last -> last.whole == null || last.failed)
+        .orElse(!storage.isBucket() || show.copies().isEmpty() || !folder.equals(show.folder()));
+  }
+
+  private Reading look(String folder) {
+    Long sinceUs = readingSinceUs.get(folder);
+    if (sinceUs != null && MachineLoop.nowUs() - sinceUs >= OVERDUE_US) {
+      return failed(folder, "an earlier read of it has not ended");
+    }
+    try {
+      Reading reading = threads.call(StoredCopy.idOf(folder), () -> readNow(folder));
+      if (reading.damage == null) {
+        parts.works(part(folder));
+      } else {
+        parts.fails(part(folder), "it is damaged, and is not listed: " + reading.damage);
+      }
+      return reading;
+    } catch (IOException | HttpError e) {
+      parts.fails(part(folder), Causes.describe(e));
+      return failed(folder, Causes.describe(e));
+    }
+  }
+
+  private Reading failed(String folder, String why) {
+    Optional<Reading> last = reading(folder);
+    return new Reading(
+        last.map(Reading::whole).orElse(null), last.map(Reading::title).orElse(""), why, true);
+  }
+
+  private Reading readNow(String folder) throws IOException {
+    StoredCopy copy = new StoredCopy(storage, folder);
+    readingSinceUs.putIfAbsent(folder, MachineLoop.nowUs());
+    try {
+      Manifest manifest = copy.manifest();
+      readings.putIfAbsent(folder, new Reading(null, manifest.title(), null, false));
+      Optional<Instant> date = copy.date();
+      if (date.isEmpty()) {
+        return new Reading(null, manifest.title(), "its time of publishing cannot be read", false);
+      }
+      Copy found = copy.describe(manifest, date.get());
+      ShowEntry show = catalogue().listing(found.id());
+      boolean isNew = !show.isPublished() && !show.knows(found.date());
+      if (isNew && !storage.hasEveryFile(folder, manifest.segments())) {
+        return new Reading(null, manifest.title(), null, false);
+      }
+      long follows = isNew && show.unpublished() ? follows(copy, show) : 0;
+      return new Reading(new Offer(found, follows), manifest.title(), null, false);
+    } catch (NoSuchFileException unfinished) {
+      return new Reading(null, copy.workingTitle(), null, false);
+    } catch (BadInputException e) {
+      return new Reading(null, "", Causes.describe(e), false);
+    } finally {
+      readingSinceUs.remove(folder);
+    }
+  }
+
+  /** Version 0.5.0 also left its mark beside a copy whose stamp it could not place after it. */
+  private long follows(StoredCopy copy, ShowEntry show) throws IOException {
+    if (storage.isBucket()) {
+      return copy.follows();
+    }
+    long mark = new UnpublishMarks(storage).latest(show.id());
+    return copy.stamp().orElse(mark) >= mark ? mark : 0;
+  }
+
+  private static String part(String folder) {
+    return "show " + folder;
+  }
+}
