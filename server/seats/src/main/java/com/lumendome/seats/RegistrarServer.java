@@ -3,6 +3,7 @@ package com.lumendome.seats;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.seats.Registrar.Status;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -41,7 +42,8 @@ public final class RegistrarServer {
     count("lumen.registrar.bad.requests", "other_map", Status::mapMismatches);
     count("lumen.registrar.bad.requests", "malformed", Status::malformed);
 
-    ControlServer.holdIfInFirstGroup(node);
+    ControlServer.holdIfInFirstGroup(node)
+        .ifPresent(log -> AccessUpkeep.installAtRegistrar(node, log));
 
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();

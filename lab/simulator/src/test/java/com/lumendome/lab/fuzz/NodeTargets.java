@@ -7,7 +7,7 @@ import com.lumendome.edge.server.shows.WarmedShowsDoor;
 import com.lumendome.edge.viewings.ViewingsDoor;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.origin.StoredCopy;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.Ledger;
@@ -49,7 +49,7 @@ final class NodeTargets {
 
   static List<Target> all(Path folder) throws IOException {
     Path own = Files.createDirectories(folder.resolve("node"));
-    UnpublishMarks marks = new UnpublishMarks(new FolderStorage(folder));
+    StoredCopy copy = new StoredCopy(new FolderStorage(folder), "node");
     return List.of(
         target(
             "viewing-file",
@@ -66,11 +66,11 @@ final class NodeTargets {
             WARMED,
             input -> WarmedShowsDoor.warm(Files.write(own.resolve("warmed"), input))),
         target(
-            "show-stamp",
-            "1799286445000\n",
+            "show-date",
+            "2027-01-08T13:00:00Z\n",
             input -> {
-              Files.write(own.resolve(UnpublishMarks.STAMP_FILE), input);
-              assertThat(marks.stampOf("node") + 1).as("the next unpublishing").isPositive();
+              Files.write(own.resolve(StoredCopy.DATE_FILE), input);
+              assertThat(copy.date()).as("a date, or none if it is damaged").isNotNull();
             }));
   }
 

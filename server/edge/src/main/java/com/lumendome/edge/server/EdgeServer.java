@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** One site's process: it wires a {@link Site} to its cache, its viewers and its node. */
 public final class EdgeServer {
   private final Node node;
+  private final NodeTickets tickets;
   private final Cache cache;
   private final StoreSources stores;
   private final SiteDriver driver;
@@ -105,7 +106,7 @@ public final class EdgeServer {
     new NeighborRoutes(cache, config.wireBytesPerSecond(), driver::sentToNeighbor)
         .addTo(node.routes());
     NodeAccess access = NodeAccess.install(node);
-    NodeTickets tickets = node.own(new NodeTickets(node, access));
+    tickets = node.own(new NodeTickets(node, access));
     node.own(UnpublishedShows.install(access, cache, node.parts()));
     new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))
         .addTo(node.routes());
@@ -192,6 +193,9 @@ public final class EdgeServer {
     }
     if (MachineLoop.nowUs() < grantsFromUs) {
       return Optional.of("it grants nothing for one seat length after it starts");
+    }
+    if (tickets.isCatchingUp()) {
+      return Optional.of("it is catching up with the control log");
     }
     return siteStatus().draining() ? Optional.of("it is draining") : Optional.empty();
   }

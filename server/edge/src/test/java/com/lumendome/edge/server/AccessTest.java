@@ -443,7 +443,7 @@ class AccessTest {
                     .get("s1", NodeStatus.PATH, NodeStatus.class)
                     .warnings()
                     .toString()
-                    .contains("revoked now play on"));
+                    .contains("learns of no revocation"));
   }
 
   @Test
