@@ -36,6 +36,7 @@
     <module>lab/simulator</module>
     <module>lab/commands</module>
     <module>lab/benchmarks</module>
+    <module>lab/suite</module>
   </modules>
 
   <properties>
@@ -184,6 +185,11 @@
               </configurationParameters>
             </properties>
           </configuration>
+        </plugin>
+        <plugin>
+          <!-- Tells "lumen test" each module's class path. -->
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
         </plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>

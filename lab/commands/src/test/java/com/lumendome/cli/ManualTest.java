@@ -21,6 +21,7 @@ class ManualTest {
   private static final Pattern LINK = Pattern.compile("]\\(([^)\\s]+)\\)");
   private static final Pattern KNOWN_BUG =
       Pattern.compile("@KnownBug\\(\\s*journal = \"([^\"]+)\"");
+  private static final Pattern MODULE = Pattern.compile("<module>(?!core/testing)(.+)</module>");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
   @Test
@@ -53,10 +54,11 @@ class ManualTest {
   @Test
   void everyBugThatATestShowsIsAKnownIssue() throws IOException {
     List<String> shown = new ArrayList<>();
-    for (String folder : List.of("client", "server", "lab")) {
-      try (Stream<Path> files = Files.walk(ROOT.resolve(folder))) {
-        for (Path test :
-            files.filter(file -> file.toString().matches(".*/src/test/.*[.]java")).toList()) {
+    // Not the modules' whole folders, in which the linter may be writing.
+    for (String module : find(MODULE, ROOT.resolve("pom.xml"))) {
+      Path tests = ROOT.resolve(module).resolve("src/test");
+      try (Stream<Path> files = Files.exists(tests) ? Files.walk(tests) : Stream.empty()) {
+        for (Path test : files.filter(file -> file.toString().endsWith(".java")).toList()) {
           find(KNOWN_BUG, test).forEach(bug -> shown.add("journal/bugs/" + bug + ".md"));
         }
       }

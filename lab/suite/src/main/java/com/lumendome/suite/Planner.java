@@ -1,0 +1,131 @@
+package com.lumendome.suite;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Turns tests and linters into jobs, and says how many cores each gets. */
+final class Planner {
+  /** A longer class is split, so that no lane is still busy when the others have finished. */
+  private static final double LONGEST_PART_S = 60;
+
+  /** As on the smallest machine that the tests must pass on. */
+  private static final int CORES = 2;
+
+  /** For a cluster of ten JVMs and its viewers, with room to keep their deadlines. */
+  private static final int ALONE_CORES = 4;
+
+  private final Path root;
+  private final Path output;
+  private final Timings timings;
+  private final List<String> javaOptions;
+  private int planned;
+
+  Planner(Path root, Path output, Timings timings, List<String> javaOptions) {
+    this.root = root;
+    this.output = output;
+    this.timings = timings;
+    this.javaOptions = javaOptions;
+  }
+
+  /** The formatter, Error Prone and NullAway. They compile into a folder of their own. */
+  Job javaLinter() {
+    return linter("lint-java", 4, 150, "mvn -B -ntp -q --fail-at-end -T1C -Plint test-compile");
+  }
+
+  List<Job> scriptLinters() {
+    return List.of(
+        linter("lint-shell", 1, 2, "shellcheck lumen .ci/run .ci/fuzz"),
+        linter("lint-python", 1, 2, "flake8 --config conformance/setup.cfg conformance"),
+        linter("types-python", 1, 10, "mypy --config-file conformance/setup.cfg conformance"),
+        linter("lint-javascript", 1, 10, "npm --prefix client/browser run lint"));
+  }
+
+  List<Job> jobs(TestModule module, List<TestMethod> tests) throws IOException {
+    List<Job> jobs = new ArrayList<>();
+    for (List<TestMethod> ofClass :
+        tests.stream()
+            .collect(groupingBy(TestMethod::type, LinkedHashMap::new, toList()))
+            .values()) {
+      for (List<TestMethod> part : parts(ofClass)) {
+        jobs.add(job(module, part));
+      }
+    }
+    return jobs;
+  }
+
+  private List<List<TestMethod>> parts(List<TestMethod> ofClass) {
+    if (isOrdered(ofClass.getFirst().type())) {
+      return List.of(ofClass);
+    }
+    List<List<TestMethod>> parts = new ArrayList<>();
+    for (TestMethod test : ofClass) {
+      parts.stream()
+          .filter(part -> part.getFirst().alone() == test.alone())
+          .filter(part -> seconds(part) + timings.seconds(test) <= LONGEST_PART_S)
+          .findFirst()
+          .ifPresentOrElse(part -> part.add(test), () -> parts.add(new ArrayList<>(List.of(test))));
+    }
+    return parts;
+  }
+
+  /** By name, since the annotation's class belongs to the module's class loader. */
+  private static boolean isOrdered(Class<?> type) {
+    return Arrays.stream(type.getAnnotations())
+        .anyMatch(mark -> mark.annotationType().getSimpleName().equals("TestMethodOrder"));
+  }
+
+  private Job job(TestModule module, List<TestMethod> tests) throws IOException {
+    String name = tests.getFirst().type().getSimpleName();
+    Path folder = folder(name);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-enableassertions",
+            "-Xmx3g",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(javaOptions);
+    command.addAll(List.of("--class-path", withJunitConsole(module.classPath())));
+    command.addAll(
+        List.of(
+            "org.junit.platform.console.ConsoleLauncher",
+            "execute",
+            "--disable-banner",
+            "--disable-ansi-colors",
+            "--details=testfeed",
+            "--reports-dir=" + folder));
+    TestModule.JUNIT_SETTINGS.forEach((key, value) -> command.add("--config=" + key + "=" + value));
+    tests.forEach(test -> command.add("--select-unique-id=" + test.id()));
+    int cores = tests.stream().anyMatch(TestMethod::alone) ? ALONE_CORES : CORES;
+    return new Job(name, module.folder(), command, folder, cores, seconds(tests), tests);
+  }
+
+  private static String withJunitConsole(List<String> classPath) {
+    Stream<String> junit =
+        Stream.of(System.getProperty("java.class.path").split(":", -1))
+            .filter(entry -> entry.matches(".*/(junit-platform|open-test-reporting)[^/]*[.]jar"));
+    return String.join(":", Stream.concat(classPath.stream(), junit).distinct().toList());
+  }
+
+  private Job linter(String name, int cores, double seconds, String command) {
+    return new Job(
+        name, root, List.of(command.split(" ", -1)), folder(name), cores, seconds, List.of());
+  }
+
+  private Path folder(String name) {
+    return output.resolve(name + "-" + ++planned);
+  }
+
+  private double seconds(List<TestMethod> tests) {
+    return tests.stream().mapToDouble(timings::seconds).sum();
+  }
+}
