@@ -133,7 +133,15 @@ class OperatorIT {
     assertThat(CrowdFacts.read(folder.resolve("played")).getFirst().failures()).isEmpty();
     RunFacts facts =
         new RunFacts(
-            ScenarioReader.read(scenario()), "run", "lumen", "loopback", 1, 1, List.of(), Map.of());
+            ScenarioReader.read(scenario()),
+            "run",
+            "lumen",
+            "loopback",
+            1,
+            1,
+            List.of(),
+            Map.of(),
+            null);
     Quality quality = Report.of(facts, Scores.read(folder.resolve("played")), null).quality();
     assertThat(quality.stallS()).isZero();
     assertThat(quality.viewerSeconds()).isGreaterThanOrEqualTo(VIEWERS * (PLAY_S - 3L));

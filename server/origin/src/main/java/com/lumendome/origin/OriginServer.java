@@ -139,6 +139,7 @@ public final class OriginServer {
         new PackRanges(request.query("of").orElse("")).in(show + "/" + request.pathInt("segment"));
     ByteBuffer bytes = ByteBuffer.allocate(spans.stream().mapToInt(Span::length).sum());
     return counted(
+        spans,
         Response.ranged(
             request, read(show, spans.getFirst().path(), () -> fill(spans, bytes)).flip()));
   }
@@ -147,7 +148,8 @@ public final class OriginServer {
     String show = show(request);
     String path = show + "/" + name;
     OpenRange open = read(show, path, () -> storage.open(path, ByteRange.asked(request)));
-    return counted(Response.ranged(open.range(), new FileBody(show, path, open)));
+    Span span = new Span(path, open.range().start(), (int) open.range().length());
+    return counted(List.of(span), Response.ranged(open.range(), new FileBody(show, path, open)));
   }
 
   private ByteBuffer fill(List<Span> spans, ByteBuffer buffer) throws IOException {
@@ -175,7 +177,8 @@ public final class OriginServer {
     }
   }
 
-  private Response counted(Response response) {
+  private Response counted(List<Span> spans, Response response) {
+    SentLog.write(spans);
     sentBytes.increment((double) response.length());
     return response;
   }

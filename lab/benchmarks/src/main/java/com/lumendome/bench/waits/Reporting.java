@@ -51,7 +51,8 @@ final class Reporting {
       }
       scores.write(folder, "crowd" + crowd);
     }
-    RunFacts facts = new RunFacts(scenario, "run", "lumen", "loopback", 1, 1, List.of(), Map.of());
+    RunFacts facts =
+        new RunFacts(scenario, "run", "lumen", "loopback", 1, 1, List.of(), Map.of(), null);
     watch.repeat(
         "The report",
         cell("%,d viewers", VIEWERS * scale) + cell(" from %d crowds, 60 s", crowds),

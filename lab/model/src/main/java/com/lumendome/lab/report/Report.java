@@ -39,6 +39,7 @@ public record Report(
     SiteTally.@Nullable Regrant regrantMs,
     @Nullable Long overload,
     Map<String, Site> sites,
+    @Nullable OriginLoad origins,
     FailoverTimes failover,
     SteeringTally.Figures steering,
     @Nullable Map<String, Tally> promises,
@@ -93,6 +94,7 @@ public record Report(
             .reduce(Long::sum)
             .orElse(null),
         sites,
+        facts.origins(),
         FailoverTimes.of(scores, facts.faults()),
         scores.steering().figures(),
         verdict == null ? null : verdict.promises(),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowdown how many seconds each of a real run's seconds took
  * @param faults as they happened, with the times at which they took effect
  * @param sites by id; a site may be missing
+ * @param origins null if they were not measured
  */
 public record RunFacts(
     Scenario scenario,
@@ -22,7 +23,8 @@ public record RunFacts(
     double linkScale,
     double slowdown,
     List<Fault> faults,
-    Map<String, Site> sites) {
+    Map<String, Site> sites,
+    @Nullable OriginLoad origins) {
 
   /**
    * One site's own figures, each null if it was not measured.

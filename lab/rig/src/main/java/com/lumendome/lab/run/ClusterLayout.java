@@ -13,6 +13,7 @@ import com.lumendome.node.config.Security;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.origin.SentLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,6 +54,8 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
       if (recorded && !CrowdRehearsal.isItsSite(id)) {
         command.add("--record=" + folder.root().resolve("record"));
       }
+    } else if (scenario.backend().origins().contains(id)) {
+      command.add(1, SentLog.OPTION);
     }
     return command;
   }

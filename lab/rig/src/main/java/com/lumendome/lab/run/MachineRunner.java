@@ -267,7 +267,7 @@ final class MachineRunner {
     audit.write(folder.root());
     finish.note(audit.summary());
     finish.note(busiest(all));
-    return finish.judge(plan.facts(scenario, "machines", faults, sites), folders);
+    return finish.judge(plan.facts(scenario, "machines", faults, sites, null), folders);
   }
 
   private static String busiest(Map<String, MachineFacts> all) {

@@ -1,6 +1,7 @@
 package com.lumendome.lab.run;
 
 import com.lumendome.lab.policy.Policies;
+import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.scenario.Fault;
@@ -40,8 +41,13 @@ public record RunPlan(
   }
 
   RunFacts facts(
-      Scenario scenario, String network, List<Fault> faults, Map<String, RunFacts.Site> sites) {
-    return new RunFacts(scenario, "run", policy, network, linkScale, slowdown, faults, sites);
+      Scenario scenario,
+      String network,
+      List<Fault> faults,
+      Map<String, RunFacts.Site> sites,
+      @Nullable OriginLoad origins) {
+    return new RunFacts(
+        scenario, "run", policy, network, linkScale, slowdown, faults, sites, origins);
   }
 
   /** How an edge or a crowd is told the policy. */

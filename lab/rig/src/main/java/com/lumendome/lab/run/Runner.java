@@ -151,7 +151,8 @@ public final class Runner {
     rig.stopSites(scenario);
     children.close();
     return finish.judge(
-        plan.facts(scenario, mode.label(), seen.faults(), seen.sites()), List.of(folder.root()));
+        plan.facts(scenario, mode.label(), seen.faults(), seen.sites(), seen.origins()),
+        List.of(folder.root()));
   }
 
   private void cleanUp() {

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario's viewers and faults on a cluster that is ready. */
 final class Showing {
@@ -33,7 +35,8 @@ final class Showing {
   record Seen(
       List<Fault> faults,
       Map<String, RunFacts.Site> sites,
-      Map<String, SiteUsageMeter.Traffic> traffic) {}
+      Map<String, SiteUsageMeter.Traffic> traffic,
+      @Nullable OriginLoad origins) {}
 
   private final Scenario scenario;
   private final Rig rig;
@@ -69,6 +72,7 @@ final class Showing {
   /** The start is chosen once the meters are ready, which takes a while with many sites. */
   private Seen play(Supplier<Instant> startTime) throws IOException, InterruptedException {
     try (SiteUsageMeter meters = new SiteUsageMeter(scenario, rig)) {
+      OriginMeter origins = new OriginMeter(scenario, rig);
       Instant start = startTime.get();
       zeroNs = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
       rig.network().start(zeroNs);
@@ -84,7 +88,7 @@ final class Showing {
       meters.ended();
       backend.write();
       awaitCrowds();
-      return new Seen(faults.finish(), meters.finish(), meters.traffic());
+      return new Seen(faults.finish(), meters.finish(), meters.traffic(), origins.finish());
     }
   }
 

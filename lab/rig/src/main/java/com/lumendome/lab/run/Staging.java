@@ -234,7 +234,7 @@ public final class Staging {
     others.forEach(other -> folders.add(other.toAbsolutePath().normalize()));
     try (ShowCache shows = ShowCache.ofUser()) {
       shows.linkInto(List.of(folder.shows()), scenario, listener::step);
-      RunFacts facts = plan.facts(scenario, "machines", scenario.faults(), sites);
+      RunFacts facts = plan.facts(scenario, "machines", scenario.faults(), sites, null);
       return new Finish(folder).judge(facts, folders.stream().distinct().toList());
     }
   }

@@ -125,6 +125,15 @@ final class Host implements Peers {
     }
   }
 
+  /** Runs something in the process at a true time, or at once if that has come. */
+  void runAt(long atUs, Runnable action) {
+    if (atUs <= lane.nowUs()) {
+      action.run();
+    } else {
+      later(atUs, () -> run(action));
+    }
+  }
+
   /** Runs something on the machine at a true time, unless it dies first. */
   void later(long atUs, Runnable action) {
     int born = life;

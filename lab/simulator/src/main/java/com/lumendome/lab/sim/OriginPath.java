@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the requests of one start of a site to origins and neighbors, and the answers back. */
 final class OriginPath implements SourcePort {
-  /** As an edge's own. */
+  /** As an edge's own: how long an answer may bring nothing. */
   private static final long STALL_US = 1_500_000;
+
+  /** A site needs news of an answer only often enough not to give it up. */
+  private static final long PROGRESS_EVERY_US = STALL_US / 6;
 
   private static final Answer SILENCE = new Answer.Failed(Answer.Reason.UNREACHABLE, "no answer");
   private static final Answer PONG = new Answer.Tiles(List.of());
@@ -39,11 +42,12 @@ final class OriginPath implements SourcePort {
     Host host = world.host(source);
     boolean neighbor = world.edges().containsKey(source);
     boolean sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
-    new Request(host, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, sharp, reply)
-        .send(
-            neighbor
-                ? back -> world.edge(source).serve(wanted, back)
-                : back -> world.origin(source).serve(host, wanted, back));
+    Request request =
+        new Request(host, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, sharp, reply);
+    request.send(
+        neighbor
+            ? back -> world.edge(source).serve(wanted, back)
+            : back -> world.origin(source).serve(host, wanted, request, back));
   }
 
   @Override
@@ -52,18 +56,18 @@ final class OriginPath implements SourcePort {
     Consumer<Answer> pong =
         answer -> reply.accept(answer.equals(PONG) ? Optional.empty() : Optional.of("no answer"));
     boolean neighbor = world.edges().containsKey(source);
-    new Request(host, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, pong)
-        .send(
-            neighbor
-                ? back -> back.accept(PONG)
-                : back -> world.origin(source).send(host, PONG, back));
+    Request request = new Request(host, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, pong);
+    request.send(
+        neighbor
+            ? back -> back.accept(PONG)
+            : back -> world.origin(source).send(PONG, request, back));
   }
 
   private long rttUs() {
     return world.scenario().backend().originLink().rttUs();
   }
 
-  private final class Request {
+  private final class Request implements OriginUplink.Receiver {
     private final Host source;
     private final long rttUs;
     private final Stripes stripes;
@@ -71,6 +75,11 @@ final class OriginPath implements SourcePort {
     private final List<Connection> connections = new ArrayList<>(2);
     private final int life = site.life();
     private @Nullable Consumer<Answer> reply;
+    private long givesUpAtUs;
+
+    // The source's lane owns these.
+    private boolean hungUp;
+    private long progressAtUs = Long.MIN_VALUE;
 
     Request(
         Host source,
@@ -93,17 +102,48 @@ final class OriginPath implements SourcePort {
     void send(Consumer<Consumer<Answer>> serve) {
       long nowUs = site.lane().nowUs();
       long atUs = nowUs + Cluster.DELAY_US + rttUs / 2;
-      site.later(nowUs + STALL_US + rttUs, () -> end(SILENCE));
+      givesUpAtUs = nowUs + STALL_US + rttUs;
+      watch();
       if (passes(site, source, nowUs)) {
         site.lane().post(source.lane(), atUs, () -> source.run(() -> serve.accept(this::answer)));
       }
     }
 
+    private void watch() {
+      if (reply != null && site.lane().nowUs() < givesUpAtUs) {
+        site.later(givesUpAtUs, this::watch);
+      } else {
+        end(SILENCE);
+      }
+    }
+
+    @Override
+    public int connections() {
+      return connections.size();
+    }
+
+    @Override
+    public boolean hasHungUp() {
+      return hungUp;
+    }
+
+    @Override
+    public void progress() {
+      if (source.lane().nowUs() >= progressAtUs) {
+        progressAtUs = source.lane().nowUs() + PROGRESS_EVERY_US;
+        toSite(() -> givesUpAtUs = site.lane().nowUs() + STALL_US);
+      }
+    }
+
     /** On the source's lane. */
     private void answer(Answer answer) {
+      toSite(() -> arrive(answer));
+    }
+
+    private void toSite(Runnable arrival) {
       long nowUs = source.lane().nowUs();
       if (passes(source, site, nowUs)) {
-        source.lane().post(site.lane(), nowUs + Cluster.DELAY_US + rttUs / 2, () -> arrive(answer));
+        source.lane().post(site.lane(), nowUs + Cluster.DELAY_US + rttUs / 2, arrival);
       }
     }
 
@@ -138,6 +178,8 @@ final class OriginPath implements SourcePort {
       reply = null;
       if (waiting != null) {
         connections.forEach(pool::close);
+        long atUs = site.lane().nowUs() + Cluster.DELAY_US + rttUs / 2;
+        site.lane().post(source.lane(), atUs, () -> hungUp = true);
         machine.accept(() -> waiting.accept(failure));
       }
     }

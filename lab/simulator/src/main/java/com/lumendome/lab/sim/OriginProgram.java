@@ -1,11 +1,17 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.Answer;
+import com.lumendome.edge.cache.machine.Pieces;
+import com.lumendome.edge.cache.machine.StoredFile;
 import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.scenario.Fault;
-import com.lumendome.lab.viewer.Line;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
+import com.lumendome.media.SegmentIndex;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -14,43 +20,71 @@ final class OriginProgram implements Program, PeerMachine {
   private static final Answer NO_SHOW = new Answer.Failed(Answer.Reason.MISSING, "404");
 
   private final World world;
-  private final Line link;
+  private final List<OriginUplink> starts = new ArrayList<>();
   private final Set<Fault> stockedAt = new HashSet<>();
   private boolean stocked = true;
 
   OriginProgram(World world) {
     this.world = world;
-    link = new Line(world.scenario().backend().originLink().mbps() * world.scenario().byteScale());
   }
 
   /** On the origin's lane. The answer is handed over when its last byte leaves. */
-  void serve(Host host, Wanted wanted, Consumer<Answer> reply) {
+  void serve(Host host, Wanted wanted, OriginUplink.Receiver to, Consumer<Answer> reply) {
     host.countMessage();
     PhantomShow show = stocked ? world.published().get(wanted.show()) : null;
     Answer answer = show == null ? NO_SHOW : show.answer(wanted);
-    at(
-        host,
+    host.runAt(
         host.disk().doneAtUs(answer.bytes(), host.lane().nowUs()),
-        () -> send(host, answer, reply));
+        () ->
+            send(
+                answer,
+                to,
+                _ -> {
+                  count(wanted, answer);
+                  reply.accept(answer);
+                }));
   }
 
   /** Whatever an origin says waits for its link. */
-  void send(Host host, Answer answer, Consumer<Answer> reply) {
-    double wireBytes = Line.wireBytes((int) answer.bytes());
-    at(host, link.carry(wireBytes, host.lane().nowUs()), () -> reply.accept(answer));
+  void send(Answer answer, OriginUplink.Receiver to, Consumer<Answer> reply) {
+    starts.getLast().send(to, answer.bytes(), () -> reply.accept(answer));
   }
 
-  private static void at(Host host, long atUs, Runnable step) {
-    if (atUs <= host.lane().nowUs()) {
-      step.run();
-    } else {
-      host.later(atUs, () -> host.run(step));
+  /** Answers that were cut short count as far as they went. */
+  long sentBytes() {
+    return starts.stream().mapToLong(OriginUplink::sentBytes).sum();
+  }
+
+  private void count(Wanted wanted, Answer answer) {
+    String file = StoredFile.Name.of(wanted).toString();
+    DistinctBytes fetched = world.fetchedFromOrigins();
+    if (answer instanceof Answer.ShowFiles) {
+      fetched.add(file, 0, answer.bytes());
+    } else if (answer instanceof Answer.Head head) {
+      fetched.add(file, 0, SegmentIndex.BYTES);
+      count(file, head.index(), Pieces.BASE_LAYER);
+    } else if (answer instanceof Answer.Tiles && wanted instanceof Wanted.Tiles tiles) {
+      count(file, tiles.index(), tiles.which());
+    }
+  }
+
+  private void count(String segment, SegmentIndex index, Pieces which) {
+    for (int piece : which.numbers()) {
+      world
+          .fetchedFromOrigins()
+          .add(
+              segment + "/" + Pieces.level(piece),
+              Pieces.offset(index, piece),
+              Pieces.size(index, piece));
     }
   }
 
   @Override
   public PeerMachine start(Host host) {
     host.disk().clear();
+    Scenario scenario = world.scenario();
+    starts.add(
+        new OriginUplink(host, scenario.backend().originLink().mbps() * scenario.byteScale()));
     return this;
   }
 

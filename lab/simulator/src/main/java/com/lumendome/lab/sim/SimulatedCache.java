@@ -79,7 +79,7 @@ final class SimulatedCache {
     };
   }
 
-  /** Answers a neighbor. Sharp tiles are refused, so that no fill needs booking on the link. */
+  /** Answers a neighbor. Sharp tiles, for which an edge spares 2% of its link, are refused. */
   void serve(Wanted wanted, Consumer<Answer> reply) {
     Consumer<Answer.Failed> fail = reply::accept;
     machine.run(

@@ -182,7 +182,15 @@ public final class Simulation {
     String policy = settings.policy().name();
     return new Played(
         new RunFacts(
-            scenario, MODE, policy, "simulated", settings.linkScale(), 1, world.met(), sites),
+            scenario,
+            MODE,
+            policy,
+            "simulated",
+            settings.linkScale(),
+            1,
+            world.met(),
+            sites,
+            world.originLoad()),
         scores,
         world.edges().values().stream().flatMap(edge -> edge.grantTimes().stream()).toList());
   }

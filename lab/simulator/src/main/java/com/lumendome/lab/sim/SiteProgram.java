@@ -14,6 +14,7 @@ import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.viewer.Line;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Decimals;
@@ -171,9 +172,17 @@ final class SiteProgram implements Program, SiteLog {
     };
   }
 
-  /** Answers a neighbor's fetch. */
+  /** Answers a neighbor's fetch over the viewers' link, and books the bytes as an edge does. */
   void serve(Wanted wanted, Consumer<Answer> reply) {
-    Objects.requireNonNull(cache).serve(wanted, reply);
+    Host host = world.host(spec.id());
+    Objects.requireNonNull(cache)
+        .serve(
+            wanted,
+            answer -> {
+              site().sentToNeighbor(answer.bytes());
+              long leftAtUs = carry(Line.wireBytes((int) answer.bytes()), host.lane().nowUs());
+              host.runAt(leftAtUs, () -> reply.accept(answer));
+            });
   }
 
   @Override

@@ -2,6 +2,8 @@ package com.lumendome.lab.sim;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.lumendome.lab.report.DistinctBytes;
+import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
@@ -43,6 +45,7 @@ final class World {
   private final Map<String, CacheTraffic> cacheTraffic = new HashMap<>();
   private final Map<String, OriginProgram> origins = new HashMap<>();
   private final Map<String, StoreProgram> stores = new LinkedHashMap<>();
+  private final DistinctBytes fetchedFromOrigins = new DistinctBytes();
 
   /** Takes the folder in which sites keep their logs, or null if they keep none. */
   World(Scenario scenario, SimulationSettings settings, Assets assets, @Nullable Path runFolder) {
@@ -125,6 +128,15 @@ final class World {
 
   OriginProgram origin(String name) {
     return Objects.requireNonNull(origins.get(name), name);
+  }
+
+  DistinctBytes fetchedFromOrigins() {
+    return fetchedFromOrigins;
+  }
+
+  OriginLoad originLoad() {
+    long sentBytes = origins.values().stream().mapToLong(OriginProgram::sentBytes).sum();
+    return OriginLoad.of(sentBytes, fetchedFromOrigins);
   }
 
   Map<String, SiteProgram> edges() {

@@ -12,7 +12,15 @@ public final class Reports {
   public static Report of(Scores scores, Fault... faults) {
     RunFacts facts =
         new RunFacts(
-            new Story(10).scenario(), "run", "lumen", "loopback", 1, 1, List.of(faults), Map.of());
+            new Story(10).scenario(),
+            "run",
+            "lumen",
+            "loopback",
+            1,
+            1,
+            List.of(faults),
+            Map.of(),
+            null);
     return Report.of(facts, scores, null);
   }
 }
