@@ -59,6 +59,11 @@ final class DiskTier {
   private final Counter readBytes;
   private final Counter skippedWrites;
   private final Set<Digest> writingShows = new HashSet<>();
+
+  /** Those that were said not to answer. That ends when all their work is done. */
+  private final Set<PartHealth> silent = new HashSet<>();
+
+  private long tickedAtMs;
   private long queuedBytes;
   private long wroteAtMs;
   private long readAtMs;
@@ -73,6 +78,7 @@ final class DiskTier {
     writing = new PartHealth("writing the disk cache", ports.health(), time);
     readAtMs = time.nowMs();
     wroteAtMs = time.nowMs();
+    tickedAtMs = time.nowMs();
     used = limits.diskBytes() > 0;
     ledger = new DiskLedger(disk, limits.diskBytes(), ports.meters());
     sharpBytes =
@@ -83,21 +89,30 @@ final class DiskTier {
   }
 
   void tick() {
+    // While the cache's own thread was held up, so were the disk's, and no answer could be taken.
+    long heldUpMs = Math.max(0, time.nowMs() - tickedAtMs - PATIENCE_MS);
+    tickedAtMs = time.nowMs();
+    readAtMs = Math.min(tickedAtMs, readAtMs + heldUpMs);
+    wroteAtMs = Math.min(tickedAtMs, wroteAtMs + heldUpMs);
     pace.tick(time.nowMs());
-    readAtMs = pace.isIdle() && (ledger.isListed() || !used) ? time.nowMs() : readAtMs;
+    boolean readsIdle = pace.isIdle() && (ledger.isListed() || !used);
+    readAtMs = readsIdle ? time.nowMs() : readAtMs;
     wroteAtMs = queuedBytes == 0 ? time.nowMs() : wroteAtMs;
     if (time.nowMs() >= reservedUntilMs) {
       ledger.reserve(0);
     }
-    watch(reading, readAtMs);
-    watch(writing, wroteAtMs);
+    watch(reading, readAtMs, readsIdle);
+    watch(writing, wroteAtMs, queuedBytes == 0);
   }
 
-  private void watch(PartHealth health, long progressAtMs) {
+  private void watch(PartHealth health, long progressAtMs, boolean idle) {
     health.tick();
     if (time.nowMs() - progressAtMs > HUNG_MS) {
       health.failed(
           "the disk has not answered for " + (time.nowMs() - progressAtMs) / 1_000 + " s");
+      silent.add(health);
+    } else if (idle && silent.remove(health)) {
+      health.clear();
     }
   }
 

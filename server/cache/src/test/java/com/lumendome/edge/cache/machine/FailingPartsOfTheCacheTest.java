@@ -132,6 +132,35 @@ class FailingPartsOfTheCacheTest {
   }
 
   @Test
+  void aDiskIsNotBlamedForTheTimeInWhichTheCacheHadNoCpu() {
+    rig = new CacheRig(true);
+    Show show = rig.open();
+    rig.pass(1_000);
+    rig.diskDelayMs = CacheRig.HUNG;
+    rig.soon(() -> show.base(0));
+    for (int i = 0; i < 4; i++) {
+      rig.nowMs += 1_500;
+      rig.pass(25);
+    }
+    assertThat(rig.failing.values()).noneMatch(why -> why.contains("has not answered for"));
+    rig.pass(4_000);
+    assertThat(rig.failing.values()).anyMatch(why -> why.contains("has not answered for"));
+  }
+
+  @Test
+  void aDiskThatHasFinishedItsWorkIsNoLongerCalledSilent() {
+    rig = new CacheRig(true);
+    Show show = rig.open();
+    rig.pass(1_000);
+    rig.diskDelayMs = 5_000;
+    rig.soon(() -> show.base(0));
+    rig.pass(4_000);
+    assertThat(rig.failing).containsKey("writing the disk cache");
+    rig.pass(10_000);
+    assertThat(rig.failing).doesNotContainKey("writing the disk cache");
+  }
+
+  @Test
   void aDiskThatTakesNoWritesIsNamedUntilItDoes() {
     rig.diskRoomFiles = 0;
     play(3);
