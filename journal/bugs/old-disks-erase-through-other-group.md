@@ -8,7 +8,7 @@
 
 **Fix.** Groups of one cluster have a disk's claim in common, since each copies the others' before it saves. A store now holds another group's list back until it has seen all of it. It refuses the list if they have no claim in common and differ in a show's generation. Both sides do so, or one claim would join them. The store that does not vote says why. An export or backup fails if such a delete would hide a chunk.
 
-Version 0.4.0 made no claims. So lists that name no store in common still pass if they know the same groups, or some of them and one was forgotten. A store that has not caught up also answers other groups only once it has heard a peer that is not foreign. [One case stays open](disks-of-04-erase-through-other-group.md).
+Version 0.4.0 made no claims. So lists that name no store in common still pass if they know the same groups, or some of them and one was forgotten. A store that has not caught up also answers other groups only once it has heard a peer that is not foreign. That guess left [one case](disks-of-04-erase-through-other-group.md), and was later removed.
 
 **Rejected.** Going by the record that a restore leaves of a show's delete: stores may be rebuilt without a restore. Going by the delete's time: clocks may be wrong. Refusing only the delete: the groups would then number the show apart, and an export would hide the chunks of one.
 

@@ -203,8 +203,15 @@ class FullAnswersTest {
                 assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
                     .contains("nothing was forgotten", "uploads to the group: s1")
                     .doesNotContain("s1, s2"));
+    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s1"))
+        .as("a site that answers is not dead")
+        .contains("uploads to the group: s1");
     nodes.remove("s1").close();
     assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
+        .contains("nothing was forgotten", "--dead-sites s1");
+    assertThat(lumen(2, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s9"))
+        .contains("no site 's9'");
+    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s1"))
         .as("it goes on to the stores, which are down")
         .contains("not every group has forgotten");
   }

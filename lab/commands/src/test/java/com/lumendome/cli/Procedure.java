@@ -35,13 +35,14 @@ final class Procedure implements AutoCloseable {
   }
 
   /** Runs the next command, which must be this one and must succeed. Returns what it printed. */
-  String run(String expected) {
+  String run(String expected, String... options) {
     MatchResult command = commands.remove();
     assertThat(command.group(1)).isEqualTo(expected);
     String rest = command.group(3);
     for (Map.Entry<String, String> blank : blanks.entrySet()) {
       rest = rest.replace(blank.getKey(), blank.getValue());
     }
+    rest = (rest + " " + String.join(" ", options)).strip();
     String[] arguments = rest.isEmpty() ? new String[0] : rest.split(" ");
     return InProcess.lumen(folder.resolve(command.group(2)), 0, expected, arguments);
   }

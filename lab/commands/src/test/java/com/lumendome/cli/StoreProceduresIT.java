@@ -116,7 +116,7 @@ class StoreProceduresIT {
       remove.run("traces backup");
       old.forEach(member -> stop(member.id()));
       lumen(0, "restart", "traces5", "traces6", "traces7");
-      remove.run("traces forget");
+      remove.run("traces forget", "--dead-sites", "s1");
       remove.run("traces restore");
       for (Member member : old) {
         Folders.delete(before.dataFolder(member.id()));
@@ -148,7 +148,7 @@ class StoreProceduresIT {
     file = old;
     assertThat(save("traces4", "early")).as("it is not forgotten yet").isOne();
     file = current;
-    lumen(0, "traces forget", "--group", "traces4,traces5,traces6");
+    lumen(0, "traces forget", "--group", "traces4,traces5,traces6", "--dead-sites", "s1");
     lumen(0, "traces delete", "--viewer", "gone");
 
     file = old;
@@ -182,7 +182,8 @@ class StoreProceduresIT {
   void aMachineWithoutNodesKeysDoesNotForgetAGroupWithoutAskingTheStores() throws IOException {
     edit(List.of(List.of(store(4), store(5), store(6))));
     Folders.delete(folder.resolve("keys/nodes"));
-    assertThat(lumen(3, "traces forget", "--group", "traces1,traces2,traces3"))
+    assertThat(
+            lumen(3, "traces forget", "--group", "traces1,traces2,traces3", "--dead-sites", "s1"))
         .contains("not every group has forgotten");
   }
 

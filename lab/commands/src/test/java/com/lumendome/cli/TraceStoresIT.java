@@ -15,6 +15,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
@@ -240,13 +241,22 @@ class TraceStoresIT {
         .write(older);
     IntStream.range(0, 20).forEach(i -> save(chunk("v" + i, 0)).join());
 
+    assertThat(said("traces", "adopt", newer)).contains("All groups");
     assertThat(said("traces", "export", newer, "--out", folder + "/whole")).contains("(20 chunks)");
     assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/half"))
         .isEqualTo(ExitStatus.FAILED);
     assertThat(folder.resolve("half/INCOMPLETE.txt")).content().contains("traces4,traces5,traces6");
     assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
         .isEqualTo(ExitStatus.FAILED);
-    String[] forget = {"traces", "forget", older.toString(), "--group", "traces6,traces5,traces4"};
+    String[] forget = {
+      "traces",
+      "forget",
+      older.toString(),
+      "--group",
+      "traces6,traces5,traces4",
+      "--dead-sites",
+      String.join(",", all.sites().stream().map(SiteSpec::id).toList())
+    };
     assertThat(lumen(forget)).as("while the stores still list it").isEqualTo(ExitStatus.FAILED);
 
     rig.stores().forEach(rig::kill);

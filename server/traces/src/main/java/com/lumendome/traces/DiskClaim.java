@@ -9,8 +9,7 @@ import java.util.regex.Pattern;
 
 /**
  * Says which disk votes under a store's id. The highest serial holds, so a process or a folder that
- * a move has left behind counts no more. It travels among the notes of {@link KnownGroups}, where
- * earlier versions pass it on unread.
+ * a move has left behind counts no more. It travels among the notes of {@link KnownGroups}.
  */
 public record DiskClaim(String store, int serial, long disk) {
   /** Stands for the disk of a store that has made no claim. */
@@ -30,6 +29,16 @@ public record DiskClaim(String store, int serial, long disk) {
                 Integer.parseInt(parts.group(2)),
                 HexFormat.fromHexDigitsToLong(parts.group(3))))
         : Optional.empty();
+  }
+
+  /**
+   * The operator's word that groups belong to one cluster: a claim on no store's id, which those
+   * that save it then have in common.
+   *
+   * @param unique a random number
+   */
+  public static Entry.Tombstone adoption(long unique) {
+    return new DiskClaim("(adopted)", 1, unique).note();
   }
 
   /** Whether the disk may vote under this claim. */

@@ -6,10 +6,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +18,7 @@ import java.util.regex.Pattern;
  * <p>The list is a set of notes such as {@code a,b,c 1}: that group's first change. An odd change
  * adds a group and an even one removes it, so notes may arrive in any order. A note is a tombstone
  * in a show that cannot exist. It therefore reaches every store of every group and outlasts a lost
- * disk as a delete does, also through stores of an earlier version.
+ * disk as a delete does.
  */
 public final class KnownGroups {
   static final Digest NOTES = Digest.of("the groups of trace stores".getBytes(UTF_8));
@@ -58,10 +56,6 @@ public final class KnownGroups {
     Map<String, Integer> removed = new TreeMap<>(lastChange);
     removed.keySet().removeIf(this::has);
     return removed;
-  }
-
-  Set<String> everHad() {
-    return Collections.unmodifiableSet(lastChange.keySet());
   }
 
   public boolean everHad(String group) {

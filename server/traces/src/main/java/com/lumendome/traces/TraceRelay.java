@@ -16,6 +16,7 @@ import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +39,15 @@ public final class TraceRelay implements PeerMachine {
 
   private static final class Attempt {
     final Entry.Chunk chunk;
+    final byte[] message;
     final List<String> untried;
     final List<Consumer<UploadResult>> callers = new ArrayList<>(1);
     String store = "";
     long sentUs;
 
-    Attempt(Entry.Chunk chunk, List<String> stores) {
+    Attempt(Entry.Chunk chunk, byte[] message, List<String> stores) {
       this.chunk = chunk;
+      this.message = message;
       this.untried = new ArrayList<>(stores);
     }
   }
@@ -60,6 +63,9 @@ public final class TraceRelay implements PeerMachine {
 
   /** Of the shows whose traces have been deleted whole, as a store last said. */
   private final Map<Digest, Integer> generations = new HashMap<>();
+
+  /** The stores of the groups that have saved a chunk for this run; see {@link Upload#first}. */
+  private final Set<String> confirmed = new HashSet<>();
 
   private int waiting;
   private long turnedAway;
@@ -144,8 +150,10 @@ public final class TraceRelay implements PeerMachine {
 
   private void begin(
       Entry.Chunk chunk, List<String> untried, List<Consumer<UploadResult>> callers, long nowUs) {
-    Digest id = Digest.of(TraceCodec.encode(new Upload(chunk)));
-    Attempt attempt = oldestFirst.computeIfAbsent(id, _ -> new Attempt(chunk, untried));
+    boolean first = !confirmed.contains(groups.forViewer(chunk.viewer()).getFirst());
+    byte[] message = TraceCodec.encode(new Upload(chunk, first));
+    Digest id = Digest.of(message);
+    Attempt attempt = oldestFirst.computeIfAbsent(id, _ -> new Attempt(chunk, message, untried));
     attempt.callers.addAll(callers);
     if (attempt.callers.size() == callers.size()) {
       tryNextStore(id, attempt, nowUs);
@@ -180,6 +188,9 @@ public final class TraceRelay implements PeerMachine {
     if (attempt == null) {
       return;
     }
+    if (result == UploadResult.SAVED && !confirmed.contains(store)) {
+      confirmed.addAll(groups.forViewer(attempt.chunk.viewer()));
+    }
     if (result != UploadResult.RETRY) {
       finish(id, attempt, result);
     } else if (store.equals(attempt.store)) {
@@ -197,7 +208,7 @@ public final class TraceRelay implements PeerMachine {
     attempt.untried.remove(attempt.store);
     attempt.sentUs = nowUs;
     oldestFirst.putLast(id, attempt);
-    peers.send(attempt.store, TraceCodec.encode(new Upload(attempt.chunk)));
+    peers.send(attempt.store, attempt.message);
   }
 
   private void finish(Digest id, Attempt attempt, UploadResult result) {

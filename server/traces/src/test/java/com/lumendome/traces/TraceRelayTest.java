@@ -61,7 +61,7 @@ class TraceRelayTest {
   }
 
   private void saved(Entry.Chunk chunk) {
-    Digest id = Digest.of(TraceCodec.encode(new Upload(chunk)));
+    Digest id = Digest.of(TraceCodec.encode(new Upload(chunk, true)));
     relay.receive(
         asked.getFirst(),
         TraceCodec.encode(new Outcome(SAVED, List.of(id))),

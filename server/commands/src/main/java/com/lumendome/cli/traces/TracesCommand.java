@@ -21,14 +21,15 @@ import picocli.CommandLine.Spec;
     description = "Runs a trace store, or exports, deletes, backs up or restores saved traces.",
     customSynopsis = {
       "lumen traces CLUSTER.yaml ID",
-      "       lumen traces export|delete|backup|restore|forget ..."
+      "       lumen traces export|delete|backup|restore|forget|adopt ..."
     },
     subcommands = {
       TracesExportCommand.class,
       TracesDeleteCommand.class,
       TracesBackupCommand.class,
       TracesRestoreCommand.class,
-      TracesForgetCommand.class
+      TracesForgetCommand.class,
+      TracesAdoptCommand.class
     })
 public final class TracesCommand implements Callable<Integer> {
   @Spec CommandSpec spec;

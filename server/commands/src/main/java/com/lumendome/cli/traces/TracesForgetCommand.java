@@ -29,10 +29,18 @@ final class TracesForgetCommand implements Callable<Integer> {
       description = "Its three stores.")
   List<String> stores;
 
+  @Option(
+      names = "--dead-sites",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "Sites that do not answer, and that you know do not run. One that is only cut off could go on saying saved to a deleted viewer.")
+  List<String> deadSites = List.of();
+
   @Override
   public Integer call() throws IOException {
     try (TraceClient client = new TraceClient(clusterFile.read())) {
-      client.forget(stores);
+      client.forget(stores, deadSites);
     }
     spec.commandLine()
         .getOut()

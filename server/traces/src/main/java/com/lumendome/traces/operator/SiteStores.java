@@ -20,6 +20,14 @@ public final class SiteStores {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int SITES_AT_ONCE = 128;
 
+  private enum Use {
+    NONE,
+    SOME,
+    UNKNOWN
+  }
+
+  private record Answer(String site, Use use) {}
+
   private SiteStores() {}
 
   /** For a site that has not started yet. */
@@ -28,30 +36,41 @@ public final class SiteStores {
     site.routes().get(PATH, Access.OPERATOR, _ -> Response.json(stores));
   }
 
-  /**
-   * The sites that use one of these stores although the file lacks it. One that is silent, or of an
-   * earlier release, is not among them.
-   */
-  static List<String> stillUsing(Collection<String> stores, ClusterFile cluster) {
+  /** Throws unless every site but the dead says that it uses none of these that the file lacks. */
+  static void checkUnused(Collection<String> stores, ClusterFile cluster, List<String> deadSites)
+      throws IOException {
     List<String> listed = storesIn(cluster);
     List<String> gone = stores.stream().filter(store -> !listed.contains(store)).toList();
+    List<Answer> answers;
     try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
-      return cluster.sites().stream()
-          .map(SiteSpec::id)
-          .gather(
-              Gatherers.mapConcurrent(
-                  SITES_AT_ONCE,
-                  site -> uses(client, site, gone) ? List.of(site) : List.<String>of()))
-          .flatMap(List::stream)
-          .toList();
+      answers =
+          cluster.sites().stream()
+              .map(SiteSpec::id)
+              .gather(Gatherers.mapConcurrent(SITES_AT_ONCE, site -> ask(client, site, gone)))
+              .toList();
+    }
+    List<String> using =
+        answers.stream().filter(it -> it.use() == Use.SOME).map(Answer::site).toList();
+    if (!using.isEmpty()) {
+      throw new IOException(
+          "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: "
+              + String.join(", ", using));
+    }
+    List<String> silent =
+        answers.stream().filter(it -> it.use() == Use.UNKNOWN).map(Answer::site).toList();
+    if (!deadSites.containsAll(silent)) {
+      throw new IOException(
+          "nothing was forgotten, since a site that does not answer may still send uploads to the group. If you know that these do not run, add --dead-sites "
+              + String.join(",", silent));
     }
   }
 
-  private static boolean uses(OperatorClient client, String site, List<String> stores) {
+  private static Answer ask(OperatorClient client, String site, List<String> stores) {
     try {
-      return Stream.of(client.get(site, PATH, String[].class)).anyMatch(stores::contains);
+      boolean uses = Stream.of(client.get(site, PATH, String[].class)).anyMatch(stores::contains);
+      return new Answer(site, uses ? Use.SOME : Use.NONE);
     } catch (IOException | HttpError silent) {
-      return false;
+      return new Answer(site, Use.UNKNOWN);
     }
   }
 

@@ -10,6 +10,7 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NotedTraceGroups;
+import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
@@ -23,6 +24,7 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -329,12 +331,36 @@ public final class TraceClient implements StorePages, AutoCloseable {
         .orElse(0);
   }
 
-  /** Makes the stores stop counting on a group that the cluster file no longer lists. */
-  public void forget(List<String> stores) throws IOException {
+  /**
+   * Tells every group that the disks of all are one cluster's, so they copy each other's deletes.
+   */
+  public void adopt() throws IOException {
+    byte[] word = DiskClaim.adoption(new SecureRandom().nextLong()).encode();
+    List<String> gaps = new ArrayList<>();
+    for (List<String> group : groups) {
+      gaps.addAll(
+          GroupAnswers.ask(
+                  group,
+                  store -> client.call(store, "POST", TraceServer.RESTORE_PATH, word),
+                  Duration.ZERO)
+              .gaps());
+    }
+    if (!gaps.isEmpty()) {
+      throw new IOException("not every group was adopted (" + String.join("; ", gaps) + ")");
+    }
+  }
+
+  /**
+   * Makes the stores stop counting on a group that the cluster file no longer lists.
+   *
+   * @param deadSites those that need not answer, since the operator knows that they do not run
+   */
+  public void forget(List<String> stores, List<String> deadSites) throws IOException {
     String name = KnownGroups.name(stores);
     if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
       throw new BadInputException("take " + name + " out of the cluster file first");
     }
+    deadSites.forEach(cluster::site);
     // Only the machine that has every node's keys can tell which stores have none.
     boolean issuesKeys =
         cluster.registrarIds().getFirst().stream()
@@ -348,11 +374,8 @@ public final class TraceClient implements StorePages, AutoCloseable {
                         || group.stream().anyMatch(id -> NotedTraceGroups.hasKeys(cluster, id)))
             .toList();
     // A group that still runs would say saved to them, even for a viewer who is deleted later.
-    List<String> sites = mayHaveRun.isEmpty() ? List.of() : SiteStores.stillUsing(stores, cluster);
-    if (!sites.isEmpty()) {
-      throw new IOException(
-          "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: "
-              + String.join(", ", sites));
+    if (!mayHaveRun.isEmpty()) {
+      SiteStores.checkUnused(stores, cluster, deadSites);
     }
     boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
     byte[] request = Json.write(new ForgetRequest(name));

@@ -147,11 +147,11 @@ final class DeleteExchange {
     return copier.refused();
   }
 
-  /** A new disk with no chunks has nothing to lose, and may have no lineage yet. */
+  /** A blank disk has nothing to lose and no delete to pass on, and may have no lineage yet. */
   private TombstoneCopier.Sink sinkFor(String from) {
-    return outsiders.contains(from) && (ledger.joined() || !ledger.shows().isEmpty())
-        ? new HeldList(from)
-        : entry -> found(from, entry);
+    boolean blank =
+        !ledger.joined() && ledger.shows().isEmpty() && ledger.deletes().wholeShows().isEmpty();
+    return outsiders.contains(from) && !blank ? new HeldList(from) : entry -> found(from, entry);
   }
 
   /** Takes nothing until it has seen all, since one claim would make two lineages pass for one. */

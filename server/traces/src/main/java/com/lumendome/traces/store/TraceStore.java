@@ -22,6 +22,8 @@ import com.lumendome.traces.wire.TraceMessage;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
+import com.lumendome.traces.wire.TraceMessage.MembershipQuery;
+import com.lumendome.traces.wire.TraceMessage.MembershipReply;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleReply;
 import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
@@ -70,6 +72,8 @@ public final class TraceStore implements PeerMachine {
   private final MapServer maps;
   private final Enrolment enrolment;
   private final DeleteExchange exchange;
+  private final MembershipCheck membership;
+  private final StoreGroups groups;
   private final Readiness readiness;
   private final GroupOrigin origin;
   private final PendingWrites pending;
@@ -95,7 +99,8 @@ public final class TraceStore implements PeerMachine {
       ProgressWitness witness,
       Peers peers,
       Executor mapBuilder) {
-    List<String> group = new StoreGroups(config.groups()).groupOf(config.name());
+    this.groups = new StoreGroups(config.groups());
+    List<String> group = groups.groupOf(config.name());
     List<String> others = group.stream().filter(name -> !name.equals(config.name())).toList();
     this.storage = storage;
     this.peers = peers;
@@ -109,6 +114,7 @@ public final class TraceStore implements PeerMachine {
         config.groups().stream().filter(other -> !other.equals(group)).toList();
     this.maps = new MapServer(otherGroups, ledger, peers, mapBuilder);
     this.exchange = new DeleteExchange(ledger, storage, peers, group, otherGroups);
+    this.membership = new MembershipCheck(otherGroups, peers, config.incarnation());
     this.readiness = new Readiness(config, ledger, enrolment, exchange, left, right);
     this.origin = new GroupOrigin(config, ledger, left, right);
     this.pending = new PendingWrites(ledger, peers);
@@ -130,12 +136,12 @@ public final class TraceStore implements PeerMachine {
       }
       if (message instanceof Upload upload) {
         Digest id = Digest.of(bytes);
-        Digest show = upload.chunk().show();
-        if (!isInGeneration(upload.chunk()) && enrolment.stands()) {
-          peers.send(
-              from, TraceCodec.encode(new ShowGeneration(show, ledger.deletes().generation(show))));
+        if (!upload.first() || ledger.deletes().refuses(upload.chunk())) {
+          take(from, id, upload.chunk(), nowUs);
+        } else if (!enrolment.stands()
+            || !membership.hold(laterUs -> take(from, id, upload.chunk(), laterUs), nowUs)) {
+          pending.finish(result -> pending.tell(from, id, result), UploadResult.RETRY);
         }
-        save(upload.chunk(), result -> pending.tell(from, id, result), nowUs);
       } else if (message instanceof MapQuery query) {
         if (readiness.knowsRecentDeletes(nowUs)) {
           maps.receive(from, query, nowUs);
@@ -205,6 +211,7 @@ public final class TraceStore implements PeerMachine {
     right.report(
         commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, left, nowUs);
     maps.tick(nowUs);
+    membership.tick(nowUs);
     exchange.answer();
     if (ledger.joined()) {
       Stream<Replica> unfed = hasRoom ? Stream.empty() : Stream.of(left, right);
@@ -331,6 +338,15 @@ public final class TraceStore implements PeerMachine {
         silent);
   }
 
+  private void take(String site, Digest id, Entry.Chunk chunk, long nowUs) {
+    if (!isInGeneration(chunk) && enrolment.stands()) {
+      Digest show = chunk.show();
+      peers.send(
+          site, TraceCodec.encode(new ShowGeneration(show, ledger.deletes().generation(show))));
+    }
+    save(chunk, result -> pending.tell(site, id, result), nowUs);
+  }
+
   private void receiveFromStore(String from, TraceMessage message, long nowUs) {
     Replica peer = from.equals(left.name()) ? left : from.equals(right.name()) ? right : null;
     if (peer != null
@@ -368,6 +384,12 @@ public final class TraceStore implements PeerMachine {
           exchange.receive(from, query);
         }
       }
+      case MembershipQuery query -> {
+        if (!ledger.knownGroups().removed().containsKey(KnownGroups.name(groups.groupOf(from)))) {
+          peers.send(from, TraceCodec.encode(new MembershipReply(query.number())));
+        }
+      }
+      case MembershipReply reply -> membership.receive(from, reply, nowUs);
       case TombstoneReply reply -> exchange.receive(from, reply, nowUs);
       default -> badMessages++;
     }

@@ -10,6 +10,8 @@ import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
+import com.lumendome.traces.wire.TraceMessage.MembershipQuery;
+import com.lumendome.traces.wire.TraceMessage.MembershipReply;
 import com.lumendome.traces.wire.TraceMessage.Outcome;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleReply;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * The bytes of a {@link TraceMessage}, big-endian. "..." repeats to the end of the message.
  *
  * <pre>
- * 0x20 Upload          entry
+ * 0x20 Upload          entry | 1 u8, if it is a first one
  * 0x21 Outcome         result u8 | digest 32 ...
  * 0x22 Forward         stream u64 | first number u64 | entry ...
  * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ... | vote
@@ -49,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  * 0x2a Declined        entry ...
  * 0x2b ShowGeneration  show 32 | generation u32
  * 0x2c MapReply        window | version u64 | asked us i64 | (length u16 | map) ...
+ * 0x2d MembershipQuery number u64
+ * 0x2e MembershipReply number u64
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
@@ -74,7 +78,14 @@ public final class TraceCodec {
 
   public static byte[] encode(TraceMessage message) {
     return switch (message) {
-      case Upload m -> join(0x20, _ -> {}, List.of(m.chunk()), Entry::encode);
+      case Upload m ->
+          join(
+              0x20,
+              _ -> {},
+              List.of(m.chunk().encode(), m.first() ? new byte[] {1} : new byte[0]),
+              Function.identity());
+      case MembershipQuery m -> fixed(0x2d, out -> out.putLong(m.number()));
+      case MembershipReply m -> fixed(0x2e, out -> out.putLong(m.number()));
       case Outcome m ->
           join(0x21, out -> out.put(resultCode(m.result())), m.uploads(), Digest::toBytes);
       case Forward m ->
@@ -127,7 +138,7 @@ public final class TraceCodec {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     try {
       return switch (in.get()) {
-        case 0x20 -> upload(Entry.read(in));
+        case 0x20 -> upload(Entry.read(in), in.hasRemaining());
         case 0x21 -> new Outcome(result(in.get()), rest(in, Digest::read));
         case 0x22 -> new Forward(in.getLong(), in.getLong(), rest(in, Entry::read));
         case 0x23 -> status(in);
@@ -142,6 +153,8 @@ public final class TraceCodec {
         case 0x2b -> new ShowGeneration(Digest.read(in), ShowDelete.checkGeneration(in.getInt()));
         case 0x2c ->
             new MapReply(window(in), in.getLong(), in.getLong(), rest(in, TraceCodec::map));
+        case 0x2d -> new MembershipQuery(in.getLong());
+        case 0x2e -> new MembershipReply(in.getLong());
         default -> throw new BadInputException("trace message type " + bytes[0] + " is not known");
       };
     } catch (BufferUnderflowException e) {
@@ -201,9 +214,9 @@ public final class TraceCodec {
     };
   }
 
-  private static Upload upload(Entry entry) {
+  private static Upload upload(Entry entry, boolean first) {
     if (entry instanceof Entry.Chunk chunk) {
-      return new Upload(chunk);
+      return new Upload(chunk, first);
     }
     throw new BadInputException("an upload must hold a chunk");
   }

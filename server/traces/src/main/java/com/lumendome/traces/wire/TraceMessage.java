@@ -8,8 +8,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A message to or from a trace store. {@link TraceCodec} draws the bytes. */
 public sealed interface TraceMessage {
-  /** Site to store: save this chunk. The answer names the SHA-256 of this whole message. */
-  record Upload(Entry.Chunk chunk) implements TraceMessage {}
+  /**
+   * Site to store: save this chunk. The answer names the SHA-256 of this whole message.
+   *
+   * @param first whether the group has saved nothing for the site since the site started
+   */
+  record Upload(Entry.Chunk chunk, boolean first) implements TraceMessage {
+    public Upload(Entry.Chunk chunk) {
+      this(chunk, false);
+    }
+  }
+
+  /** Store to a store of another group: does my group still belong to the cluster? */
+  record MembershipQuery(long number) implements TraceMessage {}
+
+  /** Yes, to the {@link MembershipQuery} of that number. There is no other answer. */
+  record MembershipReply(long number) implements TraceMessage {}
 
   /** Store to site: the same result for each of these uploads. */
   record Outcome(UploadResult result, List<Digest> uploads) implements TraceMessage {}

@@ -8,9 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,12 +144,42 @@ class GroupChangesTest {
     assertDefSavesNothingOfAnnOnceForgotten();
   }
 
-  @Test
-  @KnownBug(journal = "running-forgotten-group-says-saved", failsWith = "a deleted viewer's upload")
-  void aGroupThatIsForgottenWhileItIsCutOffDoesNotSaveADeletedViewer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSiteThatStartsWithAnOldFileSavesNothingInAForgottenGroupThatIsCutOff(boolean listsAbc) {
     group.regroup(Group.TWO);
     DEF.forEach(from -> ABC.forEach(to -> group.cut.add(from + ">" + to)));
-    assertDefSavesNothingOfAnnOnceForgotten();
+    restart(Group.ONE, "a", "b", "c");
+    group.await(group.saveAt("a", group.stores.get("a").knownGroups().note("d,e,f", false)));
+    Entry.Chunk chunk = chunkFor("d");
+    assertThat(deleteAsTheCommandDoes(Group.ONE, chunk.viewer())).isTrue();
+
+    group.relay = new TraceRelay(listsAbc ? Group.TWO : List.of(DEF), group.peersOf("site"));
+    assertThat(group.result(chunk)).as("a deleted viewer's upload").isEqualTo(RETRY);
+    assertThat(group.syncedOn(chunk)).isEmpty();
+  }
+
+  @Test
+  void aSiteNeedsTwoStoresOfTheOtherGroupOnlyForItsFirstUpload() {
+    group.regroup(Group.TWO);
+    Entry.Chunk chunk = chunkFor("d");
+    List.of("a", "b").forEach(group::crash);
+    assertThat(group.result(chunk)).isEqualTo(RETRY);
+    group.restart("a");
+    assertThat(group.result(chunk)).isEqualTo(SAVED);
+
+    ABC.forEach(group::crash);
+    group.restart("d");
+    group.run(1);
+    assertThat(group.result(Chunks.of(chunk.viewer(), 1))).isEqualTo(SAVED);
+  }
+
+  private static Entry.Chunk chunkFor(String store) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> Chunks.of("viewer" + i, 0))
+        .filter(chunk -> new StoreGroups(Group.TWO).forViewer(chunk.viewer()).contains(store))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

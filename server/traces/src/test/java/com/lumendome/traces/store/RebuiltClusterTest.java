@@ -6,7 +6,6 @@ import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
@@ -18,6 +17,7 @@ import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,10 +43,44 @@ class RebuiltClusterTest {
   }
 
   @Test
-  @KnownBug(journal = "disks-of-04-erase-through-other-group", failsWith = "what was saved since")
   void twoOldDisksOfVersion04EraseNothing() {
     bringBackOldDisks(2, true);
     assertThat(group.held("d")).as("what was saved since").containsExactly(Chunks.id(BOB));
+  }
+
+  @Test
+  void twoOldDisksOfVersion04EraseNothingThroughAnEmptyOne() {
+    bringBackOldDisks(2, true);
+    group.restartWith("a", new MemoryStorage());
+    group.run(15);
+    assertThat(group.held("d")).containsExactly(Chunks.id(BOB));
+  }
+
+  @Test
+  void aWholeGroupOfVersion04ErasesNothingInStoresThatKnowIt() {
+    deleteShow();
+    ABC.forEach(this::makeDiskOfVersion04);
+    Map<String, MemoryStorage> old = Map.copyOf(group.disks);
+    rebuild(Group.TWO, Group.TWO);
+    save("d", BOB);
+    ABC.forEach(group::crash);
+    group.run(1);
+    ABC.forEach(store -> group.restartWith(store, old.get(store)));
+    group.run(15);
+    assertThat(group.held("d")).containsExactly(Chunks.id(BOB));
+    assertThat(group.health("a").obstacle()).contains("before and after");
+  }
+
+  @Test
+  void groupsOfVersion04ThatAgreeNeedNoAdoption() {
+    deleteShow();
+    Group.TWO.forEach(stores -> stores.forEach(this::makeDiskOfVersion04));
+    group.regroup(Group.TWO);
+    group.run(5);
+    save("d", BOB.inGeneration(1));
+    save("a", new ShowDelete(Chunks.SHOW, 2).tombstone());
+    group.run(5);
+    assertThat(group.held("d")).isEmpty();
   }
 
   private void bringBackOldDisks(int count, boolean ofVersion04) {
@@ -157,6 +191,12 @@ class RebuiltClusterTest {
     deleteShow();
     group.regroup(Group.TWO);
     group.run(5);
+    if (ofVersion04) {
+      assertThat(group.held("d")).as("until it is adopted").containsExactly(Chunks.id(BOB));
+      assertThat(group.health("d").obstacle()).contains("traces adopt");
+      List.of("a", "d").forEach(store -> save(store, DiskClaim.adoption(7)));
+      group.run(5);
+    }
     assertThat(DEF).allMatch(store -> group.held(store).isEmpty());
     assertThat(exported(Group.TWO)).isEmpty();
   }
