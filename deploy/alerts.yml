@@ -5,9 +5,11 @@ groups:
     rules:
       - alert: LumenViewersStall
         # The ten seconds keep one viewer's poor link at a quiet site from waking anybody.
+        # The stalls of a failover are mostly uncertain. A site of version 0.5.0 lacks that series.
         expr: >-
-          increase(lumen_site_experience_stalled_seconds_total[5m]) > 10
-          and rate(lumen_site_experience_stalled_seconds_total[5m]) > 0.01 * rate(lumen_site_experience_played_seconds_total[5m])
+          (increase(lumen_site_experience_stalled_seconds_total[5m])
+            + (increase(lumen_site_uncertain_stalled_seconds_total[5m]) or 0 * increase(lumen_site_experience_stalled_seconds_total[5m])) > 10)
+          > 0.01 * increase(lumen_site_experience_played_seconds_total[5m])
         labels: {severity: page}
         annotations: {summary: "Viewers at {{ $labels.instance }} stall for over 1% of their time. See 'lumen viewings --since 15m'."}
       - alert: LumenQualityFell

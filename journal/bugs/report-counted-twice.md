@@ -1,12 +1,12 @@
 # A report can count twice in the metrics
 
-**Open.** Found by a model that compared the metrics with the lab's scorer; see [what viewers got](../viewers-experience.md#against-the-scorer).
+Found by a model that compared the metrics with the lab's scorer; see [what viewers got](../viewers-experience.md#against-the-scorer).
 
-**How it shows.** A site counts a report, and is lost before the confirmation reaches the player. The next site counts the same stretch, of up to 10 s, again. Viewing records are not affected, since each holds the whole viewing.
+**How it showed.** A site counts a report, and is lost before the confirmation reaches the player. The next site counts the same stretch, of up to 10 s, again. Viewing records are not affected, since each holds the whole viewing.
 
 **What was mended.** The confirmation [was also lost in ordinary moves](move-counts-report-twice.md), [with the connection of a site that lived on](lost-connection-counts-report-twice.md), and [in rapid hops and far moves](hops-count-report-twice.md).
 
-**Why no fix is possible after a death.** Site A's counters are read by a scraper that tells nobody what it has read. Take two histories in which A gets a report and then dies for good.
+**Why one series cannot be exact after a death.** Site A's counters are read by a scraper that tells nobody what it has read. Take two histories in which A gets a report and then dies for good.
 
 1. A answers a scrape that includes the report, and dies. The next site, B, must not count the report.
 2. A dies just before that answer leaves. B must count it.
@@ -24,4 +24,8 @@ A site also gives up on those over two hops away once a nearer one is silent, an
 
 **Rejected.** A player could treat every report that it has sent as counted. The metrics would then lose a stall in place of doubling one, just when a site fails, and an alert could stay silent. After a crash that would also be wrong more often, since the second history is the usual one: scrapes are seconds apart.
 
-**Test.** `ViewingsTest.aReportWhoseConfirmationIsLostWithItsSiteCountsOnce`, marked as a known bug.
+**Fix.** The next site does not decide. If no site has the report just before, and one that was asked is silent or has run for less time than the viewing, the stretch goes to `lumen_site_uncertain_*`. The ordinary series are then a lower bound, and with these an upper one. The same holds where a site gives up asking. The stall alert adds both, and the dashboard shows a range.
+
+**Cost.** A report does not say which report was last confirmed, so the first one after nearly every crash is uncertain, with the failover's stall and move. The series by show lack it.
+
+**Tests.** `ViewingsTest.aReportWhoseConfirmationIsLostWithItsSiteCountsOnce` and the one after it.

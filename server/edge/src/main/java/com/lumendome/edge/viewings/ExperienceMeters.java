@@ -55,7 +55,7 @@ final class ExperienceMeters {
     quality.increment(stretch.dbMs() / 1e3);
   }
 
-  ExperienceTotals totals() {
+  ExperienceTotals totals(ExperienceMeters uncertain, long rescues) {
     return new ExperienceTotals(
         startup.count(),
         startup.totalTime(TimeUnit.SECONDS),
@@ -64,7 +64,10 @@ final class ExperienceMeters {
         stalled.count(),
         (long) moves.count(),
         scored.count(),
-        quality.count());
+        quality.count(),
+        (long) uncertain.stalls.count(),
+        uncertain.stalled.count(),
+        rescues);
   }
 
   long usedAtUs() {

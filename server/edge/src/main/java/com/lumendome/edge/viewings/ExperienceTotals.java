@@ -6,6 +6,8 @@ package com.lumendome.edge.viewings;
  * @param starts viewings that have shown their first picture
  * @param startupSeconds the time that those took
  * @param qualityDbSeconds divided by {@code scoredSeconds}, it is the mean quality in view
+ * @param uncertainStalls further ones, which another site may have counted too
+ * @param rescues times that a viewer who had lost its site began to play here
  */
 public record ExperienceTotals(
     long starts,
@@ -15,4 +17,7 @@ public record ExperienceTotals(
     double stalledSeconds,
     long moves,
     double scoredSeconds,
-    double qualityDbSeconds) {}
+    double qualityDbSeconds,
+    long uncertainStalls,
+    double uncertainStalledSeconds,
+    long rescues) {}

@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the first report of a viewer who comes from another site, until other sites have said
- * what they counted. The player may have lost its connection before it heard that.
+ * what they counted. The player may have lost its connection before it heard that. If a site that
+ * may have counted it is silent or has restarted, the report goes to a series of its own.
  */
 final class HeldReports {
   static final String PATH = "/v1/viewings/counted";
 
-  /** Twice a full site's viewers, and 140 kB in a question. Further ones are counted unasked. */
+  /** Twice a full site's viewers, and 140 kB in a question. Further ones are uncertain. */
   private static final int MOST = 4_096;
 
   /** The number of each report that is held back, by its viewing's id. */
@@ -39,11 +40,12 @@ final class HeldReports {
   /**
    * By the viewing's id, as {@link LastReports#handOver} gives them.
    *
-   * @param adjacent those whose total is of the very last report before; null from earlier releases
+   * @param adjacent those whose total is of the very last report before
+   * @param uptimeMs how far back the site remembers; null from release 0.5.0
    */
-  record Answer(Map<Long, Experience> totals, @Nullable Set<Long> adjacent) {
+  record Answer(Map<Long, Experience> totals, Set<Long> adjacent, @Nullable Long uptimeMs) {
     Answer {
-      Json.requirePresent(totals);
+      Json.requirePresent(totals, adjacent);
       totals.values().forEach(Json::requirePresent);
     }
   }
@@ -60,7 +62,14 @@ final class HeldReports {
   HeldReports(Viewings viewings, Sites sites) {
     this.viewings = viewings;
     this.sites = sites;
-    viewings.holdArrivalsWith(held::offer);
+    viewings.holdArrivalsWith(this::hold);
+  }
+
+  private boolean hold(ReportClaim claim) {
+    if (!held.offer(claim)) {
+      viewings.countAsUncertain(claim);
+    }
+    return true;
   }
 
   Answer answer(Question question) {
@@ -75,7 +84,7 @@ final class HeldReports {
         }
       }
     }
-    return new Answer(totals, adjacent);
+    return new Answer(totals, adjacent, viewings.uptimeMs());
   }
 
   /** Counts those that are held. It waits for other sites, so it needs a thread of its own. */
@@ -88,13 +97,14 @@ final class HeldReports {
       inquiries.stream()
           .filter(inquiry -> !inquiry.claims.containsKey(id))
           .findFirst()
-          .ifPresentOrElse(inquiry -> inquiry.add(id, claim), () -> viewings.count(claim));
+          .ifPresentOrElse(
+              inquiry -> inquiry.add(id, claim), () -> viewings.countAsUncertain(claim));
     }
     for (SiteRing ring : SiteRing.values()) {
       inquiries.forEach(inquiry -> inquiry.ask(ring));
       inquiries.forEach(Inquiry::hear);
     }
-    inquiries.forEach(inquiry -> inquiry.claims.values().forEach(viewings::count));
+    inquiries.forEach(Inquiry::count);
   }
 
   /** Has one report of a viewing at most, as a question does. */
@@ -106,6 +116,9 @@ final class HeldReports {
 
     private List<CompletableFuture<byte[]>> answers = List.of();
     private boolean metSilence;
+
+    /** How far back all that have answered remember. */
+    private long rememberedMs = Long.MAX_VALUE;
 
     void add(long id, ReportClaim claim) {
       open.put(id, claim.number());
@@ -120,13 +133,25 @@ final class HeldReports {
               : sites.ask(ring, Json.write(new Question(open)));
     }
 
+    void count() {
+      claims.forEach(
+          (id, claim) -> {
+            if (open.containsKey(id) && (metSilence || rememberedMs < claim.ageMs())) {
+              viewings.countAsUncertain(claim);
+            } else {
+              viewings.count(claim);
+            }
+          });
+    }
+
     void hear() {
       for (CompletableFuture<byte[]> body : answers) {
         try {
           Answer answer = Json.read(body.join(), Answer.class);
           claims.replaceAll((id, it) -> it.after(answer.totals().getOrDefault(id, it.counted())));
-          open.keySet().removeAll(Objects.requireNonNullElse(answer.adjacent(), Set.of()));
-        } catch (CompletionException | CancellationException | BadInputException downOrOld) {
+          open.keySet().removeAll(answer.adjacent());
+          rememberedMs = Math.min(rememberedMs, Objects.requireNonNullElse(answer.uptimeMs(), 0L));
+        } catch (CompletionException | CancellationException | BadInputException down) {
           metSilence = true;
         }
       }

@@ -56,7 +56,8 @@ final class OpenViewing {
     }
     // The player may not know yet that this site has counted its last report, or another has since.
     ReportClaim claim =
-        new ReportClaim(key, report.number(), report.confirmed(), report.total(), !started)
+        new ReportClaim(
+                key, report.number(), report.ageMs(), report.confirmed(), report.total(), !started)
             .after(total);
     started |= report.total().startupMs() > 0;
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;

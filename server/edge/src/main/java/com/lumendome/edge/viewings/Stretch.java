@@ -20,9 +20,6 @@ record Stretch(
     double dbMs) {
   static final Stretch NOTHING = estimated(0, 0, 0);
 
-  /** A viewer who waits longer has given up, and the histogram's sum should not follow it. */
-  private static final int MAX_STARTUP_MS = 60_000;
-
   /** No honest player stalls or moves more often, over a stretch. */
   private static final int MS_AN_EVENT = 100;
 
@@ -35,7 +32,7 @@ record Stretch(
         Math.clamp(total.quality() - counted.quality(), 0, scoredMs * Experience.MAX_CENTI_DB);
     long mostEvents = 1 + (playedMs + stalledMs) / MS_AN_EVENT;
     return new Stretch(
-        mayStart && counted.startupMs() == 0 ? Math.min(total.startupMs(), MAX_STARTUP_MS) : 0,
+        mayStart && counted.startupMs() == 0 ? total.startupMs() : 0,
         playedMs,
         Math.clamp(total.stalls() - counted.stalls(), 0, mostEvents),
         stalledMs,
@@ -52,12 +49,13 @@ record Stretch(
   /** How much of a viewer's time it claims. An event with no time of its own is not free. */
   long costMs() {
     long events = Integer.signum(startupMs) + stalls + moves;
-    return Math.max(Math.max(playedMs + stalledMs, scoredMs), events * MS_AN_EVENT);
+    long timeMs = Math.max(Math.max(playedMs + stalledMs, scoredMs), startupMs);
+    return Math.max(timeMs, events * MS_AN_EVENT);
   }
 
   Stretch times(double share) {
     return new Stretch(
-        share > 0 ? startupMs : 0,
+        (int) (startupMs * share),
         (long) (playedMs * share),
         Math.round(stalls * share),
         (long) (stalledMs * share),

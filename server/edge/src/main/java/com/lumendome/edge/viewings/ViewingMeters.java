@@ -21,10 +21,12 @@ final class ViewingMeters {
   private record Labels(Digest show, String title) {}
 
   final Counter doubted;
+  final Counter rescues;
 
   private final MeterRegistry registry;
   private final Function<Digest, String> titles;
   private final ExperienceMeters site;
+  private final ExperienceMeters uncertain;
   private final Map<Labels, ExperienceMeters> shows = new ConcurrentHashMap<>();
   private final Map<Ending, Counter> endings = new EnumMap<>(Ending.class);
 
@@ -32,6 +34,8 @@ final class ViewingMeters {
     this.registry = registry;
     this.titles = titles;
     site = new ExperienceMeters(registry, "lumen.site.experience.", Tags.empty(), 0);
+    uncertain = new ExperienceMeters(registry, "lumen.site.uncertain.", Tags.empty(), 0);
+    rescues = registry.counter("lumen.viewings.rescues");
     doubted = registry.counter("lumen.viewings.doubted");
     for (Ending ending : Ending.values()) {
       if (ending != Ending.WATCHING) {
@@ -49,6 +53,10 @@ final class ViewingMeters {
     if (own != null) {
       own.add(stretch, nowUs);
     }
+  }
+
+  void addUncertain(Stretch stretch) {
+    uncertain.add(stretch, 0);
   }
 
   void ended(Ending ending) {
@@ -70,7 +78,7 @@ final class ViewingMeters {
   }
 
   ExperienceTotals totals() {
-    return site.totals();
+    return site.totals(uncertain, (long) rescues.count());
   }
 
   private ExperienceMeters register(Labels labels, long nowUs) {

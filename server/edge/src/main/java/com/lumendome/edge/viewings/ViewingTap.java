@@ -110,6 +110,9 @@ public final class ViewingTap {
     now.bid = bid;
     long nowUs = clockUs.getAsLong();
     if (now.watch == null) {
+      if (now.hello.need() != Hello.Need.NEWCOMER) {
+        viewings.countRescue();
+      }
       now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
     }
     now.watch.follow(bid.playhead(), nowUs);

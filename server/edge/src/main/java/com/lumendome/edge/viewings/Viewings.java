@@ -32,6 +32,7 @@ public final class Viewings {
   private final Function<Digest, String> titles;
   private final InstantSource wall;
   private final LongSupplier clockUs;
+  private final long startedUs;
   private final ViewingMeters meters;
   private final Map<Key, OpenViewing> open = new ConcurrentHashMap<>();
   private final Map<String, ReportAllowance> allowances = new ConcurrentHashMap<>();
@@ -59,6 +60,7 @@ public final class Viewings {
     this.titles = titles;
     this.wall = wall;
     this.clockUs = clockUs;
+    startedUs = clockUs.getAsLong();
     meters = new ViewingMeters(registry, titles);
   }
 
@@ -109,22 +111,45 @@ public final class Viewings {
   }
 
   void count(ReportClaim claim) {
-    add(claim.key(), claim.stretch());
+    meters.add(claim.key().show(), allowed(claim), clockUs.getAsLong());
+  }
+
+  /** For a claim of which another site may have counted a part. */
+  void countAsUncertain(ReportClaim claim) {
+    meters.addUncertain(allowed(claim));
+  }
+
+  /** A viewer who has lost its site plays here. */
+  void countRescue() {
+    meters.rescues.increment();
+  }
+
+  /** How long it has kept its {@link #lastReports}. */
+  long uptimeMs() {
+    return (clockUs.getAsLong() - startedUs) / 1_000;
   }
 
   /** Changes a record, and adds the result to the metrics. */
   void count(Key key, Function<OpenViewing, Stretch> change) {
-    change(key, viewing -> add(key, change.apply(viewing)));
+    change(
+        key,
+        viewing ->
+            meters.add(
+                key.show(), allowed(key, change.apply(viewing), false), clockUs.getAsLong()));
   }
 
-  /** Adds as much as the viewer is good for. */
-  private void add(Key key, Stretch claimed) {
+  private Stretch allowed(ReportClaim claim) {
+    return allowed(claim.key(), claim.stretch(), claim.isCutDown());
+  }
+
+  /** As much as the viewer is good for. */
+  private Stretch allowed(Key key, Stretch claimed, boolean cutDown) {
     long nowUs = clockUs.getAsLong();
     double share = allowance(key).takeTime(claimed.costMs(), nowUs);
-    if (share < 1) {
+    if (share < 1 || cutDown) {
       meters.doubted.increment();
     }
-    meters.add(key.show(), claimed.times(share), nowUs);
+    return claimed.times(share);
   }
 
   /** Changes a record, which is begun if need be. */

@@ -17,7 +17,6 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import io.micrometer.core.instrument.Counter;
@@ -69,7 +68,7 @@ class ViewingsTest {
     tap.closed();
 
     assertThat(site.totals())
-        .isEqualTo(new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20));
+        .isEqualTo(new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20, 0, 0, 0));
     assertThat(registry.get("lumen.show.stalls").tag("title", "Encore").counter().count()).isOne();
     assertThat(site.takeEnded())
         .extracting("viewer", "sid", "msd", "playedMs", "bsa", "bsda", "qualityDb", "mtp", "end")
@@ -369,23 +368,34 @@ class ViewingsTest {
   }
 
   @Test
-  @KnownBug(journal = "report-counted-twice", failsWith = "seconds played")
   void aReportWhoseConfirmationIsLostWithItsSiteCountsOnce() {
-    assertCountsOnceAfterAMove(_ -> CompletableFuture.failedFuture(new IOException("it is dead")));
+    assertCountsAfterAMove(
+        10, 11, _ -> CompletableFuture.failedFuture(new IOException("it is dead")));
+  }
+
+  @Test
+  void aReportThatASiteCountedBeforeItRestartedCountsOnce() {
+    Viewings again = new Viewings("s1", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    assertCountsAfterAMove(10, 11, answersOf(again));
   }
 
   @Test
   void aReportWhoseConfirmationIsLostWithItsConnectionCountsOnce() {
-    HeldReports first = new HeldReports(site, (_, _) -> List.of());
-    assertCountsOnceAfterAMove(
-        question ->
-            CompletableFuture.completedFuture(
-                Json.write(first.answer(Json.read(question, HeldReports.Question.class)))));
+    assertCountsAfterAMove(11, 0, answersOf(site));
   }
 
-  private void assertCountsOnceAfterAMove(Function<byte[], CompletableFuture<byte[]>> firstSite) {
+  private static Function<byte[], CompletableFuture<byte[]>> answersOf(Viewings viewings) {
+    HeldReports held = new HeldReports(viewings, (_, _) -> List.of());
+    return question ->
+        CompletableFuture.completedFuture(
+            Json.write(held.answer(Json.read(question, HeldReports.Question.class))));
+  }
+
+  private void assertCountsAfterAMove(
+      int certainS, int uncertainS, Function<byte[], CompletableFuture<byte[]>> firstSite) {
+    SimpleMeterRegistry nextMetrics = new SimpleMeterRegistry();
     reporter("ann").received(report(1, false, experience(10_000, 0, 0), Experience.NONE));
-    Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, nextMetrics);
     HeldReports arrivals =
         new HeldReports(next, (_, question) -> List.of(firstSite.apply(question)));
     ViewingTap tap = next.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
@@ -395,12 +405,14 @@ class ViewingsTest {
 
     assertThat(site.totals().playedSeconds() + next.totals().playedSeconds())
         .as("seconds played")
-        .isEqualTo(11);
+        .isEqualTo(certainS);
+    assertThat(nextMetrics.counter("lumen.site.uncertain.played.seconds").count())
+        .isEqualTo(uncertainS);
     assertThat(site.totals().starts() + next.totals().starts()).isOne();
   }
 
   @Test
-  void anArrivalIsCountedWholeIfNoNeighborHasTakenAnEarlierReport() {
+  void anArrivalIsUncertainWholeIfASiteIsSilentAndNoOtherHasTakenAnEarlierReport() {
     Viewings later = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
     HeldReports arrivals =
         new HeldReports(
@@ -412,14 +424,38 @@ class ViewingsTest {
                         Json.write(
                             new HeldReports(later, (_, _) -> List.of())
                                 .answer(Json.read(question, HeldReports.Question.class))))));
-    Experience here = experience(11_000, 0, 0);
+    Experience here = experience(11_000, 1, 3_000);
     reporter("ann").received(report(2, false, here, experience(1_000, 0, 0)));
     ViewingTap tap = later.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
     tap.received(bid(START));
-    tap.received(report(3, false, experience(12_000, 0, 0), here));
+    tap.received(report(3, false, experience(12_000, 1, 3_000), here));
     arrivals.settle();
 
-    assertThat(site.totals().playedSeconds()).isEqualTo(10);
+    assertThat(registry.counter("lumen.site.uncertain.played.seconds").count()).isEqualTo(10);
+    assertThat(site.totals()).isEqualTo(new ExperienceTotals(0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0));
+  }
+
+  @Test
+  void aLongStartUpCountsInFullAndAnyCutIsCounted() {
+    ViewingTap tap = reporter("ann");
+    tap.received(report(1, false, new Experience(79_400, 0, 1, 77_400, 0, 0, 0), Experience.NONE));
+    assertThat(site.totals().startupSeconds()).isEqualTo(79.4);
+    assertThat(registry.counter("lumen.viewings.doubted").count()).isZero();
+
+    tap.received(
+        report(2, false, new Experience(79_400, 100, 50, 77_400, 0, 0, 0), Experience.NONE));
+    assertThat(registry.counter("lumen.viewings.doubted").count()).isOne();
+  }
+
+  @Test
+  void onlyAViewerWhoHasLostItsSiteAndPlaysHereIsARescue() {
+    reporter("ann");
+    Hello lost = new Hello(2, 1, Hello.Need.DISPLACED, 10, START, LINK);
+    site.tap("bob", SHOW, lost).closed();
+    ViewingTap tap = site.tap("cyd", SHOW, lost);
+    tap.received(bid(START));
+    tap.received(bid(START));
+    assertThat(site.totals().rescues()).isOne();
   }
 
   @Test
