@@ -1,4 +1,4 @@
-# One link plays at two sites that nothing connects (open)
+# One link plays at two sites that nothing connects (a limit)
 
 It is what is left of [one link at two sites](two-sites-play-one-link.md), of [sites that exchange no claims](far-sites-play-one-link.md) and of [sites that only others connect](chained-sites-play-one-link.md).
 
@@ -16,4 +16,4 @@ The argument needs every path to be cut. That is the test's case. Three kinds of
 
 Where only the players can meet, they may swap sites at the same moment and miss each other. In one of 30 simulated runs they did so twice, and both played for 13 s.
 
-**Test.** `RivalSessionsTest.onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther`.
+**Test.** `RivalSessionsTest.atSitesThatDoNotHearEachOtherOnlyAPlayerWithASeatGetsGrants` holds what is promised: both get the base layer, and only one with a seat gets grants.

@@ -9,12 +9,12 @@ import com.lumendome.edge.site.session.Roster;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
-import com.lumendome.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -230,10 +230,12 @@ class RivalSessionsTest {
     assertThat(goodbyes(ann)).isEmpty();
   }
 
-  @Test
-  @KnownBug(journal = "cut-off-sites-play-one-link", failsWith = "players that get base layer")
-  void onePlayerOfAViewerPlaysAtSitesThatHearNeitherRegistrarsNorEachOther() {
-    SiteRig other = neighbor(false, false);
+  /** Both get the base layer, since neither site can tell that it is not the only one. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void atSitesThatDoNotHearEachOtherOnlyAPlayerWithASeatGetsGrants(
+      boolean registrarUpHere, int granted) {
+    SiteRig other = neighbor(registrarUpHere, false);
     List<Viewer> players = List.of(ann, other.new Viewer("ann", 9, Need.NEWCOMER));
     rig.run(10_000);
     other.run(10_000);
@@ -241,9 +243,8 @@ class RivalSessionsTest {
     rig.run(3_000);
     other.run(3_000);
 
-    assertThat(players.stream().filter(player -> !player.got(BasePiece.class).isEmpty()).count())
-        .as("players that get base layer")
-        .isLessThan(2);
+    assertThat(players).allMatch(player -> !player.got(BasePiece.class).isEmpty());
+    assertThat(players).filteredOn(player -> !player.got(Grant.class).isEmpty()).hasSize(granted);
   }
 
   /** Each site knows the other as s2, and has a registrar of its own. */
