@@ -44,17 +44,17 @@ const CHARTS = [
     value: now => ms(now.clearing_ms),
   },
   {
-    title: 'Base misses',
+    title: 'Misses so far',
     lines: [['bad', point => point.base_misses]],
     range: roundTop(2),
-    value: now => count(now.base_misses),
+    value: (_, site) => count(site.base_misses),
   },
 ].map(build);
 
-export function showCharts({ figures, history }, nowMs) {
+export function showCharts({ figures, history }, site, nowMs) {
   samples = history;
   for (const { figure, draw, lines, limit, value } of CHARTS) {
-    if (value) fill(figure, { value: figures ? value(figures) : '–' });
+    if (value) fill(figure, { value: figures ? value(figures, site) : '–' });
     const ceiling = figures && limit ? limit(figures) : null;
     const values = lines.map(([, at]) => history.map(({ point }) => point && at(point)));
     draw(secondsAgo(history, nowMs), [history.map(() => ceiling), ...values]);

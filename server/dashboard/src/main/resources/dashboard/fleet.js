@@ -2,7 +2,7 @@
 
 import { byId, field, fill, list } from './dom.js';
 import { experienceOf, stallCount } from './experience.js';
-import { bookedRate, bookedShare, count, ms, percent, rateOf, state } from './format.js';
+import { allNotices, badges, bookedRate, bookedShare, count, ms, percent, rateOf, state } from './format.js';
 import { showSorting, sortBy, sorted } from './sorting.js';
 
 const MOST_LARGE_CELLS = 4;
@@ -65,31 +65,40 @@ function showRows(sites, selected) {
 
 function mark(element, site, selected) {
   const { id, now } = site;
-  const { tone, sentence } = state(site);
+  const { tone } = state(site);
   Object.assign(element.dataset, { site: id, tone });
   element.ariaCurrent = id === selected.id;
   element.style.setProperty('--booked', percent(bookedShare(now) ?? 0));
   element.style.setProperty('--base-share', percent(now ? now.base_rate / now.link_rate : 0));
   const load = now && `${count(now.viewers)} viewers, ${rateOf(bookedRate(now), now.link_rate)}`;
-  element.title = [id, load, sentence].filter(Boolean).join('\n');
+  element.title = [id, load, ...allNotices(site).map(notice => notice.sentence)].filter(Boolean).join('\n');
+}
+
+export function showBadges(parent, notices) {
+  list(parent, 'badge', notices, (badge, { label, tone }) => {
+    badge.textContent = label;
+    badge.dataset.tone = tone;
+  });
 }
 
 function showRow(row, site) {
   const { id, now } = site;
-  const { qualityDb, stalls, stalledS } = experienceOf([site]);
+  const experience = experienceOf([site]);
+  // Guests have a column of their own.
+  showBadges(field(row, 'state'), badges(site).filter(notice => notice.tone !== 'hosting'));
   fill(row, {
     id,
-    state: state(site).label,
-    quality: qualityDb?.toFixed(1) ?? '–',
-    stalls: stallCount(stalls, stalledS),
+    quality: experience.qualityDb?.toFixed(1) ?? '–',
+    stalls: stallCount(experience),
     viewers: count(now?.viewers),
     capacity: now ? ` / ${count(now.capacity)}` : '',
+    guests: count(now?.steering.guests),
     booked: percent(bookedShare(now)),
     price: now?.steering.price.toFixed(2) ?? '–',
     clearing: ms(now?.clearing_ms),
     misses: count(site.base_misses),
   });
-  field(row, 'stalls').classList.toggle('bad', stalledS > 0);
+  field(row, 'stalls').classList.toggle('bad', experience.mostStalledS > 0);
   field(row, 'clearing').classList.toggle('bad', now?.clearing_ms >= CLEARING_LIMIT_MS);
   field(row, 'misses').classList.toggle('bad', site.base_misses > 0);
 }

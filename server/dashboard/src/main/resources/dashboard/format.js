@@ -8,6 +8,9 @@ const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignif
 /** @type {[number, string][]} */
 const UNITS = [[1e12, 'Tbps'], [1e9, 'Gbps'], [1e6, 'Mbps'], [1e3, 'kbps']];
 
+/** As in the alert LumenViewersStall. */
+const STALLING_SHARE = 0.01;
+
 export const count = orDash(value => value.toLocaleString('en'));
 export const short = orDash(value => compact.format(value));
 export const percent = orDash(share => `${Math.round(share * 100)}%`);
@@ -31,7 +34,8 @@ export const bookedRate = now => now && now.base_rate + now.granted_rate;
 export const bookedShare = now => now && bookedRate(now) / now.link_rate;
 
 /** What is worth saying about a site, the gravest first: each a colour's name, a label and a sentence. */
-export function notices({ health, note, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+export function notices({ health, note, warnings, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+  const stalledS = minute.stalled_seconds + minute.uncertain_stalled_seconds;
   const label = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' }[health];
   const ways = [
     turnDeg !== 0 && `${Math.abs(turnDeg)}° to the ${turnDeg > 0 ? 'right' : 'left'}`,
@@ -39,6 +43,12 @@ export function notices({ health, note, takeover, turn_deg: turnDeg, rise_deg: r
   ].filter(Boolean);
   return [
     label && { tone: health, label, sentence: `This site is ${label}${note ? `: ${note}` : ''}` },
+    ...warnings.map(text => ({ tone: 'warning', label: 'warns', sentence: `Warning: ${text}` })),
+    stalledS > STALLING_SHARE * minute.played_seconds && {
+      tone: 'warning',
+      label: 'stalls',
+      sentence: `Its viewers stalled for ${minute.uncertain_stalled_seconds > 0 ? 'up to ' : ''}${seconds(stalledS)} in the last minute`,
+    },
     ways.length > 0 && {
       tone: 'turning',
       label: 'turning',
@@ -47,9 +57,15 @@ export function notices({ health, note, takeover, turn_deg: turnDeg, rise_deg: r
     takeover && {
       tone: 'takeover',
       label: `+${count(takeover.viewers)}`,
-      sentence: `${count(takeover.viewers)} more ${takeover.viewers === 1 ? 'viewer' : 'viewers'} since ${takeover.from} went silent`,
+      sentence: `It has taken in ${count(takeover.viewers)} more ${takeover.viewers === 1 ? 'viewer' : 'viewers'} since ${takeover.from} went silent`,
     },
   ].filter(Boolean);
 }
 
-export const state = site => notices(site)[0] ?? steeringNotices(site)[0] ?? { tone: 'up', label: '', sentence: '' };
+export const allNotices = site => [...notices(site), ...steeringNotices(site)];
+
+/** One for each label, since a site may have several warnings. */
+export const badges = site => allNotices(site).filter((it, i, all) => all.findIndex(other => other.label === it.label) === i);
+
+/** The gravest, which gives the site its colour. */
+export const state = site => allNotices(site)[0] ?? { tone: 'up', label: '', sentence: '' };

@@ -1,7 +1,7 @@
 // The fleet's totals, and the health of the nodes behind them.
 
 import { byId, field, fill, list } from './dom.js';
-import { experienceOf, stallCount } from './experience.js';
+import { experienceOf, stallCount, stallTime } from './experience.js';
 import { bookedRate, count, decibels, ms, rateOf, seconds } from './format.js';
 
 const ROLES = { origin: 'Origins', registrar: 'Registrars', traces: 'Trace stores' };
@@ -15,10 +15,11 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
   const clearings = known.map(now => now.clearing_ms).filter(value => value != null);
   const misses = sites.reduce((total, site) => total + site.base_misses, 0);
   const totals = byId('totals');
-  const { qualityDb, stalls, stalledS, startupS } = experienceOf(sites);
+  const experience = experienceOf(sites);
+  const { qualityDb, stalls, mostStalledS, startupS } = experience;
   fill(totals, {
     quality: decibels(qualityDb),
-    stalls: stalledS > 0 ? `${stallCount(stalls, stalledS)}, ${seconds(stalledS)}` : count(stalls),
+    stalls: mostStalledS > 0 ? `${stallCount(experience)}, ${stallTime(experience)}` : count(stalls),
     startup: seconds(startupS),
     viewers: count(known.length ? viewers : null),
     sites: upOf(sites),
@@ -26,7 +27,7 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
     clearing: ms(clearings.length ? Math.max(...clearings) : null),
     misses: count(misses),
   });
-  field(totals, 'stalls').classList.toggle('bad', stalledS > 0);
+  field(totals, 'stalls').classList.toggle('bad', mostStalledS > 0);
   field(totals, 'sites').classList.toggle('bad', anySilent(sites));
   field(totals, 'misses').classList.toggle('bad', misses > 0);
   byId('scale').textContent = byteScale === 1 ? '' : `, scale ${byteScale}`;
@@ -34,8 +35,9 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
   list(byId('backends'), 'backend', Object.entries(ROLES), (element, [role, name]) => {
     const nodes = backends.filter(node => node.role === role);
     const ailing = nodes.filter(node => node.health !== 'up');
-    fill(element, { role: name, count: upOf(nodes) });
-    element.dataset.tone = anySilent(nodes) ? 'silent' : (ailing[0]?.health ?? 'up');
-    element.title = ailing.map(node => `${node.id}: ${node.note}`).join('\n');
+    const warning = nodes.filter(node => node.warnings.length > 0).length;
+    fill(element, { role: name, count: upOf(nodes), warning: warning ? `${warning} ${warning === 1 ? 'warns' : 'warn'}` : '' });
+    element.dataset.tone = anySilent(nodes) ? 'silent' : (ailing[0]?.health ?? (warning ? 'warning' : 'up'));
+    element.title = nodes.flatMap(node => [node.note, ...node.warnings].filter(Boolean).map(text => `${node.id}: ${text}`)).join('\n');
   });
 }

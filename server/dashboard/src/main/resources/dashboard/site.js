@@ -1,8 +1,9 @@
 // The selected site: its sphere, unrolled, with the crowd's gaze on it.
 
 import { showCharts } from './charts.js';
-import { byId, fill, list } from './dom.js';
-import { count, notices, state } from './format.js';
+import { byId, field, fill, list } from './dom.js';
+import { showBadges } from './fleet.js';
+import { badges, count, notices, state } from './format.js';
 import { steeringNotices } from './steering.js';
 
 const COLUMNS = 12;
@@ -34,23 +35,25 @@ LEVEL_COLORS.forEach((color, level) => {
 export function showSite({ sites, selected, now_ms: nowMs }) {
   const { id, neighbors, figures } = selected;
   const site = sites.find(other => other.id === id);
-  const { tone, label } = state(site);
+  const { tone } = state(site);
   byId('site').dataset.tone = tone;
+  showBadges(field(byId('site'), 'state'), tone === 'up' ? [{ tone, label: 'up' }] : badges(site));
   fill(byId('site'), {
     id,
-    state: label || 'up',
     neighbors: neighbors.length ? `next to ${neighbors.map(neighbor => neighbor.id).join(', ')}` : 'no neighbors',
   });
-  list(byId('banners'), 'banner', notices(site), (banner, notice) => {
+  // Warnings may stand for long, so they go above the map and do not cover it.
+  const isWarning = notice => notice.tone === 'warning';
+  list(byId('banners'), 'banner', notices(site).filter(notice => !isWarning(notice)), (banner, notice) => {
     banner.textContent = notice.sentence;
     banner.dataset.tone = notice.tone;
   });
-  list(byId('steering'), 'banner', steeringNotices(site), (line, notice) => {
+  list(byId('steering'), 'banner', [...notices(site).filter(isWarning), ...steeringNotices(site)], (line, notice) => {
     line.textContent = notice.sentence;
     line.dataset.tone = notice.tone;
   });
   showMap(figures?.gaze ?? Array(TILES).fill(0), figures?.levels ?? Array(TILES).fill(0));
-  showCharts(selected, nowMs);
+  showCharts(selected, site, nowMs);
 }
 
 /** Roughly how many viewers see a tile: a viewport reaches one tile past the gaze, each way. */

@@ -2,16 +2,17 @@
 
 import { setQuery } from './dom.js';
 import { experienceOf } from './experience.js';
-import { bookedShare, state } from './format.js';
+import { allNotices, bookedShare } from './format.js';
 
 const names = new Intl.Collator('en', { numeric: true });
 
 /** Larger comes first. */
 const RANKS = {
-  state: site => (site.health === 'silent' ? 3 : site.takeover ? 2 : Number(site.health !== 'up' || state(site).tone === 'failing')),
+  state: site => (site.health === 'silent' ? 3 : site.takeover ? 2 : Number(site.health !== 'up' || allNotices(site).some(({ tone }) => tone === 'failing' || tone === 'warning'))),
   quality: site => experienceOf([site]).qualityDb,
-  stalls: site => experienceOf([site]).stalls,
+  stalls: site => experienceOf([site]).mostStalls,
   viewers: site => site.now?.viewers,
+  guests: site => site.now?.steering.guests,
   booked: site => bookedShare(site.now),
   price: site => site.now?.steering.price,
   clearing: site => site.now?.clearing_ms,

@@ -8,6 +8,7 @@ const each = (parts, word) => parts.map(part => `${count(part.count)} ${word} ${
 export function steeringNotices({ now, away }) {
   if (!now) return [];
   const { guests, homes, failures } = now.steering;
+  const joining = now.trying > 0 ? `, counting ${count(now.trying)} still joining` : '';
   return [
     ...failures.map(({ site, why }) => ({
       tone: 'failing',
@@ -22,7 +23,7 @@ export function steeringNotices({ now, away }) {
     guests > 0 && {
       tone: 'hosting',
       label: `${count(guests)} ${guests === 1 ? 'guest' : 'guests'}`,
-      sentence: `Guests are ${count(guests)} of its ${count(now.viewers)} viewers${homes.length ? `: ${each(homes, 'from')}` : ''}`,
+      sentence: `Guests are ${count(guests)} of its ${count(now.viewers + now.trying)} viewers${joining}${homes.length ? `: ${each(homes, 'from')}` : ''}`,
     },
   ].filter(Boolean);
 }

@@ -55,7 +55,7 @@ class DashboardPageIT {
     browser.awaitText(BANNER, "400 more viewers since s77 went silent");
     assertThat(browser.texts("#rows tr").subList(0, 2))
         .containsExactly(
-            "s77 silent – – – – – – 0", "s78 +400 – – 2,200 / 2,000 100% 0.22 4.4 ms 7");
+            "s77 silent – – – – – – – 0", "s78 +400 – – 2,200 / 2,000 0 100% 0.22 4.4 ms 7");
 
     browser.find("#rows [data-site=s3]").click();
     browser.awaitText("#site h2", "s3");
@@ -108,6 +108,32 @@ class DashboardPageIT {
     browser.screenshot("steering");
     browser.find("#mosaic [data-site=s2]").click();
     browser.awaitText("#steering p", "Guests are 40 of its 50 viewers: 40 from s1");
+    assertThat(browser.errors()).isEmpty();
+  }
+
+  @Test
+  void showsEveryNoticeOfASiteAndTheWarningsOfAllNodes() throws IOException {
+    start(4, "s");
+    browser.resize(1280, 800);
+    sites.partners.put("s2", List.of(new Dealings("s1", 16, 0, 16, 0, 0, null, null)));
+    sites.partners.put("s3", List.of(new Dealings("s2", 12, 0, 12, 0, 0, null, null)));
+    sites.warnings.put("s2", List.of("no <b>registrar</b> answers", "it lacks a key"));
+    sites.warnings.put("traces1", List.of("its log was damaged"));
+    browser.open(dashboard.link());
+    browser.awaitText("#totals [data-field=sites]", "4 / 4");
+    browser.awaitText("#rows [data-site=s2] .badge", "12 away");
+    assertThat(browser.texts("#rows [data-site=s2] .badge")).containsExactly("warns", "12 away");
+    assertThat(browser.texts("#rows [data-site=s2] [data-field=guests]")).containsExactly("16");
+    assertThat(browser.texts(NAMES)).startsWith("s2");
+    browser.awaitText("#backends [data-tone=warning]", "Trace stores3 / 31 warns");
+    browser.find("#mosaic [data-site=s2]").click();
+    browser.awaitText("#steering p", "Warning: no <b>registrar</b> answers");
+
+    sites.uncertainStalls = 2;
+    browser.awaitText("#totals [data-field=stalls]", "^0–8, ≤8.0 s$");
+    browser.awaitText("#steering p", "stalled for up to 2.0 s in the last minute");
+    browser.screenshot("notices");
+    assertThat(overflows("html, #fleet .scroll")).isFalse();
     assertThat(browser.errors()).isEmpty();
   }
 

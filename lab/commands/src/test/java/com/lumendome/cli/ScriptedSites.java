@@ -39,11 +39,16 @@ final class ScriptedSites implements AutoCloseable {
   final Map<String, Integer> viewers = new ConcurrentHashMap<>();
   final Map<String, String> problems = new ConcurrentHashMap<>();
 
+  final Map<String, List<String>> warnings = new ConcurrentHashMap<>();
+
   /** The tile that most of a site's viewers look at, where that is not the stage. */
   final Map<String, Integer> sights = new ConcurrentHashMap<>();
 
   /** What a site has to do with others, by steering. */
   final Map<String, List<Dealings>> partners = new ConcurrentHashMap<>();
+
+  /** Stalls of a second each that a lost site may have counted. */
+  volatile int uncertainStalls;
 
   /** The stalled time of each site, in stalls that began before the dashboard started. */
   volatile double stalledS;
@@ -97,6 +102,7 @@ final class ScriptedSites implements AutoCloseable {
   private void answer(Member member, HttpExchange exchange) throws IOException {
     String id = member.id();
     ObjectNode status = Json.MAPPER.createObjectNode().put("problem", problems.get(id));
+    status.putPOJO("warnings", warnings.getOrDefault(id, List.of()));
     byte[] body = Json.write(status.set("detail", detail(id)));
     try (exchange) {
       exchange.sendResponseHeaders(200, body.length);
@@ -130,7 +136,17 @@ final class ScriptedSites implements AutoCloseable {
         .putPOJO("steering", new SteeringStatus(crowd / 10_000.0, guests, 0, 0, 0, others))
         .put("recent_clearing_ms", crowd / 500.0)
         .put("base_misses", Math.max(0, crowd - 2_193))
-        .putPOJO("experience", Map.of("stalls", 24, "stalled_seconds", stalledS))
+        .putPOJO(
+            "experience",
+            Map.of(
+                "stalls",
+                24,
+                "stalled_seconds",
+                stalledS,
+                "uncertain_stalls",
+                uncertainStalls,
+                "uncertain_stalled_seconds",
+                uncertainStalls))
         .putPOJO("gaze", gaze)
         .putPOJO("levels", levels);
   }

@@ -10,10 +10,11 @@ record ExperienceSums(
     long stalls,
     double stalledSeconds,
     double scoredSeconds,
-    double qualityDbSeconds) {
-  static final ExperienceSums NONE = new ExperienceSums(0, 0, 0, 0, 0, 0, 0);
+    double qualityDbSeconds,
+    long uncertainStalls,
+    double uncertainStalledSeconds) {
+  static final ExperienceSums NONE = new ExperienceSums(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
-  /** A site of an earlier release has none. */
   static ExperienceSums of(JsonNode sums) {
     return new ExperienceSums(
         sums.path("starts").asLong(0),
@@ -22,7 +23,9 @@ record ExperienceSums(
         sums.path("stalls").asLong(0),
         sums.path("stalled_seconds").asDouble(0),
         sums.path("scored_seconds").asDouble(0),
-        sums.path("quality_db_seconds").asDouble(0));
+        sums.path("quality_db_seconds").asDouble(0),
+        sums.path("uncertain_stalls").asLong(0),
+        sums.path("uncertain_stalled_seconds").asDouble(0));
   }
 
   ExperienceSums plus(ExperienceSums other) {
@@ -41,6 +44,8 @@ record ExperienceSums(
         stalls + sign * other.stalls,
         stalledSeconds + sign * other.stalledSeconds,
         scoredSeconds + sign * other.scoredSeconds,
-        qualityDbSeconds + sign * other.qualityDbSeconds);
+        qualityDbSeconds + sign * other.qualityDbSeconds,
+        uncertainStalls + sign * other.uncertainStalls,
+        uncertainStalledSeconds + sign * other.uncertainStalledSeconds);
   }
 }

@@ -10,12 +10,17 @@ import tools.jackson.databind.JsonNode;
  * What the dashboard takes from an edge's status. Rates are in bytes a second.
  *
  * @param viewers those that play here. One that is still trying may be at several sites
+ * @param trying those that have yet to play
+ * @param rescues how many viewers it has taken in from lost sites. For an edge of version 0.5.0,
+ *     which does not say, its viewers stand in
  * @param clearingMs the longest clearing of the last second, if there was one with viewers
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that see it
  */
 record Figures(
     int viewers,
+    int trying,
+    long rescues,
     ExperienceSums experience,
     SteeringFigures steering,
     int capacity,
@@ -36,9 +41,12 @@ record Figures(
     if (gaze.size() != Grid.TILES || levels.size() != Grid.TILES) {
       throw new BadInputException("its map does not have " + Grid.TILES + " tiles");
     }
-    int viewers = detail.required("viewers").intValue() - detail.path("trying").asInt(0);
+    int trying = detail.path("trying").asInt(0);
+    int viewers = detail.required("viewers").intValue() - trying;
     return new Figures(
         viewers,
+        trying,
+        detail.path("experience").path("rescues").asLong(viewers),
         ExperienceSums.of(detail.path("experience")),
         SteeringFigures.of(detail.path("steering")),
         detail.required("capacity").intValue(),

@@ -35,8 +35,13 @@ final class FleetState {
   private String busiest = "";
   private long nowMs;
 
-  /** A site lost its viewers, and each of its neighbors had so many before that. */
-  private record Loss(long atMs, Map<String, Integer> neighborsHad) {}
+  /**
+   * A site lost its viewers.
+   *
+   * @param rescuesBefore each neighbor's count before that
+   * @param takenIn how far each count has risen in the failover, after which it stands
+   */
+  private record Loss(long atMs, Map<String, Long> rescuesBefore, Map<String, Integer> takenIn) {}
 
   FleetState(ClusterFile cluster) {
     this.cluster = cluster;
@@ -57,10 +62,10 @@ final class FleetState {
       present.put(id, node);
     }
     nodes = present;
-    lost.forEach(id -> losses.put(id, new Loss(nowMs, neighborsAt(id, nowMs - NOTICE_MS))));
+    lost.forEach(id -> losses.put(id, newLoss(id)));
     losses.entrySet().removeIf(loss -> isOver(loss.getKey(), loss.getValue()));
+    losses.values().forEach(this::follow);
     chooseBusiest();
-
     Map<String, Figures> answering = new LinkedHashMap<>();
     for (SiteSpec site : cluster.sites()) {
       Figures figures = node(site.id()).reading().figures();
@@ -104,6 +109,27 @@ final class FleetState {
     }
   }
 
+  private Loss newLoss(String site) {
+    Map<String, Long> before = new HashMap<>();
+    for (String id : cluster.site(site).neighbors()) {
+      node(id)
+          .history
+          .answerAt(nowMs - NOTICE_MS)
+          .ifPresent(then -> before.put(id, then.rescues()));
+    }
+    return new Loss(nowMs, before, new HashMap<>());
+  }
+
+  private void follow(Loss loss) {
+    loss.rescuesBefore.forEach(
+        (id, before) -> {
+          Figures now = nodes.containsKey(id) ? node(id).reading().figures() : null;
+          if (now != null && now.rescues() > before && nowMs - loss.atMs <= FAILOVER_MS) {
+            loss.takenIn.put(id, (int) (now.rescues() - before));
+          }
+        });
+  }
+
   private boolean isOver(String site, Loss loss) {
     return !nodes.containsKey(site)
         || (node(site).reading().health() == Health.UP && nowMs - loss.atMs >= FAILOVER_MS);
@@ -126,21 +152,17 @@ final class FleetState {
     return viewers;
   }
 
-  /** For each site, the lost neighbor since whose loss it has grown most. */
+  /** For each site, the lost neighbor since whose loss it has taken in most. */
   private Map<String, Takeover> takeovers() {
     Map<String, Takeover> takeovers = new HashMap<>();
     losses.forEach(
         (lost, loss) ->
-            loss.neighborsHad.forEach(
-                (neighbor, had) -> {
-                  int gained = nodes.containsKey(neighbor) ? viewers(neighbor) - had : 0;
-                  if (gained > 0) {
+            loss.takenIn.forEach(
+                (neighbor, count) ->
                     takeovers.merge(
                         neighbor,
-                        new Takeover(lost, gained),
-                        (a, b) -> a.viewers() >= b.viewers() ? a : b);
-                  }
-                }));
+                        new Takeover(lost, count),
+                        (a, b) -> a.viewers() >= b.viewers() ? a : b)));
     return takeovers;
   }
 
@@ -155,6 +177,7 @@ final class FleetState {
         id,
         reading.health(),
         reading.note(),
+        reading.warnings(),
         figures == null ? null : FleetView.Now.of(figures),
         node(id).lastMinute.total(),
         node(id).baseMisses(),
@@ -172,7 +195,7 @@ final class FleetState {
   private FleetView.Backend backend(Member member) {
     Reading reading = node(member.id()).reading();
     return new FleetView.Backend(
-        member.id(), member.role().command(), reading.health(), reading.note());
+        member.id(), member.role().command(), reading.health(), reading.note(), reading.warnings());
   }
 
   private WatchedNode node(String id) {

@@ -24,13 +24,14 @@ record FleetView(
   /**
    * @param baseMisses over all of the site's restarts that the dashboard has seen
    * @param turnDeg as in {@link Sample}, and so is {@code riseDeg}
-   * @param takeover the viewers it has gained since a neighbor went silent
+   * @param takeover the viewers it has taken in since a neighbor went silent
    * @param away its viewers that are guests at other sites
    */
   record Site(
       String id,
       Health health,
       @Nullable String note,
+      List<String> warnings,
       @Nullable Now now,
       ExperienceSums lastMinute,
       long baseMisses,
@@ -42,6 +43,7 @@ record FleetView(
   /** {@link Figures} without the map. */
   record Now(
       int viewers,
+      int trying,
       SteeringFigures steering,
       int capacity,
       double linkRate,
@@ -54,6 +56,7 @@ record FleetView(
     static Now of(Figures f) {
       return new Now(
           f.viewers(),
+          f.trying(),
           f.steering(),
           f.capacity(),
           f.linkRate(),
@@ -67,7 +70,8 @@ record FleetView(
 
   record Takeover(String from, int viewers) {}
 
-  record Backend(String id, String role, Health health, @Nullable String note) {}
+  record Backend(
+      String id, String role, Health health, @Nullable String note, List<String> warnings) {}
 
   /** Something happened to a node that had so many viewers, and left it in that health. */
   record Event(long atMs, String node, Kind kind, Health health, int viewers) {

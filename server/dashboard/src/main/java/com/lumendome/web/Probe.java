@@ -10,8 +10,10 @@ import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -85,7 +87,8 @@ final class Probe {
 
   private void fetch(Member node, OperatorClient client) {
     try (InputStream body = client.open(node.id(), "GET", NodeStatus.PATH, new byte[0])) {
-      answered(read(node, Json.read(body.readNBytes(MAX_STATUS_BYTES), JsonNode.class)));
+      JsonNode status = Json.read(body.readNBytes(MAX_STATUS_BYTES), JsonNode.class);
+      answered(read(node, status).warning(warnings(status)));
     } catch (HttpError e) {
       if (e.status() == 401 || e.status() == 403) {
         refused(String.valueOf(e.getMessage()));
@@ -99,6 +102,17 @@ final class Probe {
     } finally {
       asking.set(false);
     }
+  }
+
+  private static List<String> warnings(JsonNode status) {
+    Stream<String> edit =
+        status
+            .path("ignored_edit")
+            .stringValueOpt()
+            .map(why -> "it ignores an edit: " + why)
+            .stream();
+    return Stream.concat(edit, status.path("warnings").valueStream().map(JsonNode::asString))
+        .toList();
   }
 
   private static Reading read(Member node, JsonNode status) {

@@ -1,5 +1,6 @@
 package com.lumendome.web;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param life for a node that answers
  * @param ageMs how long it has not answered, in whole polls
  * @param gone whether its machine says that nothing listens there
+ * @param warnings what it says the operator should mend, though it works
  */
 record Reading(
     Health health,
@@ -17,7 +19,8 @@ record Reading(
     @Nullable Figures figures,
     @Nullable Life life,
     long ageMs,
-    boolean gone) {
+    boolean gone,
+    List<String> warnings) {
 
   /** The first request has yet to succeed or fail. */
   static final Reading PENDING = silent("not heard yet");
@@ -36,11 +39,11 @@ record Reading(
       @Nullable Figures figures,
       @Nullable Life life,
       long ageMs) {
-    this(health, note, figures, life, ageMs, false);
+    this(health, note, figures, life, ageMs, false, List.of());
   }
 
   static Reading gone(String note) {
-    return new Reading(Health.SILENT, note, null, null, 0, true);
+    return new Reading(Health.SILENT, note, null, null, 0, true, List.of());
   }
 
   static Reading silent(String note) {
@@ -48,7 +51,11 @@ record Reading(
   }
 
   Reading aged(long byMs) {
-    return new Reading(health, note, figures, life, ageMs + byMs, gone);
+    return new Reading(health, note, figures, life, ageMs + byMs, gone, warnings);
+  }
+
+  Reading warning(List<String> texts) {
+    return new Reading(health, note, figures, life, ageMs, gone, texts);
   }
 
   int viewers() {

@@ -17,6 +17,7 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
   /** Absent while the site is silent. */
   record Point(
       int viewers,
+      long rescues,
       double baseRate,
       double grantedRate,
       double price,
@@ -25,14 +26,16 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
       int[] gazeByColumn,
       int[] gazeByRow) {
 
-    static Point of(Figures f) {
+    /** The misses go on over the site's restarts. */
+    static Point of(Figures f, long baseMisses) {
       return new Point(
           f.viewers(),
+          f.rescues(),
           f.baseRate(),
           f.grantedRate(),
           f.price(),
           f.clearingMs(),
-          f.baseMisses(),
+          baseMisses,
           f.gazeByColumn(),
           f.gazeByRow());
     }

@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The last minute of one site. */
 final class SiteHistory {
@@ -15,9 +16,9 @@ final class SiteHistory {
   private final List<Sample> samples = new ArrayList<>();
   private long answeredMs;
 
-  void add(long nowMs, Reading reading) {
+  void add(long nowMs, Reading reading, long baseMisses) {
     Figures figures = reading.figures();
-    Sample.Point point = figures == null ? null : Sample.Point.of(figures);
+    Sample.Point point = figures == null ? null : Sample.Point.of(figures, baseMisses);
     if (point != null) {
       answeredMs = nowMs - reading.ageMs();
     } else {
@@ -43,11 +44,15 @@ final class SiteHistory {
 
   /** By the last answer up to that time, or else by the first. */
   int viewersAt(long atMs) {
+    return answerAt(atMs).map(Sample.Point::viewers).orElse(0);
+  }
+
+  /** Likewise; empty if there has been no answer. */
+  Optional<Sample.Point> answerAt(long atMs) {
     return samples.stream()
         .filter(sample -> sample.point() != null)
         .reduce((earlier, later) -> later.atMs() <= atMs ? later : earlier)
-        .map(Sample::viewers)
-        .orElse(0);
+        .map(Sample::point);
   }
 
   /** The last sample up to that time, or else the first. */

@@ -6,10 +6,10 @@ import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What the dashboard takes from an edge's part in steering. An edge of version 0.3.0 gives only the
- * first two.
+ * What the dashboard takes from an edge's part in steering.
  *
- * @param guests those of its viewers that other sites have steered to it
+ * @param guests those of its viewers that other sites have steered to it, also if they have yet to
+ *     play
  * @param homes where those come from
  * @param failures the sites that it would send viewers to, if moves there did not fail
  */

@@ -59,7 +59,8 @@ final class SteeringWatch {
 
   private void findNews(String site, Figures figures, long nowMs) {
     int count = away(site).stream().mapToInt(Viewers::count).sum();
-    int audience = count + figures.viewers() - figures.steering().guests();
+    int audience =
+        count + Math.max(0, figures.viewers() + figures.trying() - figures.steering().guests());
     if (count > NEWSWORTHY * audience && senders.add(site)) {
       String hosts = away(site).stream().map(Viewers::site).collect(joining(", "));
       add(new News(nowMs, site, "is sending viewers to " + hosts, false));

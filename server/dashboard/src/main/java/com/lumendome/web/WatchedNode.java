@@ -49,7 +49,7 @@ final class WatchedNode {
     life = next.life() == null ? life : next.life();
     reading = next;
 
-    history.add(nowMs, next);
+    history.add(nowMs, next, baseMisses());
     if (history.turn().isAny() && nowMs >= nextFireworkMs) {
       nextFireworkMs = nowMs + FIREWORK_MS;
       log.add(new Event(nowMs, id, Kind.FIREWORK, next.health(), next.viewers()));

@@ -10,6 +10,7 @@ import com.lumendome.web.FleetView.Event.Kind;
 import com.lumendome.web.FleetView.Takeover;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,26 @@ class FleetStateTest {
   }
 
   @Test
+  void aFailoverCountsNeitherNewcomersNorLaterArrivals() {
+    play(0, "s1", rescuer(3, 0));
+    play(5_000, "s2", rescuer(10, 40));
+    play(500, "s1", SILENT);
+    play(1_000, "s2", rescuer(18, 40));
+    assertThat(site(1).takeover()).isNull();
+    play(60_000, "s2", rescuer(15, 43));
+    play(1_000, "s2", rescuer(30, 50));
+    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 3));
+  }
+
+  @Test
+  void aHostWhoseGuestsHaveYetToPlayIsNoSender() {
+    var guests =
+        new SteeringFigures(0, 2, List.of(new SteeringFigures.Viewers("s2", 2)), List.of());
+    play(500, "s1", edge(new int[72], 0, 2, 0, guests, 1, 0));
+    assertThat(fleet.view("").steeringNews()).isEmpty();
+  }
+
+  @Test
   void aSilenceIsDatedBackToTheLastAnswer() {
     Reading last = crowd(Map.of(STAGE, 400));
     play(500, "s1", last);
@@ -123,6 +144,9 @@ class FleetStateTest {
             new Event(3_500, "s1", Kind.RESTARTED, Health.UP, 32));
     assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 32));
     assertThat(site(0).baseMisses()).isEqualTo(42);
+    assertThat(fleet.view("s1").selected().history().getLast().point())
+        .extracting(Sample.Point::baseMisses)
+        .isEqualTo(42L);
     play(500, "s1", SILENT);
     assertThat(site(0).baseMisses()).isEqualTo(42);
   }
@@ -216,13 +240,30 @@ class FleetStateTest {
     int[] gaze = new int[72];
     viewersByTile.forEach((tile, viewers) -> gaze[tile] = viewers);
     int viewers = viewersByTile.values().stream().mapToInt(n -> n).sum();
+    return edge(gaze, viewers, 0, viewers, SteeringFigures.NONE, pid, misses);
+  }
+
+  private static Reading rescuer(int viewers, long rescues) {
+    return edge(new int[72], viewers, 0, rescues, SteeringFigures.NONE, 1, 0);
+  }
+
+  private static Reading edge(
+      int[] gaze,
+      int viewers,
+      int trying,
+      long rescues,
+      SteeringFigures steering,
+      long pid,
+      long misses) {
     return new Reading(
         Health.UP,
         null,
         new Figures(
             viewers,
+            trying,
+            rescues,
             ExperienceSums.NONE,
-            SteeringFigures.NONE,
+            steering,
             2_000,
             false,
             1,

@@ -18,6 +18,6 @@ class LastMinuteTest {
   }
 
   private static ExperienceSums stalls(long count) {
-    return new ExperienceSums(0, 0, 0, count, 0, 0, 0);
+    return new ExperienceSums(0, 0, 0, count, 0, 0, 0, 0, 0);
   }
 }
