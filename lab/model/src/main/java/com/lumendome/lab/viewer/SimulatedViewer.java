@@ -15,9 +15,11 @@ import com.lumendome.player.PlayerListener;
 import com.lumendome.player.Randomness;
 import com.lumendome.player.Tile;
 import com.lumendome.player.predict.Predictor;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * start of the run. Call {@link #advance} at {@link #wakeAtUs()} until that is {@link #NEVER}.
  */
 public final class SimulatedViewer {
+  private static final SecureRandom IDS = new SecureRandom();
+
   public static final long NEVER = Long.MAX_VALUE;
 
   /** A link that is this far behind takes no more, as when a router's queue is full. */
@@ -70,7 +74,24 @@ public final class SimulatedViewer {
     GONE
   }
 
+  /** One whose every draw follows from the scenario's seed. */
   public SimulatedViewer(Stage stage, ViewerScript role, Sockets sockets) {
+    this(stage, role, sockets, seeded -> seeded);
+  }
+
+  /**
+   * One for a real cluster, which remembers the ids of earlier viewings and would take a repeat for
+   * one of those.
+   */
+  public static SimulatedViewer withNewViewing(Stage stage, ViewerScript role, Sockets sockets) {
+    return new SimulatedViewer(stage, role, sockets, _ -> new SplittableRandom(IDS.nextLong()));
+  }
+
+  private SimulatedViewer(
+      Stage stage,
+      ViewerScript role,
+      Sockets sockets,
+      UnaryOperator<SplittableRandom> playersDraws) {
     viewer = role.viewer();
     trace = role.trace();
     headset = stage.scenario().headset().wornBy(viewer);
@@ -96,7 +117,7 @@ public final class SimulatedViewer {
             role.predictor(),
             link,
             new Listener(),
-            Randomness.of(random),
+            Randomness.of(playersDraws.apply(random)),
             viewer.startUs(),
             startAtUs);
   }

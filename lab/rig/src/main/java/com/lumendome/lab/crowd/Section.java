@@ -172,7 +172,7 @@ final class Section {
     Member(ViewerScript role) {
       name = role.player();
       tiles = Objects.requireNonNull(known.get(role.show()));
-      viewer = new SimulatedViewer(stage, role, this);
+      viewer = SimulatedViewer.withNewViewing(stage, role, this);
     }
 
     void moveTo(int newPlace) {

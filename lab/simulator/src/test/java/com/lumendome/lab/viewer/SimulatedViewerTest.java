@@ -21,7 +21,9 @@ import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.Window;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** One viewer, with a link of 8 Mbps and a round trip of 20 ms, whose site never answers. */
@@ -33,7 +35,23 @@ class SimulatedViewerTest implements Sockets, Dialer.Connection, Predictor {
   private final Scores scores = new Scores();
   private final Stage stage = new Stage(scenario, scores, null, id -> id, id -> id, 0);
   private final List<String> calls = new ArrayList<>();
+  private final Set<Long> sittings = new HashSet<>();
   private final List<Pose> observed = new ArrayList<>();
+
+  @Test
+  void aViewerForARealClusterNeverRepeatsAViewing() {
+    Trace.Builder trace = new Trace.Builder();
+    trace.add(0, Pose.FRONT);
+    ViewerScript role =
+        new ViewerScript(
+            scenario.viewers().getFirst(), "v", "t", Digest.ZERO, _ -> null, trace.build(), this);
+    List<SimulatedViewer> viewers =
+        List.of(
+            SimulatedViewer.withNewViewing(stage, role, this),
+            SimulatedViewer.withNewViewing(stage, role, this));
+    viewers.forEach(viewer -> viewer.advance(1_100_000));
+    assertThat(sittings).hasSize(2);
+  }
 
   @Test
   void framesThatAreNeverShownScoreTwentyAndTheTraceIsNotReadAhead() {
@@ -99,6 +117,7 @@ class SimulatedViewerTest implements Sockets, Dialer.Connection, Predictor {
   @Override
   public Dialer.Connection dial(String address, String ticket, Hello hello, Receiver receiver) {
     calls.add("dial");
+    sittings.add(hello.nonce());
     return this;
   }
 
