@@ -2,7 +2,7 @@
 
 import { Controls } from './controls.js';
 import { Display } from './display.js';
-import { fill } from './dom.js';
+import { byId, fill } from './dom.js';
 import { ViewerError } from './error.js';
 import { showFigures } from './figures.js';
 import { Look } from './look.js';
@@ -34,7 +34,7 @@ async function start() {
   const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector('canvas'));
   const stadium = new Stadium();
   const scene = new Scene(canvas, stadium);
-  if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing.opensAtMs);
+  if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
   play(viewing, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
@@ -90,6 +90,8 @@ function play(viewing, scene, stadium, look, note) {
   tick();
   show();
 }
+
+byId('not-loaded').remove();
 
 // A link that is opened in this tab changes only the fragment, and Back and Forward between two links not even that.
 addEventListener('popstate', () => {

@@ -85,6 +85,8 @@ export class Controls {
         this.#aiming = false;
       });
     }
+    // A bar that kept the focus after a click would take the arrow keys for itself.
+    bar.addEventListener('click', () => bar.blur());
     bar.addEventListener('keydown', event => {
       const stepMs = SEEK_KEYS_MS[event.key];
       if (stepMs === undefined || event.altKey || event.metaKey) return;

@@ -80,7 +80,21 @@ const store = viewing => localStorage.setItem(PREFIX + viewing.ticket, JSON.stri
 /** It rises even if the clock is set back. */
 const nextStampMs = () => Math.max(Date.now(), ...known().map(({ savedAtMs }) => savedAtMs + 1));
 
-const viewings = () => newestFirst(stored(PREFIX).map(([, text]) => JSON.parse(text)));
+const viewings = () => newestFirst(stored(PREFIX).flatMap(([, text]) => parsed(text)));
+
+/** A damaged entry counts as none. @param {string} text @returns {Viewing[]} */
+function parsed(text) {
+  try {
+    const it = JSON.parse(text);
+    const { ticket, viewer, show, pass, sites = [], heardOf, unsaved, positionMs, savedAtMs, gaze = { yaw: 0, pitch: 0 }, loudness = { volume: 1 } } = it;
+    const texts = [ticket, viewer, show, pass, ...sites, ...heardOf, ...unsaved];
+    const numbers = [positionMs, gaze.yaw, gaze.pitch, savedAtMs, loudness.volume];
+    const whole = [sites, heardOf, unsaved].every(Array.isArray) && texts.every(part => typeof part === 'string') && numbers.every(Number.isFinite);
+    return whole && positionMs >= 0 ? [it] : [];
+  } catch {
+    return [];
+  }
+}
 
 const known = () => newestFirst([...viewings(), ...(history.state ? [history.state] : [])]);
 

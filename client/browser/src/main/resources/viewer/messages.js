@@ -45,15 +45,15 @@ export function showMessage(error) {
   fill({ 'error-heading': heading, 'error-step': step, 'error-action': action, countdown: '', 'error-kind': error.kind, 'error-cause': error.message });
 }
 
-/** @param {number} opensAtMs on the wall clock @param {number} leftMs */
-export function showCountdown(opensAtMs, leftMs) {
+/** @param {number} opensAtMs on the wall clock @param {number} leftMs @param {boolean} confirmed whether a site has just found the ticket good */
+export function showCountdown(opensAtMs, leftMs, confirmed) {
   const wholeMs = 1000 * Math.ceil(leftMs / 1000);
   const days = Math.floor(wholeMs / DAY_MS);
   byId('error').hidden = false;
   byId('error-details').hidden = true;
   fill({
     'error-heading': `The show opens on ${localTime.format(opensAtMs)}`,
-    'error-step': 'Keep this page open, and the show will play by itself. Or open your link again at that time.',
+    'error-step': confirmed ? `${GOES_ON} Or open your link again at that time.` : 'Your ticket is being checked.',
     'error-action': '',
     countdown: `${days ? `${days} ${days === 1 ? 'day' : 'days'}, ` : ''}${clock(wholeMs % DAY_MS)}`,
   });

@@ -37,6 +37,9 @@ final class Failover {
   /** Whether the player is paused or at the end, and needs nothing of a site. */
   private boolean content;
 
+  /** Whether the viewer has closed the player, which only has its trace left to save. */
+  private boolean leaving;
+
   private long servedAtUs = Long.MAX_VALUE;
   private @Nullable String lastFailure;
   private @Nullable PlayerException verdict;
@@ -140,6 +143,10 @@ final class Failover {
 
   Rivalry rivalry() {
     return rivalry;
+  }
+
+  void leave() {
+    leaving = true;
   }
 
   void content(boolean latest) {
@@ -334,10 +341,11 @@ final class Failover {
   /**
    * A player that has just started passes its predecessor. An established one gives way, unless it
    * still bids at another site, which will say so if the other player lasts. A site without
-   * registrars may never learn of that, so the player then compares the counters itself.
+   * registrars may never learn of that, so the player then compares the counters itself. One that
+   * is leaving contests nothing, and saves its trace at any site that will take it.
    */
   private void superseded(SiteConnection connection, Goodbye goodbye, long nowUs) {
-    boolean rival = isRival(connection, goodbye);
+    boolean rival = !leaving && isRival(connection, goodbye);
     boolean established = rivalry.isEstablished();
     SiteConnection playing = connections.playing();
     boolean beaten =

@@ -109,7 +109,9 @@ public final class Player {
     PlayerException failure = failover.search(nowUs);
     if (failure != null) {
       close();
-      listener.failed(failure);
+      if (!leaving) {
+        listener.failed(failure);
+      }
     }
   }
 
@@ -164,12 +166,13 @@ public final class Player {
    */
   public void leave(long nowUs) {
     leaving = true;
+    failover.leave();
     pause(nowUs);
   }
 
-  /** Whether sites have confirmed all that {@link #leave} has sent. */
+  /** Whether sites have confirmed all that {@link #leave} has sent, or never will. */
   public boolean hasLeft() {
-    return uploader.pending() == 0 && reporter.isDone();
+    return closed || (uploader.pending() == 0 && reporter.isDone());
   }
 
   /** Holds the picture, and goes on to sharpen it. Also sends the rest of the trace. */

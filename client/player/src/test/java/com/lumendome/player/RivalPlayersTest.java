@@ -119,6 +119,32 @@ class RivalPlayersTest {
     assertThat(rig.sockets).hasSizeGreaterThan(1);
   }
 
+  /** An application that replaces its player opens the new one while the old one is closing. */
+  @Test
+  void aPlayerThatIsClosingReportsNoRivalAndSavesItsTraceElsewhere() {
+    rig.player.leave(rig.nowUs);
+    home.say(RIVAL);
+    rig.runTo(3_100);
+    Socket other = rig.last().welcome();
+    rig.runTo(3_200);
+
+    assertThat(rig.failures).isEmpty();
+    assertThat(other.hello.counter()).isLessThan(RIVAL.counter());
+    assertThat(other.sent(Upload.class)).isNotEmpty();
+  }
+
+  @Test
+  void norDoesItReportARefusal() {
+    Goodbye revoked = Goodbye.of(Reason.BAD_TICKET, "revoked");
+    rig.player.leave(rig.nowUs);
+    home.say(revoked);
+    rig.runTo(3_100);
+    rig.last().say(revoked);
+
+    assertThat(rig.player.hasLeft()).isTrue();
+    assertThat(rig.failures).isEmpty();
+  }
+
   private void pauseAndHear(Goodbye goodbye) {
     rig.player.pause(rig.nowUs);
     for (Upload upload : home.sent(Upload.class)) {

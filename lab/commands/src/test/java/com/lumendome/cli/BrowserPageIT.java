@@ -332,6 +332,56 @@ class BrowserPageIT {
   }
 
   @Test
+  void anAdvanceTicketThatWillNotPlayIsNotCountedDown() throws Exception {
+    Instant tomorrow = Instant.now().plus(Duration.ofDays(1));
+    Launched.lumen(folder, "publish", "cluster.yaml", "gala", "--seconds", 5).exitsWith(0);
+    String revoked = link("encore", "ugo", null, tomorrow);
+    String unpublished = link("gala", "val", null, tomorrow);
+    explains(revoked, "The show opens on .* will play by itself");
+    Launched.lumen(folder, "revoke", "cluster.yaml", "--viewer", "ugo").exitsWith(0);
+    Launched.lumen(folder, "unpublish", "cluster.yaml", "gala").exitsWith(0);
+
+    explains(revoked, "This ticket has been cancelled");
+    explains(unpublished, "This show is no longer available");
+  }
+
+  @Test
+  void aDamagedEntryInStorageIsIgnored() throws Exception {
+    play(link("wes"));
+    browser.driver.executeScript(
+        """
+        ['{', 'null', '{"unsaved": 7}'].forEach((text, n) => localStorage.setItem(`lumen-viewing ${n}`, text));
+        """);
+    browser.open(URI.create("about:blank"));
+    play(link("xia"));
+  }
+
+  @Test
+  void aScriptThatDoesNotLoadIsExplained() throws Exception {
+    browser.driver.executeCdpCommand("Network.enable", Map.of());
+    browser.driver.executeCdpCommand(
+        "Network.setBlockedURLs", Map.of("urls", List.of("*/meter.js")));
+    try {
+      browser.open(URI.create(link("yul")));
+      browser.awaitTrue(
+          "document.querySelector('#not-loaded').checkVisibility({opacityProperty: true})");
+    } finally {
+      browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+    }
+    assertThat(browser.errors()).allMatch(error -> error.contains("meter.js"));
+  }
+
+  @Test
+  void onAPhoneTheSeekBarSpansTheScreenAndAClickOnItLeavesTheArrowKeysToTheView() throws Exception {
+    play(link("zoe"));
+    assertThat(browser.find("#seek").getRect().width).isGreaterThan(350);
+    browser.find("#seek").click();
+    awaitPositionS(90);
+    keys(Keys.ARROW_RIGHT);
+    browser.await(() -> assertThat(yaw()).isCloseTo(5, within(0.01)));
+  }
+
+  @Test
   void aTicketThatTheSitesHaveYetToOpenIsWaitedFor() throws Exception {
     String aMinuteFast = "{ const parse = Date.parse; Date.parse = text => parse(text) + 60_000; }";
     try (AutoCloseable _ = browser.beforeEachPage(aMinuteFast)) {
@@ -401,7 +451,7 @@ class BrowserPageIT {
       browser.awaitText("#time", release.equals("touchEnd") ? "^1:[34]" : pausedAt);
     }
 
-    browser.find("#seek").click();
+    browser.driver.executeScript("seek.focus()");
     double beforeS = positionS();
     keys(Keys.ARROW_RIGHT, Keys.ARROW_RIGHT, Keys.ARROW_LEFT, Keys.ARROW_UP);
     browser.await(() -> assertThat(positionS()).isCloseTo(beforeS + 5, within(0.11)));

@@ -70,10 +70,10 @@ public final class Tickets {
 
   /** Throws {@link BadInputException} unless a genuine ticket may begin a viewing at this time. */
   public void checkBeginning(Ticket ticket, Instant now) {
-    ticket.checkWindow(now);
     if (passesOnly.contains(ticket.keyId())) {
       throw new BadInputException("the ticket's key is retired");
     }
+    ticket.checkWindow(now);
   }
 
   /** Whether viewings that began under this key may go on. */

@@ -164,17 +164,17 @@ public record TicketJudge(
         throw new BadInputException("the ticket's viewing ended at " + ticket.ends());
       }
     } catch (BadInputException e) {
-      if (issuersTime.isEmpty() && !ticket.issuer().isEmpty()) {
-        // A revocation holds on any clock.
-        throw new Admitted(ticket, signed, pass.isPresent(), Duration.ZERO)
-            .deniedBy(rules, mayGetWitness)
-            .orElse(
-                new Denial(
-                    Kind.SITE,
-                    e.getMessage() + ", but this site has not heard its origin's clock",
-                    ticket));
-      }
-      throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()), ticket);
+      Denial untimely =
+          issuersTime.isEmpty() && !ticket.issuer().isEmpty()
+              ? new Denial(
+                  Kind.SITE,
+                  e.getMessage() + ", but this site has not heard its origin's clock",
+                  ticket)
+              : new Denial(Kind.TICKET, String.valueOf(e.getMessage()), ticket);
+      // A revocation holds on any clock, and nobody should wait for such a ticket to open.
+      throw new Admitted(ticket, signed, pass.isPresent(), Duration.ZERO)
+          .deniedBy(rules, mayGetWitness)
+          .orElse(untimely);
     }
     return new Admitted(ticket, signed, pass.isPresent(), Duration.between(now, ticket.expires()));
   }
