@@ -1,11 +1,12 @@
 package com.lumendome.lab.run;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ final class OriginMeter {
     List<String> origins = scenario.backend().origins();
     for (String origin : origins.stream().allMatch(rig::has) ? origins : List.<String>of()) {
       Path log = rig.folder().log(origin);
-      try (Stream<String> lines = lines(log)) {
+      try (Stream<String> lines = Files.lines(log, ISO_8859_1)) {
         earlierLines.put(log, lines.count());
       }
     }
@@ -34,7 +35,7 @@ final class OriginMeter {
     DistinctBytes distinct = new DistinctBytes();
     long sentBytes = 0;
     for (Map.Entry<Path, Long> log : earlierLines.entrySet()) {
-      try (Stream<String> lines = lines(log.getKey())) {
+      try (Stream<String> lines = Files.lines(log.getKey(), ISO_8859_1)) {
         for (var span : lines.skip(log.getValue()).flatMap(SentLog::read).toList()) {
           distinct.add(span.path(), span.offset(), span.length());
           sentBytes += span.length();
@@ -42,9 +43,5 @@ final class OriginMeter {
       }
     }
     return sentBytes == 0 ? null : OriginLoad.of(sentBytes, distinct);
-  }
-
-  private static Stream<String> lines(Path log) throws IOException {
-    return Files.lines(log, StandardCharsets.ISO_8859_1);
   }
 }
