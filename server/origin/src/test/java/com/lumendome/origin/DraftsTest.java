@@ -42,7 +42,7 @@ class DraftsTest {
     interrupt("opener", 1);
     interrupt("encore", 2);
 
-    publisher().discard(new UnfinishedShow("", "encore", 0));
+    publisher().discard(new UnfinishedShow("", "encore"));
 
     assertThat(titles()).containsExactly("opener");
   }
@@ -61,7 +61,7 @@ class DraftsTest {
   }
 
   private Publisher publisher() {
-    return new Publisher(shows, () -> 0, notes::add);
+    return new Publisher(shows, VersionOrder.BY_STORAGE, notes::add);
   }
 
   /** Is worth resuming, as a film is, and may fail once its segments are written. */

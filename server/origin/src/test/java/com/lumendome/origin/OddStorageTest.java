@@ -1,30 +1,25 @@
 package com.lumendome.origin;
 
+import static com.lumendome.origin.OriginRig.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.AccessRules;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,45 +27,37 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two origins share a folder, which hangs, or is linked, emptied or restored. */
 class OddStorageTest {
-  private static final Duration WAIT = Duration.ofSeconds(30);
-
   @TempDir Path folder;
 
-  private final List<Node> nodes = new ArrayList<>();
-  private ClusterFile cluster;
+  private OriginRig rig;
+  private Node second;
   private Path shows;
-  private OperatorClient operator;
   private OriginClient origins;
 
   @BeforeEach
   void start() throws IOException {
-    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 1);
-    shows = cluster.settings().shows();
+    rig = new OriginRig(folder);
+    shows = rig.shows;
+    origins = rig.origins;
     Files.createDirectories(shows.resolve("lost+found"));
-    for (String id : List.of("origin1", "origin2")) {
-      nodes.add(new Node(folder.resolve("cluster.yaml"), id, Role.ORIGIN));
-      OriginServer.install(nodes.getLast());
-      nodes.getLast().start();
-    }
-    operator = new OperatorClient(cluster, WAIT);
-    origins = new OriginClient(cluster, operator);
+    rig.start("origin1");
+    second = rig.start("origin2");
   }
 
   @AfterEach
   void stop() {
-    operator.close();
-    nodes.forEach(Node::close);
+    rig.close();
   }
 
-  /** Opening a FIFO blocks, as a read from a stuck disk does. */
   @Test
   void anOriginThatDoesNotListItsUnfinishedShowsIsNamed() {
     assertThat(origins.unfinished().silent()).isEmpty();
-    nodes.removeLast().close();
+    rig.stop("origin2");
 
     assertThat(origins.unfinished().silent()).containsOnlyKeys("origin2");
   }
 
+  /** Opening a FIFO blocks, as a read from a stuck disk does. */
   @Test
   void aShowThatHangsStopsNoOtherAndStaysListed() throws Exception {
     Digest good = publish(shows, "encore");
@@ -85,7 +72,7 @@ class OddStorageTest {
     try {
       List<CompletableFuture<byte[]>> hung =
           IntStream.range(0, 100)
-              .mapToObj(_ -> nodes.getLast().client().get("origin1", path, 20_000))
+              .mapToObj(_ -> second.client().get("origin1", path, 20_000))
               .toList();
 
       assertThat(status(good)).isEqualTo(200);
@@ -109,7 +96,8 @@ class OddStorageTest {
     Files.move(folder.resolve("disk"), folder.resolve("unmounted"));
     assertThat(status(show)).isEqualTo(503);
     Files.move(folder.resolve("unmounted"), folder.resolve("disk"));
-    assertThat(unpublish(show, 1).left()).anyMatch(left -> left.endsWith("disk/" + show));
+    assertThat(rig.unpublish(show.toString()).left())
+        .anyMatch(left -> left.endsWith("disk/" + show));
 
     assertThat(status(show)).isEqualTo(404);
     assertThat(shows.resolve(show.toString())).doesNotExist();
@@ -119,49 +107,49 @@ class OddStorageTest {
   @Test
   void aRestoredCopyStaysDownButOnePublishedAgainDoesNot() throws IOException {
     Digest show = publish(shows, "encore");
-    unpublish(show, 50);
+    PathUtils.copyDirectory(shows.resolve(show.toString()), folder.resolve("backup"));
+    assertThat(origins.shows()).hasSize(1);
+    rig.unpublish(show.toString());
     Folders.delete(shows.resolve(".unpublished"));
-    publish(folder.resolve("backup"), "encore");
-    Files.move(folder.resolve("backup/" + show), shows.resolve(show.toString()));
+    Files.move(folder.resolve("backup"), shows.resolve(show.toString()));
 
     assertThat(origins.shows()).isEmpty();
     await().atMost(WAIT).until(() -> !Files.exists(shows.resolve(show.toString())));
-    await().atMost(WAIT).until(() -> Files.exists(shows.resolve(".unpublished/" + show + ".50")));
+    rig.unpublish(show.toString());
     publish(shows, "encore");
     assertThat(origins.shows().getFirst().origins()).hasSize(2);
-    unpublish(show, 2);
+    rig.unpublish(show.toString());
     assertThat(origins.shows()).isEmpty();
   }
 
   @Test
-  void aCopyThatWasStampedJustAsItWasTakenAwayIsPutBack() throws IOException {
-    Digest show = publish(folder.resolve("other"), "encore");
+  void aCopyThatWasPublishedAgainJustAsItWasTakenAwayIsPutBack() throws IOException {
     FolderStorage storage = new FolderStorage(folder.resolve("other"));
-    new UnpublishMarks(storage).stamp(show.toString(), 7);
-    Files.move(storage.folder(show).path(), storage.path().resolve(".withdrawn-" + show + "-1"));
-    storage.remove(show, 7, "origin1");
-    assertThat(storage.folder(show).manifest()).exists();
-    storage.remove(show, 8, "origin1");
-    assertThat(storage.names("")).containsExactly(".lock");
-  }
+    Digest show = publish(storage.path(), "encore");
+    Optional<Instant> withdrawn = new StoredCopy(storage, show.toString()).date();
 
-  private AccessClient.Delivery unpublish(Digest show, long clockMs) {
-    AccessClient.Delivery delivery =
-        new AccessClient(cluster, operator)
-            .send(
-                serial ->
-                    AccessRules.ofShows(
-                        Map.of(show.toString(), new AccessRules.Listing(serial, true, "encore"))),
-                clockMs);
-    assertThat(delivery.inDoubt()).isEmpty();
-    return delivery;
+    storage.remove(
+        show.toString(),
+        copy -> {
+          boolean goes = new StoredCopy(storage, copy).date().equals(withdrawn);
+          if (goes) {
+            publish(storage.path(), "encore");
+          }
+          return goes;
+        });
+
+    assertThat(storage.hasEveryFile(show.toString(), 2)).isTrue();
+    storage.remove(show.toString(), _ -> true);
+    assertThat(storage.names("")).containsExactly(".lock");
   }
 
   private int status(Digest show) {
     HttpError error =
         catchThrowableOfType(
             HttpError.class,
-            () -> operator.call("origin1", "GET", "/v1/shows/" + show + "/manifest", new byte[0]));
+            () ->
+                rig.operator.call(
+                    "origin1", "GET", "/v1/shows/" + show + "/manifest", new byte[0]));
     return error == null ? 200 : error.status();
   }
 

@@ -8,17 +8,13 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.keys.TicketIssuer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -33,29 +29,25 @@ class OriginServerTest {
   private static final int PATIENT_MS = 20_000;
 
   private static Manifest show;
-  private static Node origin;
+  private static OriginRig rig;
   private static Node site;
   private static OperatorClient operator;
   private static OriginClient storefront;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    Path file = folder.resolve("cluster.yaml");
-    ClusterFile cluster = LocalCluster.create(file, 1);
-    origin = new Node(file, "origin2", Role.ORIGIN);
-    OriginServer.install(origin);
-    origin.start();
-    site = new Node(file, "s1", Role.EDGE);
-    operator = new OperatorClient(cluster, Duration.ofMillis(PATIENT_MS));
-    storefront = new OriginClient(cluster, operator);
-    show = new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
+    rig = new OriginRig(folder);
+    rig.start("origin2");
+    site = new Node(rig.file, "s1", Role.EDGE);
+    operator = rig.operator;
+    storefront = rig.origins;
+    show = new Publisher(rig.shows).publish("encore", 1, 2, 0.01, _ -> {});
   }
 
   @AfterAll
   static void stop() {
-    operator.close();
     site.close();
-    origin.close();
+    rig.close();
   }
 
   @Test
@@ -96,21 +88,7 @@ class OriginServerTest {
   }
 
   @Test
-  void aSiteRenewsALiveTicketButNoExpiredOneAndIssuesNone() throws IOException {
-    Ticket renewed =
-        site.tickets()
-            .verify(
-                post(
-                    TicketOffice.RENEW_PATH,
-                    storefront.tickets("encore", List.of("ann"), 60).getFirst()));
-    assertThat(renewed).extracting(Ticket::viewer, Ticket::show).containsExactly("ann", show.id());
-    assertThat(renewed.expires()).isAfter(Instant.now().plusSeconds(3_000));
-
-    String expired =
-        new TicketIssuer(origin.keys(), Instant::now)
-            .issue("ann", show.id(), Duration.ofSeconds(-1));
-    assertThatThrownBy(() -> post(TicketOffice.RENEW_PATH, expired))
-        .hasMessageContaining("expired");
+  void aSiteIssuesNoTicket() {
     assertThatThrownBy(
             () -> post(TicketOffice.ISSUE_PATH, "{\"show\":\"encore\",\"viewers\":[\"a\"]}"))
         .hasMessageContaining("operator credential");

@@ -3,13 +3,6 @@ package com.lumendome.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.AccessRules;
-import com.lumendome.node.tickets.AccessRules.Listing;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -17,9 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,14 +20,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** Publishing and selling beside a show whose files fail or hang, and that no origin has read. */
 class UnreadableShowTest {
   @TempDir Path folder;
-  private ClusterFile cluster;
+  private OriginRig rig;
   private ShowFolder old;
-  private AccessRules rules = AccessRules.NONE;
 
   @BeforeEach
   void publishOne() throws IOException {
-    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 1);
+    rig = new OriginRig(folder);
     old = publish("old", 1);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
   }
 
   @Test
@@ -66,8 +63,6 @@ class UnreadableShowTest {
 
     spoil(old.manifest());
     assertThatThrownBy(() -> publish("tonight", 2)).hasMessageContaining(id(old));
-    rules = AccessRules.ofShows(Map.of(id(old), new Listing(0, false, "old")));
-    assertThat(publish("tonight", 2).manifest()).exists();
   }
 
   /** Opening a FIFO blocks, as a read from a stuck disk does. */
@@ -98,22 +93,10 @@ class UnreadableShowTest {
     spoil(unknown.manifest());
     spoil(undated.published());
 
-    try (Node origin = new Node(folder.resolve("cluster.yaml"), "origin1", Role.ORIGIN);
-        OperatorClient operator = new OperatorClient(cluster, Duration.ofSeconds(30))) {
-      OriginServer.install(origin);
-      origin.start();
+    rig.start("origin1");
 
-      assertThat(sold(operator, "tonight")).isEqualTo(id(tonight));
-      assertThatThrownBy(() -> sold(operator, "old"))
-          .hasMessageContaining(id(unknown) + " cannot be read");
-    }
-  }
-
-  private static String sold(OperatorClient operator, String title) throws IOException {
-    TicketOffice.Order order = new TicketOffice.Order(title, List.of("ann"), null);
-    return operator
-        .post("origin1", TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class)
-        .show();
+    assertThat(rig.sell("origin1", "tonight").show()).isEqualTo(id(tonight));
+    assertThat(rig.refusal("origin1", "old")).hasMessageContaining(id(unknown) + " cannot be read");
   }
 
   /** Makes it a link to a disk that is not mounted. */
@@ -127,8 +110,8 @@ class UnreadableShowTest {
   }
 
   private ShowFolder publish(String title, long seed) throws IOException {
-    Path shows = cluster.settings().shows();
-    Publisher publisher = new Publisher(shows, () -> 0, () -> rules, _ -> {});
+    Path shows = rig.shows;
+    Publisher publisher = new Publisher(shows);
     return new FolderStorage(shows).folder(publisher.publish(title, seed, 1, 0.01, _ -> {}).id());
   }
 }

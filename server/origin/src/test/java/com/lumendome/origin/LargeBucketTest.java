@@ -1,0 +1,97 @@
+package com.lumendome.origin;
+
+import static com.lumendome.origin.OriginRig.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.node.catalogue.ShowEntry;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an origin asks of a bucket does not grow with the catalogue. */
+class LargeBucketTest {
+  private final Queue<String> calls = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void aStartReadsNoKnownShowAndASaleReadsOnlyItsOwn(@TempDir Path folder) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      List<String> ids = new ArrayList<>();
+      for (int night = 0; night < 4; night++) {
+        ids.add(OriginRig.publish(rig.shows, "night " + night, 1));
+      }
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).hasSize(4);
+      rig.unpublish(ids.getFirst());
+      rig.stop("origin1");
+      calls.clear();
+
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).hasSize(3);
+      await().atMost(WAIT).until(() -> calls.contains("names .unpublished"));
+      assertThat(calls).noneMatch(call -> ids.stream().anyMatch(call::contains));
+      calls.clear();
+
+      assertThat(rig.sell("origin1", "night 2").show()).isEqualTo(ids.get(2));
+      assertThat(rig.refusal("origin1", "night 0").status()).isEqualTo(404);
+      assertThat(rig.refusal("origin1", "night 9").status()).isEqualTo(404);
+      assertThat(calls)
+          .filteredOn(call -> !call.contains("news"))
+          .containsOnly("read " + ids.get(2) + "/manifest", "read " + ids.get(2) + "/published");
+    }
+  }
+
+  /** A delete that was held up may still be aimed at the first prefix. */
+  @Test
+  void anUnpublishedShowReturnsOnlyUnderItsNewPrefix(@TempDir Path folder) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start("origin1", asBucket(rig.shows));
+      rig.sell("origin1", "encore");
+      rig.unpublish(id);
+      ShowEntry down = rig.catalogue.named(id).getFirst();
+
+      OriginRig.publish(rig.shows, "encore", 1);
+      assertThat(rig.origins.look(id).unfinished())
+          .singleElement()
+          .matches(copy -> Boolean.TRUE.equals(copy.heldBack()));
+      assertThat(rig.refusal("origin1", id).status()).isEqualTo(404);
+
+      OriginRig.publish(folder.resolve("studio"), "encore", 1);
+      Files.move(folder.resolve("studio/" + id), rig.shows.resolve(down.folder()));
+      rig.origins.look(id);
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
+      calls.clear();
+      rig.operator.call("origin1", "GET", "/v1/shows/" + id + "/catalog", new byte[0]);
+      assertThat(calls).contains("open " + down.folder() + "/catalog");
+    }
+  }
+
+  private ShowStorage asBucket(Path shows) {
+    return (ShowStorage)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ShowStorage.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("isBucket")) {
+                return true;
+              }
+              if (arguments != null) {
+                calls.add(method.getName() + " " + arguments[0]);
+              }
+              try {
+                return method.invoke(new FolderStorage(shows), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}
