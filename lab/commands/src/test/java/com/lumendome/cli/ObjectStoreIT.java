@@ -125,6 +125,13 @@ class ObjectStoreIT {
     assertThat(lumen(0, "shows")).doesNotContain("encore");
     await().atMost(WAIT).until(() -> minio.count(id) == 0);
 
+    double fromCache = fetched("store:1");
+    lumen(0, "publish", "encore", "--seconds", "20");
+    playSharply("encore");
+    assertThat(fetched("store:1")).as("from its new prefix").isGreaterThan(fromCache);
+    assertThat(minio.count(id + "/")).isZero();
+    lumen(0, "unpublish", "encore");
+
     nginx.close();
     double fromOrigins = fetched("origin1") + fetched("origin2");
     lumen(0, "publish", "encore", "--seconds", "20");

@@ -5,24 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.SharedAccess;
-import com.lumendome.origin.OriginServer;
-import com.lumendome.origin.TicketOffice;
-import com.lumendome.origin.UnpublishMarks;
+import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.Publisher;
+import com.lumendome.origin.StoredCopy;
+import com.lumendome.origin.VersionOrder;
 import com.lumendome.store.Minio;
 import com.lumendome.store.OddGateway;
 import com.lumendome.store.OddGateway.S3Refusal;
-import com.lumendome.store.S3Storage;
-import com.lumendome.testing.KnownBug;
+import com.lumendome.store.ShowUpload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +27,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -48,6 +43,7 @@ class OddBucketIT {
   @TempDir static Path folder;
   private static Minio minio;
   private static OddGateway gateway;
+  private static LogMajority log;
   private static Path file;
   private static OperatorClient operator;
   private static final List<Node> ORIGINS = new ArrayList<>();
@@ -65,15 +61,11 @@ class OddBucketIT {
                 .formatted(gateway.port())
             + Files.readString(file));
     Minio.giveKeyTo(folder.resolve("keys"));
+    log = new LogMajority(file);
     for (String id : List.of("origin1", "origin2")) {
-      Node node = new Node(file, id, Role.ORIGIN);
-      ORIGINS.add(node);
-      OriginServer.install(
-          node,
-          node.own(
-              S3Storage.quick(node.cluster().settings().store().s3().orElseThrow(), node.keys())));
-      node.start();
+      ORIGINS.add(Origins.start(file, id));
     }
+    ORIGINS.forEach(Origins::awaitCatalogue);
     operator = new OperatorClient(ClusterFile.read(file), WAIT);
   }
 
@@ -87,6 +79,7 @@ class OddBucketIT {
     if (operator != null) {
       operator.close();
       ORIGINS.forEach(Node::close);
+      log.close();
       gateway.close();
       minio.close();
     }
@@ -104,7 +97,6 @@ class OddBucketIT {
     publish("throttled");
     assertThat(lumen(0, "unpublish", "throttled")).doesNotContain("still");
     assertThat(minio.versions(id)).isZero();
-    assertThat(minio.versions(".unpublished/" + id + ".removing")).isZero();
   }
 
   @Test
@@ -119,38 +111,80 @@ class OddBucketIT {
   }
 
   @Test
-  void aKeyThatMayNotDeleteVersionsIsToldSoAndItsAttemptsLeaveNothingBehind() throws IOException {
+  void aKeyThatMayNotDeleteVersionsIsToldSo() throws IOException {
     String id = publish("versioned");
-    String flags = ".unpublished/" + id + ".removing";
     gateway.manner =
         request -> request.startsWith("DELETE") && request.contains("versionId") ? DENIED : null;
     String said = lumen(3, "unpublish", "versioned");
-    assertThat(minio.versions(flags)).as("one for each origin").isLessThanOrEqualTo(2);
     assertThat(said).contains("the key must be able to list and delete");
     mend();
-    await().atMost(WAIT).until(() -> minio.versions(id) + minio.versions(flags) == 0);
+    await().atMost(WAIT).until(() -> minio.versions(id) == 0);
   }
 
   @Test
-  void aShowPublishedWhileItsOldCopyIsBeingDeletedIsWhole() throws Exception {
+  void aDeleteThatIsHeldUpUntilTheShowHasReturnedTakesNoneOfIt() throws Exception {
     String id = publish("again");
     int files = minio.count(id);
-    CountDownLatch deleting = new CountDownLatch(1);
-    gateway.manner =
-        request -> {
-          if (request.startsWith("DELETE") && request.contains(".pack")) {
-            deleting.countDown();
-            Thread.sleep(2_500);
-          }
-          return null;
-        };
+    OddGateway.Hold deleting = gateway.hold(OddGateway::deletesAPack);
     CompletableFuture<String> unpublished =
         CompletableFuture.supplyAsync(() -> lumen(0, "unpublish", id), Thread::startVirtualThread);
-    deleting.await();
-    publish("again");
+    try {
+      deleting.met.await();
+      publish("again");
+    } finally {
+      deleting.goOn.countDown();
+    }
     unpublished.join();
-    assertThat(minio.count(id)).isEqualTo(files);
+
+    await().atMost(WAIT).until(() -> minio.versions(id + "/") == 0);
+    assertThat(minio.count(id + ".")).isEqualTo(files);
     assertThat(lumen(0, "shows")).containsPattern("again .* origin1,origin2");
+    awaitServed(id);
+  }
+
+  @Test
+  void aBucketThatTakesNoFileIsEmptiedAllTheSame() throws IOException {
+    String id = publish("crowded");
+    S3Refusal full = new S3Refusal(507, "StorageFull", Map.of());
+    gateway.manner = request -> request.startsWith("PUT") && versionsOf(id) > 0 ? full : null;
+
+    lumen(0, "unpublish", id);
+
+    assertThat(minio.versions(id)).isZero();
+  }
+
+  private static int versionsOf(String id) {
+    try {
+      return minio.versions(id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aCopyInAPrefixThatWasUnpublishedIsKeptByMovingIt() throws IOException {
+    String id = publish("moved back");
+    lumen(0, "unpublish", id);
+    String copied =
+        new Publisher(folder.resolve("tool"))
+            .publish("moved back", 1, 2, byteScale(), _ -> {})
+            .id()
+            .toString();
+    assertThat(copied).isEqualTo(id);
+    StoredCopy source = new StoredCopy(new FolderStorage(folder.resolve("tool")), id);
+    new ShowUpload(source, minio.storage, id).run(VersionOrder.BY_STORAGE, _ -> {});
+    assertThat(lumen(0, "shows")).contains(id + ") is kept off sale");
+
+    lumen(0, "publish", id, "--keep");
+
+    assertThat(sold("moved back")).isEqualTo(id);
+    assertThat(minio.count(id + ".")).isEqualTo(minio.count(id + "/"));
+    lumen(0, "unpublish", id);
+    assertThat(minio.versions(id)).isZero();
+  }
+
+  private static double byteScale() {
+    return ORIGINS.getFirst().cluster().settings().byteScale();
   }
 
   @Test
@@ -218,41 +252,13 @@ class OddBucketIT {
   }
 
   @Test
-  void aShowGoesThoughNoOriginAnswersAndThePublishersClockWasAhead() throws IOException {
-    String id = publish("ahead");
-    new UnpublishMarks(minio.storage).stamp(id, System.currentTimeMillis() + 86_400_000);
-    // The origins of this file are down. The real ones hear of the change from the registrar.
-    Path elsewhere = folder.resolve("origins-down.yaml");
-    ClusterFile real = ClusterFile.read(file);
-    int unused = LocalCluster.freePorts(1);
-    new ClusterFile(
-            real.settings(),
-            List.of(new Member("origin1", Role.ORIGIN, Address.loopback(unused))),
-            real.registrarGroups(),
-            real.traceGroups(),
-            real.sites())
-        .write(elsewhere);
-    try (Node registrar = new Node(file, "registrar1", Role.REGISTRAR)) {
-      SharedAccess.install(registrar);
-      registrar.start();
-
-      assertThat(InProcess.lumen(elsewhere, 0, "unpublish", id)).doesNotContain("would come back");
-      await().atMost(WAIT).until(() -> minio.versions(id) == 0);
-    }
-  }
-
-  @Test
-  void aTitleIsNotSoldFromAnEarlierListing() throws IOException {
+  void salesGoOnByTheCatalogueWhileTheBucketCannotBeListed() throws IOException {
     String first = publish("unlisted");
-    String second = publishUnseen("unlisted");
-    gateway.manner = request -> request.contains("delimiter") ? BUSY : null;
+    String second = lumen(0, "publish", "unlisted", "--seconds=1").lines().toList().getLast();
+    gateway.manner = request -> request.contains("list-type") ? BUSY : null;
 
-    assertThatThrownBy(() -> sold("unlisted")).hasMessageContaining("cannot be listed");
-    assertThat(sold(second)).isEqualTo(second);
-    assertThat(lumen(0, "ticket", first, "ann")).isNotBlank();
-    lumen(3, "unpublish", "unlisted");
-    mend();
     assertThat(sold("unlisted")).isEqualTo(second);
+    assertThat(lumen(0, "ticket", first, "ann")).isNotBlank();
   }
 
   @Test
@@ -261,6 +267,7 @@ class OddBucketIT {
     gateway.manner =
         request -> request.contains("/manifest") && !request.contains(first) ? BUSY : null;
     String second = publishUnseen("unread");
+    lumen(0, "shows");
 
     assertThatThrownBy(() -> sold("unread")).hasMessageContaining(second + " cannot be read");
     assertThatThrownBy(() -> sold(second)).hasMessageContaining("cannot be read");
@@ -275,8 +282,6 @@ class OddBucketIT {
   void originsSoonNoticeAShowThatReturnsUnannounced() throws IOException {
     String id = publishUnseen("returning");
     lumen(0, "unpublish", id);
-    // A listing would find it too, within a minute.
-    gateway.manner = request -> request.matches(".*prefix=shows%2F(&.*)?") ? BUSY : null;
     publishUnseen("returning");
 
     await()
@@ -286,40 +291,23 @@ class OddBucketIT {
   }
 
   @Test
-  void aPublisherThatCanTellNoNodeOfAReturnWaitsForTheirRoundsOfNews() throws IOException {
-    assertThat(saidByUnseenPublish("awaited")).doesNotContain("no origin can be told");
-    String id = publishUnseen("awaited");
-    unpublishToTheEnd(id);
-
-    long startNs = System.nanoTime();
-    assertThat(saidByUnseenPublish("awaited")).contains("no origin can be told");
-    assertThat(Duration.ofNanos(System.nanoTime() - startNs)).isGreaterThan(Duration.ofSeconds(8));
-    awaitServed(id);
+  void aPublisherThatReachesNoNodeDoesNotClaimThatTheShowIsOnSale() throws IOException {
+    assertThat(saidByUnseenPublish("awaited")).contains("not on sale yet");
   }
 
-  /**
-   * No origin can read any file of the new copy, so none can learn of it, however long it tries.
-   */
+  /** No origin can read any file of the new copy, so only the log can tell them of it. */
   @Test
-  @KnownBug(journal = "unannounced-return-is-late", failsWith = "the show has been unpublished")
-  void anOriginThatCannotReadSuchAShowDoesNotCallItUnpublished() throws IOException {
-    String id = publishUnseen("prompt");
-    unpublishToTheEnd(id);
-    gateway.manner = request -> request.contains(id) ? BUSY : null;
-    publishUnseen("prompt");
+  void anOriginThatCannotReadAShowThatHasReturnedDoesNotCallItUnpublished() throws IOException {
+    String id = publish("prompt");
+    lumen(0, "unpublish", id);
+    gateway.manner =
+        request -> request.startsWith("GET") && request.contains("/" + id) ? BUSY : null;
+    publish("prompt");
 
     Throwable refusal = catchThrowable(() -> manifest("origin1", id));
     mend();
     awaitServed(id);
     assertThat(refusal).hasMessageContaining("cannot read");
-  }
-
-  private static void unpublishToTheEnd(String id) {
-    lumen(0, "unpublish", id);
-    await()
-        .atMost(WAIT)
-        .until(() -> new UnpublishMarks(minio.storage).latest(Digest.parse(id)) > 0);
-    await().atMost(WAIT).until(() -> minio.versions(".unpublished/" + id + ".removing") == 0);
   }
 
   private static void awaitServed(String id) {
@@ -346,10 +334,7 @@ class OddBucketIT {
   }
 
   private static String sold(String show) throws IOException {
-    TicketOffice.Order order = new TicketOffice.Order(show, List.of("ann"), null);
-    return operator
-        .post("origin1", TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class)
-        .show();
+    return Origins.sold(operator, "origin1", show);
   }
 
   @Test

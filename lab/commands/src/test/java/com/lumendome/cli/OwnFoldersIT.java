@@ -7,10 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.origin.OriginServer;
-import com.lumendome.origin.TicketOffice;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +31,7 @@ class OwnFoldersIT {
 
   @TempDir Path folder;
   private final List<Node> nodes = new ArrayList<>();
+  private LogMajority log;
   private OperatorClient operator;
 
   @BeforeEach
@@ -42,10 +40,12 @@ class OwnFoldersIT {
     ClusterFile cluster = LocalCluster.create(file("office"), 1);
     for (String id : List.of("origin1", "origin2")) {
       PathUtils.copyDirectory(folder.resolve("office"), folder.resolve(id));
-      nodes.add(new Node(file(id), id, Role.ORIGIN));
-      OriginServer.install(nodes.getLast());
-      nodes.getLast().start();
     }
+    log = new LogMajority(file("office"));
+    for (String id : List.of("origin1", "origin2")) {
+      nodes.add(Origins.start(file(id), id));
+    }
+    nodes.forEach(Origins::awaitCatalogue);
     operator = new OperatorClient(cluster, WAIT);
   }
 
@@ -53,6 +53,7 @@ class OwnFoldersIT {
   void stop() {
     operator.close();
     nodes.forEach(Node::close);
+    log.close();
   }
 
   @Test
@@ -61,10 +62,7 @@ class OwnFoldersIT {
     String first = publish("origin2", 1);
     String second = publish("origin1", 2);
 
-    await()
-        .atMost(WAIT)
-        .untilAsserted(
-            () -> assertThatThrownBy(() -> sold("origin2", "encore")).hasMessageContaining(second));
+    assertThatThrownBy(() -> sold("origin2", "encore")).hasMessageContaining(second);
     assertThat(sold("origin2", first)).isEqualTo(first);
     assertThat(sold("origin1", "encore")).isEqualTo(second);
 
@@ -96,7 +94,6 @@ class OwnFoldersIT {
         .atMost(WAIT)
         .untilAsserted(
             () -> assertThat(lumen("office", 0, "shows")).contains(id + ") is unfinished"));
-    copy(id, "after-unpublish");
     assertThatThrownBy(() -> sold("origin1", id)).hasMessageContaining("no show has this id");
     copy(id, "1");
 
@@ -126,8 +123,7 @@ class OwnFoldersIT {
   }
 
   private String sold(String origin, String show) throws IOException {
-    TicketOffice.Order order = new TicketOffice.Order(show, List.of("ann"), null);
-    return operator.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class).show();
+    return Origins.sold(operator, origin, show);
   }
 
   private String publish(String machine, int seed) {

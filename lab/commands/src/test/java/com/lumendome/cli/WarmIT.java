@@ -11,8 +11,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.SharedAccess;
-import com.lumendome.origin.OriginServer;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -171,7 +169,6 @@ class WarmIT {
     start(100, "show_urls: ['http://127.0.0.1:" + store.getAddress().getPort() + "']\n");
     String show = publish("encore", 3, 1);
     PathUtils.copyDirectory(folder.resolve("shows"), folder.resolve("kept"));
-    startRegistrars();
     lumen(0, "unpublish", "encore");
 
     try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT)) {
@@ -190,7 +187,6 @@ class WarmIT {
     Path aside = Files.move(cached(show), folder.resolve("aside"));
     Files.createSymbolicLink(cached(show), cached(show));
 
-    startRegistrars();
     assertThat(lumen(3, "unpublish", "encore")).contains("still stored");
 
     Path link = Files.createSymbolicLink(folder.resolve("link"), aside);
@@ -206,20 +202,11 @@ class WarmIT {
             + Files.readString(file())
                 .replaceFirst(
                     "(?m)^( *)(viewer_address: .*)$", "$1$2\n$1cache_disk_mb: " + diskMb));
-    origin = new Node(file(), "origin1", Role.ORIGIN);
+    started.add(new LogMajority(file()));
+    origin = Origins.start(file(), "origin1");
     started.add(origin);
-    OriginServer.install(origin);
-    origin.start();
+    Origins.awaitCatalogue(origin);
     startSite();
-  }
-
-  private void startRegistrars() throws IOException {
-    for (String id : List.of("registrar1", "registrar2")) {
-      Node registrar = new Node(file(), id, Role.REGISTRAR);
-      started.add(registrar);
-      SharedAccess.install(registrar);
-      registrar.start();
-    }
   }
 
   private void startSite() throws IOException {

@@ -117,7 +117,7 @@ final class ShowList {
   }
 
   private Stream<ShowEntry> published() {
-    return stored.catalogue().all().stream().filter(ShowEntry::isPublished);
+    return stored.catalogue().all().stream().filter(ShowEntry::sellable);
   }
 
   private boolean holds(ShowEntry show) {
@@ -129,7 +129,7 @@ final class ShowList {
 
   private Stream<String> foldersOf(String idOrTitle) {
     return stored.catalogue().named(idOrTitle).stream()
-        .filter(ShowEntry::isPublished)
+        .filter(ShowEntry::sellable)
         .map(stored::folderOf);
   }
 

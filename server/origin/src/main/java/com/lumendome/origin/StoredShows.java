@@ -226,7 +226,7 @@ final class StoredShows {
       }
       Copy found = copy.describe(manifest, date.get());
       ShowEntry show = catalogue().listing(found.id());
-      boolean isNew = !show.isPublished() && !show.knows(found.date());
+      boolean isNew = !show.sellable() && !show.knows(found.date());
       if (isNew && !storage.hasEveryFile(folder, manifest.segments())) {
         return new Reading(null, manifest.title(), null, false);
       }

@@ -16,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,12 +79,8 @@ class PublisherTest {
     assertThat(Files.getAttribute(folder.pack(2, 5), "unix:ctime")).isEqualTo(untouched);
 
     Files.write(folder.manifest(), new byte[3]);
-    assertThatThrownBy(
-            () ->
-                FolderStorage.describe(
-                    new FolderStorage(shows),
-                    FolderStorage.manifest(new FolderStorage(shows), manifest.id())))
-        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> describe(manifest.id()))
+        .isInstanceOfAny(BadInputException.class, NoSuchElementException.class);
     assertThat(checkedTiles(publish("encore", 1))).isEqualTo(tiles);
   }
 
@@ -129,12 +127,16 @@ class PublisherTest {
   private String idOf(String idOrTitle) throws IOException {
     List<FolderStorage.Show> all = new ArrayList<>();
     for (Digest id : FolderStorage.ids(new FolderStorage(shows))) {
-      all.add(
-          FolderStorage.describe(
-              new FolderStorage(shows), FolderStorage.manifest(new FolderStorage(shows), id)));
+      all.add(describe(id));
     }
-    all.sort(FolderStorage.NEWEST_FIRST);
+    all.sort(Comparator.comparing(FolderStorage.Show::published).reversed());
     return FolderStorage.find(all, idOrTitle).orElseThrow().id();
+  }
+
+  private FolderStorage.Show describe(Digest id) throws IOException {
+    StoredCopy copy = new StoredCopy(new FolderStorage(shows), id.toString());
+    return new FolderStorage.Show(
+        id.toString(), copy.manifest().title(), 0, 0, copy.date().orElseThrow());
   }
 
   private ShowFolder folder(Manifest manifest) {

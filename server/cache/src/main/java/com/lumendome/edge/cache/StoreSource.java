@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
 
 /**
@@ -17,7 +18,9 @@ import org.apache.hc.core5.http.io.support.ClassicRequestBuilder;
  *     nothing more on the connection that asked for a range of it
  * @param base the folder that holds the shows, with no '/' at its end
  */
-record StoreSource(StoreClient client, StoreClient sharpClient, URI base) implements Source {
+record StoreSource(
+    StoreClient client, StoreClient sharpClient, URI base, UnaryOperator<String> folderOf)
+    implements Source {
   /** Bytes between two ranges that cost less to fetch and drop than a request of their own. */
   private static final int GAP_BYTES = 16 << 10;
 
@@ -86,7 +89,8 @@ record StoreSource(StoreClient client, StoreClient sharpClient, URI base) implem
   }
 
   private ClassicRequestBuilder request(Part part, String file) {
-    return ClassicRequestBuilder.get(base.toASCIIString() + "/" + part.show() + "/" + file);
+    return ClassicRequestBuilder.get(
+        base.toASCIIString() + "/" + folderOf.apply(part.show().toString()) + "/" + file);
   }
 
   private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Makes a site's sources for static HTTP servers. They share their clients. */
 public final class StoreSources implements AutoCloseable {
@@ -22,6 +23,7 @@ public final class StoreSources implements AutoCloseable {
   private List<StoreClient> clients = List.of();
 
   private final Names names;
+  private volatile UnaryOperator<String> folderOf = UnaryOperator.identity();
 
   public StoreSources() {
     this(InetAddress::getAllByName);
@@ -29,6 +31,11 @@ public final class StoreSources implements AutoCloseable {
 
   StoreSources(Names.LookUp lookUp) {
     names = new Names(lookUp);
+  }
+
+  /** Says under which name the stores have the show with an id. */
+  public void findFoldersWith(UnaryOperator<String> folders) {
+    folderOf = folders;
   }
 
   /** By names that no node can have, and that keep a secret path out of logs and metrics. */
@@ -44,7 +51,7 @@ public final class StoreSources implements AutoCloseable {
     if (clients.isEmpty()) {
       clients = List.of(new StoreClient(names, STALL), new StoreClient(names, STALL));
     }
-    return new StoreSource(clients.getFirst(), clients.getLast(), url);
+    return new StoreSource(clients.getFirst(), clients.getLast(), url, id -> folderOf.apply(id));
   }
 
   @Override

@@ -162,9 +162,9 @@ class StoreSourceTest {
       assertThat(http.source(url(Way.RIGHT)).get(part).get()).isEqualTo(pack);
       List<CompletableFuture<byte[]>> stopped =
           List.of(
-              new StoreSource(client, client, url(Way.SILENT)).get(part),
-              new StoreSource(client, client, url(Way.STOPS_HALF_WAY)).get(part));
-      assertThat(new StoreSource(client, client, url(Way.TRICKLES)).get(part).get())
+              new StoreSource(client, client, url(Way.SILENT), id -> id).get(part),
+              new StoreSource(client, client, url(Way.STOPS_HALF_WAY), id -> id).get(part));
+      assertThat(new StoreSource(client, client, url(Way.TRICKLES), id -> id).get(part).get())
           .isEqualTo(pack);
       for (CompletableFuture<byte[]> answer : stopped) {
         assertThat(answer)

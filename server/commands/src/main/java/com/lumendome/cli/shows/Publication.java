@@ -135,7 +135,7 @@ final class Publication implements VersionOrder, AutoCloseable {
       throw stillPending(String.valueOf(e.getMessage()));
     }
     ShowEntry show = done.entries().getFirst();
-    if (!show.isPublished() || !show.copies().contains(copy.date())) {
+    if (!show.sellable() || !show.copies().contains(copy.date())) {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
     }
     AccessClient nodes = new AccessClient(cluster, origins.client());
@@ -148,7 +148,7 @@ final class Publication implements VersionOrder, AutoCloseable {
     }
     List<Show> versions =
         ask(up.get(), copy.title()).orElse(List.of()).stream()
-            .filter(ShowEntry::isPublished)
+            .filter(ShowEntry::sellable)
             .map(Show::of)
             .toList();
     if (versions.size() > 1) {

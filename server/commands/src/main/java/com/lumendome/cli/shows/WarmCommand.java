@@ -107,7 +107,7 @@ public final class WarmCommand implements Callable<Integer> {
       try (ControlClient log = new ControlClient(cluster)) {
         Optional<ShowEntry> newest =
             new CatalogueClient(log)
-                .named(idOrTitle).stream().filter(ShowEntry::isPublished).findFirst();
+                .named(idOrTitle).stream().filter(ShowEntry::sellable).findFirst();
         if (newest.filter(show -> !show.id().equals(found.id())).isPresent()) {
           throw new IOException("no origin lists the title's newest version, " + newest.get().id());
         }

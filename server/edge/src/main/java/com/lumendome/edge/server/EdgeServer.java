@@ -35,6 +35,7 @@ import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.FirstRegistrars;
@@ -107,6 +108,7 @@ public final class EdgeServer {
         .addTo(node.routes());
     NodeAccess access = NodeAccess.install(node);
     tickets = node.own(new NodeTickets(node, access));
+    stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
     new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))
         .addTo(node.routes());

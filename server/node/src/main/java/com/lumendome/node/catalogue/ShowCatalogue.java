@@ -88,7 +88,7 @@ public final class ShowCatalogue implements ControlPart {
 
   /** What a sale of this id or title is for. */
   public Optional<ShowEntry> onSale(String idOrTitle) {
-    return named(idOrTitle).stream().filter(ShowEntry::isPublished).findFirst();
+    return named(idOrTitle).stream().filter(ShowEntry::sellable).findFirst();
   }
 
   /** The latest date of any version of the title. */
@@ -135,7 +135,7 @@ public final class ShowCatalogue implements ControlPart {
             && !copy.folder().equals(entry.folder());
     if (fenced
         || entry.withdrawn().contains(copy.date())
-        || (entry.isPublished() && entry.copies().contains(copy.date()))) {
+        || (entry.sellable() && entry.copies().contains(copy.date()))) {
       return entry;
     }
     Instant newest = later(copy.date(), newestDate(copy.title()).plusNanos(1));

@@ -50,7 +50,7 @@ public record ShowEntry(
     return serial == 0 ? id : id + "." + serial;
   }
 
-  public boolean isPublished() {
+  public boolean sellable() {
     return !unpublished && !title.isEmpty();
   }
 

@@ -129,7 +129,7 @@ class ShowCatalogueTest {
     publish(FIRST, 1);
     ShowEntry returned = catalogue.listing(FIRST);
     imports.forEach(this::apply);
-    assertThat(catalogue.listing(FIRST)).isEqualTo(returned).matches(ShowEntry::isPublished);
+    assertThat(catalogue.listing(FIRST)).isEqualTo(returned).matches(ShowEntry::sellable);
   }
 
   /** Publishers, origins and deleters act on what they read any time before. */
@@ -156,7 +156,7 @@ class ShowCatalogueTest {
           default -> restoreFromSnapshot();
         }
         ShowEntry after = catalogue.listing(FIRST);
-        returns += before.unpublished() && after.isPublished() ? 1 : 0;
+        returns += before.unpublished() && after.sellable() ? 1 : 0;
         assertThat(after.folder()).as("seed %d", seed).isNotIn(doomed);
         assertThat(after.copies()).as("seed %d", seed).noneMatch(after.withdrawn()::contains);
         assertThat(after.serial()).isGreaterThanOrEqualTo(before.serial());

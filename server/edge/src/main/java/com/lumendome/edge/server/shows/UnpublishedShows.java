@@ -79,7 +79,7 @@ public final class UnpublishedShows implements AutoCloseable {
     for (ShowEntry show : down) {
       String failure = failures.get(show.id());
       if (failure != null) {
-        throw new HttpError(500, "the show is down, but is still in its cache: " + failure);
+        throw new HttpError(500, "the show is down, but is still stored: " + failure);
       }
     }
     return gone ? Optional.empty() : Optional.of("is still deleting files, and finishes by itself");

@@ -1,0 +1,28 @@
+package com.lumendome.cli;
+
+import com.lumendome.node.Node;
+import com.lumendome.node.config.Role;
+import com.lumendome.seats.RegistrarServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Two registrars in this process, which hold the control log. */
+final class LogMajority implements AutoCloseable {
+  private final List<Node> nodes = new ArrayList<>();
+
+  LogMajority(Path clusterFile) throws IOException {
+    for (String id : List.of("registrar1", "registrar2")) {
+      Node node = new Node(clusterFile, id, Role.REGISTRAR);
+      nodes.add(node);
+      RegistrarServer.start(node);
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.forEach(Node::close);
+    nodes.clear();
+  }
+}
