@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import com.lumendome.cli.access.KeysCommand;
 import com.lumendome.cli.access.RevokeCommand;
 import com.lumendome.cli.access.TicketCommand;
+import com.lumendome.cli.cluster.ControlCommand;
 import com.lumendome.cli.cluster.DrainCommand;
 import com.lumendome.cli.cluster.InitCommand;
 import com.lumendome.cli.cluster.RestartCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WarmCommand.class,
       DrainCommand.class,
       RestartCommand.class,
+      ControlCommand.class,
       KeysCommand.class,
       OriginCommand.class,
       RegistrarCommand.class,

@@ -5,6 +5,9 @@ import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LogStanding;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Privilege;
@@ -59,6 +62,7 @@ public final class StatusCommand implements Callable<Integer> {
       printJson(answers);
     } else {
       printTable(answers);
+      spec.commandLine().getOut().println(describeLog(cluster, answers));
       spec.commandLine().getOut().println(ready + " of " + answers.size() + " nodes are ready.");
     }
     if (!others.isEmpty()) {
@@ -87,6 +91,27 @@ public final class StatusCommand implements Callable<Integer> {
       return NodePoll.ask(
           cluster.members(), id -> client.get(id, NodeStatus.PATH, NodeStatus.class));
     }
+  }
+
+  private static String describeLog(
+      ClusterFile cluster, List<NodePoll.Answer<NodeStatus>> answers) {
+    List<Member> members =
+        answers.stream()
+            .filter(answer -> answer.value() != null)
+            .map(NodePoll.Answer::node)
+            .filter(cluster.registrarGroups().getFirst()::contains)
+            .toList();
+    try (OperatorClient client = new OperatorClient(cluster, Privilege.METRICS, TIMEOUT)) {
+      for (NodePoll.Answer<LogStanding> answer :
+          NodePoll.ask(members, id -> ControlClient.standing(client, id))) {
+        LogStanding log = answer.value();
+        if (log != null && answer.node().id().equals(log.leader())) {
+          return "The control log of cluster %s is at index %d, and is led by %s."
+              .formatted(log.last().cluster(), log.last().index(), log.leader());
+        }
+      }
+    }
+    return "The control log has no leader, so nothing can be sold, revoked or published.";
   }
 
   private static List<String> withOtherSettings(

@@ -144,15 +144,22 @@ final class LogMember extends LogReplica {
     return true;
   }
 
+  /** Whether to fetch the leader's log by the feed, where the library would take long or fail. */
   private boolean isFarBehind(RaftLetter letter) {
+    boolean offer = letter.kind() == RaftLetter.Kind.SNAPSHOT;
+    LogPosition base = letter.base();
+    return (offer || letter.kind() == RaftLetter.Kind.APPEND)
+        && letter.term() >= storage.term()
+        && lacks(letter.index(), letter.indexTerm())
+        && (offer
+            || lacks(base.index(), base.term())
+            || letter.index() > storage.history().last().index() + FAR_BEHIND);
+  }
+
+  private boolean lacks(long index, int term) {
     LogHistory history = storage.history();
-    long end = history.last().index();
-    return letter.term() >= storage.term()
-        && switch (letter.kind()) {
-          case APPEND -> letter.index() > end + FAR_BEHIND;
-          case SNAPSHOT -> letter.index() > index() && !history.has(letter.base());
-          default -> false;
-        };
+    return index > index()
+        && (index > history.last().index() || history.entry(index).term() != term);
   }
 
   private void afterStep() {

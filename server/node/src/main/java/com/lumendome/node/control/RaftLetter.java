@@ -117,9 +117,9 @@ record RaftLetter(
       case InstallSnapshotRequest m ->
           head.append(
               Kind.SNAPSHOT,
-              base.index(),
-              base.term(),
-              base.index(),
+              m.getSnapshotIndex(),
+              m.getSnapshotTerm(),
+              m.getSnapshotIndex(),
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
               List.of());

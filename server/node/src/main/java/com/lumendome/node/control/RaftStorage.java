@@ -18,9 +18,12 @@ import java.util.List;
  * a member that starts counts its term as one in which it has voted.
  */
 final class RaftStorage implements RaftStore {
+  static final String NO_STATE = "";
+
   private final LogDisk disk;
   private LogHistory history;
   private int term;
+  private IOException lastFailure = new IOException("the Raft library has stopped");
 
   RaftStorage(LogDisk disk, LogHistory history, int term) {
     this.disk = disk;
@@ -43,6 +46,25 @@ final class RaftStorage implements RaftStore {
     history = other;
   }
 
+  void compact(LogSnapshot snapshot) throws IOException {
+    history.compact(snapshot);
+    disk.rewrite(history, term);
+  }
+
+  /** The library does not say why it has stopped. */
+  IOException lastFailure() {
+    return lastFailure;
+  }
+
+  private void write(LogHost.DiskWork work) throws IOException {
+    try {
+      work.run();
+    } catch (IOException e) {
+      lastFailure = e;
+      throw e;
+    }
+  }
+
   RestoredRaftState restored(String self, List<String> members) {
     RaftModelFactory models = RaftLetter.MODELS;
     RaftEndpoint own = new RaftLetter.Peer(self);
@@ -60,7 +82,7 @@ final class RaftStorage implements RaftStore {
             .createSnapshotChunkBuilder()
             .setIndex(at.index())
             .setTerm(at.term())
-            .setOperation(history.snapshot())
+            .setOperation(NO_STATE)
             .setSnapshotChunkIndex(0)
             .setSnapshotChunkCount(1)
             .setGroupMembersView(group)
@@ -89,8 +111,8 @@ final class RaftStorage implements RaftStore {
   public void persistAndFlushTerm(RaftTermPersistentState state) throws IOException {
     if (state.getTerm() > term) {
       term = state.getTerm();
-      disk.appendTerm(term);
-      disk.sync();
+      write(() -> disk.appendTerm(term));
+      flush();
     }
   }
 
@@ -98,29 +120,25 @@ final class RaftStorage implements RaftStore {
   public void persistLogEntries(List<LogEntry> entries) throws IOException {
     List<LoggedChange> own = entries.stream().map(RaftLetter::fromModel).toList();
     own.forEach(history::put);
-    disk.append(own);
-  }
-
-  @Override
-  public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
-    history.compact((LogSnapshot) chunk.getOperation());
-    disk.rewrite(history, term);
+    write(() -> disk.append(own));
   }
 
   @Override
   public void flush() throws IOException {
-    disk.sync();
+    write(disk::sync);
   }
 
   /** The entry that the library stores next replaces them. */
   @Override
   public void truncateLogEntriesFrom(long index) {}
 
-  /** They went as the snapshot was stored. */
+  /** This and the next two concern the library's own snapshots, which hold nothing. */
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {}
+
   @Override
   public void truncateLogEntriesUntil(long index) {}
 
-  /** A snapshot is one chunk, so none is ever partial. */
   @Override
   public void deleteSnapshotChunks(long index, int count) {}
 

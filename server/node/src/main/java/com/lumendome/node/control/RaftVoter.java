@@ -5,18 +5,19 @@ import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
 import io.microraft.exception.RaftNodeFatalException;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +37,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   private static final int ELECTION_STEP_MS = 200;
 
-  /** Sizes the library's ring of entries. {@link LogHistory} as a rule compacts sooner. */
-  private static final int MOST_ENTRIES = 200_000;
+  /** The library keeps about this many entries in memory. {@link RaftStorage} has the real log. */
+  private static final int RING_ENTRIES = 20_000;
 
   private static final String READ = "read";
 
@@ -49,7 +50,6 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final RaftNode node;
   private final Map<Long, CompletableFuture<ControlState.Applied>> proposed = new HashMap<>();
   private boolean stopped;
-  private boolean compacting;
 
   /** {@code state} is at the snapshot of {@code storage}. */
   RaftVoter(
@@ -75,7 +75,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
                     .setLeaderHeartbeatPeriodSecs(HEARTBEAT_MS * SPEED_UP / 1_000)
                     .setLeaderHeartbeatTimeoutSecs(LEADER_SILENCE_MS * SPEED_UP / 1_000)
                     .setLeaderElectionTimeoutMillis(electionMs * SPEED_UP)
-                    .setCommitCountToTakeSnapshot(MOST_ENTRIES)
+                    .setCommitCountToTakeSnapshot(RING_ENTRIES)
                     .build())
             .setExecutor(this)
             .setTransport(this)
@@ -140,13 +140,19 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     try {
       task.run();
     } catch (RaftNodeFatalException e) {
-      onDiskFailure.accept(Objects.requireNonNullElse(e.getCause(), e));
+      // It throws only some of these, and ends itself for all.
+    }
+    if (node.getStatus() == RaftNodeStatus.TERMINATED) {
+      onDiskFailure.accept(storage.lastFailure());
       return;
     }
     afterStep.run();
-    if (!compacting && storage.history().isDueForCompaction(state.at().index())) {
-      compacting = true;
-      node.takeSnapshot().whenComplete((_, _) -> compacting = false);
+    if (!stopped && storage.history().isDueForCompaction(state.at().index())) {
+      try {
+        storage.compact(state.snapshot());
+      } catch (IOException e) {
+        onDiskFailure.accept(e);
+      }
     }
   }
 
@@ -166,9 +172,12 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     return operation.equals(READ) ? state.at() : state.apply(storage.history().entry(index));
   }
 
+  /**
+   * The library's snapshots only trim its ring. Real ones are taken by size, and go by the feed.
+   */
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunks) {
-    chunks.accept(state.snapshot());
+    chunks.accept(RaftStorage.NO_STATE);
   }
 
   /** Called only at the start, with the snapshot that the state was made from. */
