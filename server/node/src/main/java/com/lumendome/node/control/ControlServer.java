@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -31,6 +32,12 @@ public final class ControlServer extends ThreadHost {
   /** Longer than any asker waits. */
   private static final int ANSWER_S = 60;
 
+  /** Requests pile up while a member's disk hangs, and must not fill the registrar's heap. */
+  private static final int MOST_WAITING_BYTES = 64 << 20;
+
+  private static final int REQUEST_BYTES = 1 << 10;
+
+  private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
   private volatile LogHealth health = new LogHealth(0, false, false, null, false, null);
 
@@ -136,6 +143,11 @@ public final class ControlServer extends ThreadHost {
             call.access(),
             request -> {
               Q question = Json.read(request.body(), call.question());
+              int bytes = REQUEST_BYTES + request.body().length;
+              if (!room.tryAcquire(bytes)) {
+                throw new HttpError(503, "too many requests wait for the control log");
+              }
+              after(0, () -> room.release(bytes));
               try {
                 return Response.json(
                     submit(() -> handler.apply(question)).get(ANSWER_S, TimeUnit.SECONDS));

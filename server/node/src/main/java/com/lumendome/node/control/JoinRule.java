@@ -16,12 +16,15 @@ final class JoinRule {
 
   record AskFollowers() implements Verdict {}
 
-  /** The first group has been replaced, and takes over the state that the others have. */
-  record TakeOver() implements Verdict {}
+  /** Begins a new generation from the best copy, as the operator's rebuild does. */
+  record Renumber() implements Verdict {}
 
   record Wait(String why) implements Verdict {}
 
   private static final String REBUILD = ". Run 'lumen control rebuild'";
+
+  private static final String OR_EMPTY =
+      ", or empty that node's folder if it is from another cluster";
 
   private JoinRule() {}
 
@@ -53,25 +56,40 @@ final class JoinRule {
     if (followers == null) {
       return new AskFollowers();
     }
-    if (best.last().cluster().isEmpty()
-        && followers.silentOf(host.origins()).equals(host.origins())) {
+    return judgeBy(followers, self, host, kin);
+  }
+
+  /** Fewer than two members are sure of their disks, so a follower may know better. */
+  private static Verdict judgeBy(
+      LogCensus followers, String self, LogHost host, LogCensus members) {
+    LogStanding best = members.of(members.best());
+    List<String> silentOrigins = followers.silentOf(host.origins());
+    if (best.last().cluster().isEmpty() && silentOrigins.equals(host.origins())) {
       return new Wait("it waits for an origin to say whether the cluster is new");
     }
-    LogCensus all = kin.and(followers.where(other -> !other.last().isForeignTo(best.last())));
+    LogCensus all = members.and(followers.where(other -> !other.last().isForeignTo(best.last())));
     LogStanding newest = all.of(all.best());
+    String first = host.members().getFirst();
+    Verdict renumber = self.equals(first) ? new Renumber() : new Wait("it waits for " + first);
     if (!isOfThisGroup(newest, host)) {
-      return self.equals(host.members().getFirst())
-          ? new TakeOver()
-          : new Wait("it waits for " + host.members().getFirst() + " to take over the log");
+      if (!host.groupWasChanged()) {
+        return new Wait(all.best() + " has the log of other registrars" + REBUILD + OR_EMPTY);
+      }
+      return silentOrigins.isEmpty()
+          ? renumber
+          : new Wait("it waits for " + String.join(" and ", silentOrigins));
     }
     if (newest.last().compareTo(best.last()) > 0) {
-      return new Wait(all.best() + " has changes that the registrars have lost" + REBUILD);
+      return new Wait(all.best() + " has changes that the registrars lack" + REBUILD + OR_EMPTY);
     }
-    // All three are lost when a whole cluster is moved, and then nobody knows better.
-    LogCensus lost = kin.where(other -> other.trust() == DiskTrust.LOST);
-    return lost.count() == 2 && !best.unused()
-        ? new Wait("the disks of " + lost.names() + " are empty or copies" + REBUILD)
-        : new Join();
+    LogCensus lost = members.where(other -> other.trust() == DiskTrust.LOST);
+    if (best.unused() || lost.count() < 2) {
+      return new Join();
+    }
+    // A whole cluster was moved or restored. Tickets may carry numbers that its backup lacks.
+    return lost.count() == host.members().size() && lost.where(LogStanding::unused).count() < 2
+        ? renumber
+        : new Wait("the disks of " + lost.names() + " are empty or copies" + REBUILD);
   }
 
   private static boolean isOfThisGroup(LogStanding standing, LogHost host) {

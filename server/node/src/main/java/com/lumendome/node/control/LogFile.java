@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * SNAPSHOT: cluster utf | term i32 | index i64 | id i64 | members utf | state
  * ENTRY:    index i64 | term i32 | id i64 | after i64 | part utf | change
  * TERM:     term i32
- * SEAL:     the files' fingerprint utf | boot utf
+ * SEAL:     the files' fingerprint utf | era utf
  * </pre>
  *
  * <p>The file {@code seal} is empty, and never written again. No program can set a file's inode or
@@ -57,8 +57,11 @@ final class LogFile implements LogDisk, AutoCloseable {
   private volatile @Nullable FileChannel channel;
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
   private int loadedTerm;
+  private boolean own;
 
-  /** The boot in which the files were sealed. Null if they were not, or are others by now. */
+  /**
+   * The {@link #era} in which the files were sealed. Null if they were not, or are others by now.
+   */
   private @Nullable String sealedIn;
 
   /** A folder that was sealed for another {@code owner} counts as a copy. */
@@ -83,6 +86,7 @@ final class LogFile implements LogDisk, AutoCloseable {
         }
         take(new DataInputStream(new ByteArrayInputStream(record)));
       }
+      own = era().equals(sealedIn);
     } catch (NoSuchFileException empty) {
       sealedIn = null;
     } catch (IOException e) {
@@ -90,7 +94,7 @@ final class LogFile implements LogDisk, AutoCloseable {
       LOG.warn("{} is used only up to index {}: {}", file, loaded.last().index(), e.toString());
       sealedIn = sealedIn == null ? null : "";
     }
-    DiskTrust sealed = boot.equals(sealedIn) ? DiskTrust.OWN : DiskTrust.UNSURE;
+    DiskTrust sealed = own ? DiskTrust.OWN : DiskTrust.UNSURE;
     Found found = new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed);
     loaded = new LogHistory(LogSnapshot.NONE);
     return found;
@@ -149,6 +153,9 @@ final class LogFile implements LogDisk, AutoCloseable {
     sync();
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     AtomicFiles.sync(folder);
+    if (own && Files.exists(sealFile)) {
+      seal();
+    }
   }
 
   @Override
@@ -177,8 +184,9 @@ final class LogFile implements LogDisk, AutoCloseable {
     if (sealedIn == null) {
       AtomicFiles.write(sealFile, new byte[0]);
     }
-    appendSeal(file, boot);
-    sealedIn = boot;
+    sealedIn = era();
+    own = true;
+    appendSeal(file, sealedIn);
     sync();
   }
 
@@ -195,13 +203,21 @@ final class LogFile implements LogDisk, AutoCloseable {
     }
   }
 
-  private void appendSeal(Path log, String sealingBoot) throws IOException {
+  private void appendSeal(Path log, String era) throws IOException {
     write(
         SEAL,
         out -> {
           out.writeUTF(fingerprint(log));
-          out.writeUTF(sealingBoot);
+          out.writeUTF(era);
         });
+  }
+
+  /** Ends with a reboot, or when the folder or the one above it is renamed and put back. */
+  private String era() throws IOException {
+    Path folder = AtomicFiles.folderOf(file);
+    return boot
+        + Files.getAttribute(folder, "unix:ctime")
+        + Files.getAttribute(AtomicFiles.folderOf(folder), "unix:ctime");
   }
 
   private String fingerprint(Path log) throws IOException {

@@ -41,6 +41,9 @@ interface LogHost {
   /** The registrars that hold the log, sorted. */
   List<String> members();
 
+  /** Whether the operator has ever replaced the first group of registrars. */
+  boolean groupWasChanged();
+
   List<String> origins();
 
   List<String> sites();

@@ -245,7 +245,7 @@ final class LogMember extends LogReplica {
       case JoinRule.AskFollowers() ->
           LogCensus.take(host, followers(), CENSUS_MS)
               .thenCompose(census -> act(mine, members, census));
-      case JoinRule.TakeOver() -> rebuild(new LogCall.Rebuild(null, true));
+      case JoinRule.Renumber() -> rebuild(new LogCall.Rebuild(null, true));
       case JoinRule.Join() -> {
         LogPosition own = storage.history().last();
         LogCensus kin = members.where(other -> !other.last().isForeignTo(own));

@@ -5,6 +5,7 @@ import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.keys.FirstRegistrars;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -91,6 +92,11 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
   @Override
   public List<String> members() {
     return cluster.get().registrarIds().getFirst().stream().sorted().toList();
+  }
+
+  @Override
+  public boolean groupWasChanged() {
+    return FirstRegistrars.lastChange(cluster.get()).isPresent();
   }
 
   @Override

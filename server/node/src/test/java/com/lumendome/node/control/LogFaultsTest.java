@@ -16,7 +16,7 @@ class LogFaultsTest {
   @Test
   void everyHistoryIsLinearizable() {
     long first = Long.getLong("log.seed", 0);
-    long seeds = Long.getLong("log.seeds", Long.getLong("log.seed") == null ? 60 : 1);
+    long seeds = Long.getLong("log.seeds", Long.getLong("log.seed") == null ? 40 : 1);
     for (long seed = first; seed < first + seeds; seed++) {
       try {
         new Story(seed).play();

@@ -65,6 +65,17 @@ class LogFileTest {
   }
 
   @Test
+  void aFolderThatWasSetAsideAndIsPutBackIsNotTrusted() throws IOException {
+    Path folder = sealedFolder();
+    Object sealedAt = Files.getAttribute(folder, "unix:ctime");
+    // The kernel's clock for files has ticks of some milliseconds.
+    while (Files.getAttribute(folder, "unix:ctime").equals(sealedAt)) {
+      Files.move(Files.move(folder, root.resolve("aside")), folder);
+    }
+    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
+  }
+
+  @Test
   void noDamagedByteGoesUnnoticed() throws IOException {
     Path folder = sealedFolder();
     byte[] whole = Files.readAllBytes(folder.resolve("log"));

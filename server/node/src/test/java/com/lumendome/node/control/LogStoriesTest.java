@@ -163,10 +163,15 @@ class LogStoriesTest {
   }
 
   @Test
-  void aWholeClusterThatWasMovedComesBackByItself() {
+  void aWholeClusterThatIsRestoredComesBackByItselfAndUsesNoIndexAgain() {
     commit(1);
-    ALL.forEach(id -> world.restartOn(id, world.disks.get(id).backup(DiskTrust.LOST)));
+    Map<String, SimulatedDisk> backups = new HashMap<>();
+    ALL.forEach(id -> backups.put(id, world.disks.get(id).backup(DiskTrust.LOST)));
+    LongStream.range(2, 9).forEach(this::commit);
+    long used = commit(9);
+    ALL.forEach(id -> world.restartOn(id, backups.get(id)));
     assertAllHave(1L);
+    assertThat(commit(10)).isGreaterThan(used);
   }
 
   @Test

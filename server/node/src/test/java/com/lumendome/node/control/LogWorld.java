@@ -259,6 +259,11 @@ final class LogWorld {
     }
 
     @Override
+    public boolean groupWasChanged() {
+      return !ownMembers.equals(MEMBERS);
+    }
+
+    @Override
     public List<String> origins() {
       return FOLLOWERS.subList(0, 1);
     }
