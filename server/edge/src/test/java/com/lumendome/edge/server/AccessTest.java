@@ -71,6 +71,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -292,12 +293,13 @@ class AccessTest {
   @ValueSource(
       strings = {"origin1 s1", "registrar2 s1", "origin1 registrar2 s1", "registrar1 registrar2"})
   void nodesThatHaveLostTheirDisksAdmitNoRevokedTicket(String emptied) throws Exception {
-    start("origin1", "s1");
+    start("origin1", "registrar3", "s1");
     awaitSales();
     String ticket = ticket("ann", 600);
     awaitAnswer("s1", ticket, Welcome.class);
-    stop("s1");
-    revoke(ANN);
+    await().atMost(WAIT).until(() -> hasAllOfTheLog("registrar3"));
+    stop("registrar3", "s1");
+    await().ignoreExceptions().atMost(WAIT).until(() -> revoke(ANN).inDoubt().isEmpty());
     stop("origin1", "registrar1", "registrar2");
     for (String node : emptied.split(" ", -1)) {
       Folders.delete(folder.resolve("data/" + node));
@@ -519,9 +521,7 @@ class AccessTest {
     await().ignoreExceptions().atMost(WAIT).until(() -> packsIn("shows") == 0);
     assertRefused("s1", ticket, Reason.UNKNOWN_SHOW, "unpublished");
 
-    await()
-        .atMost(WAIT)
-        .until(() -> Files.exists(folder.resolve("shows/.unpublished/" + show + ".1")));
+    await().atMost(WAIT).until(() -> !Files.exists(folder.resolve("shows/" + show)));
     publishEncore();
     awaitAnswer("s1", ticketOnceTheLogRuns("bob", 600), Welcome.class);
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
@@ -603,6 +603,15 @@ class AccessTest {
                       .get(id, "/v1/access/summary", JsonNode.class)
                       .get("informed")
                       .asBoolean());
+    }
+  }
+
+  private boolean hasAllOfTheLog(String member) {
+    try {
+      log.awaitAt(member, log.readIndex().join()).join();
+      return true;
+    } catch (CompletionException notYet) {
+      return false;
     }
   }
 

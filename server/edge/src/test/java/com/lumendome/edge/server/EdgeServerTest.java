@@ -31,6 +31,7 @@ import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerCodec;
+import com.lumendome.seats.RegistrarServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -75,12 +76,15 @@ class EdgeServerTest {
     cluster.write(folder.resolve("cluster.yaml"));
     keys = new Keys(settings.keys());
     show = new Publisher(settings.shows()).publish("encore", 1, 6, 0.01, _ -> {}).id();
+    RegistrarServer.start(node("registrar1", Role.REGISTRAR));
+    RegistrarServer.start(node("registrar2", Role.REGISTRAR));
     origin = node("origin1", Role.ORIGIN);
     OriginServer.install(origin);
     origin.start();
     new EdgeServer(node("s1", Role.EDGE), new Auction(), null);
     operator = new OperatorClient(cluster, WAIT);
     http = HttpClient.newBuilder().sslContext(Tls.jdkClient(keys)).build();
+    awaitInformed("s1");
   }
 
   @AfterEach
@@ -96,6 +100,7 @@ class EdgeServerTest {
     origin.close();
     Node cold = node("s2", Role.EDGE);
     new EdgeServer(cold, new Auction(), null);
+    awaitInformed("s2");
 
     BasePiece piece = first(BasePiece.class, connect("s2", show, WAIT));
     byte[] range = cold.client().get("s1", "/v1/shows/" + show + "/4/3.pack", 7, 900, 9_000).get();
@@ -200,6 +205,17 @@ class EdgeServerTest {
     assertThat(operator.call("s1", "GET", "/metrics", new byte[0]))
         .asString()
         .contains("lumen_site_refused_total 1", "lumen_cache_fetched_bytes_total");
+  }
+
+  private void awaitInformed(String site) {
+    await()
+        .atMost(WAIT)
+        .until(
+            () ->
+                operator
+                    .get(site, "/v1/access/summary", JsonNode.class)
+                    .get("informed")
+                    .asBoolean());
   }
 
   private void cacheIsWarm() {
