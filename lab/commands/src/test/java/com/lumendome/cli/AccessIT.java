@@ -58,7 +58,7 @@ class AccessIT {
     assertThat(lumen(0, "shows")).contains("encore").doesNotContain("opener");
     assertThat(lumen(2, "ticket", "opener", "bob")).contains("has the show 'opener'");
     assertThat(lumen(0, "unpublish", "opener")).contains(first);
-    assertThat(lumen(2, "unpublish", "Opener")).contains("has the show 'Opener'");
+    assertThat(lumen(2, "unpublish", "Opener")).contains("or title 'Opener'");
 
     lumen(0, "publish", "opener", "--seconds", "40", "--seed", "1");
     playing(lumen(0, "ticket", "opener", "bob")).close();
