@@ -71,7 +71,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -297,7 +296,7 @@ class AccessTest {
     awaitSales();
     String ticket = ticket("ann", 600);
     awaitAnswer("s1", ticket, Welcome.class);
-    await().atMost(WAIT).until(() -> hasAllOfTheLog("registrar3"));
+    await().atMost(WAIT).until(() -> indexAt("registrar3") >= indexAt("origin1"));
     stop("registrar3", "s1");
     await().ignoreExceptions().atMost(WAIT).until(() -> revoke(ANN).inDoubt().isEmpty());
     stop("origin1", "registrar1", "registrar2");
@@ -606,13 +605,8 @@ class AccessTest {
     }
   }
 
-  private boolean hasAllOfTheLog(String member) {
-    try {
-      log.awaitAt(member, log.readIndex().join()).join();
-      return true;
-    } catch (CompletionException notYet) {
-      return false;
-    }
+  private double indexAt(String id) {
+    return nodes.get(id).metrics().get("lumen.control.index").gauge().value();
   }
 
   private Delivery revoke(String key) {
