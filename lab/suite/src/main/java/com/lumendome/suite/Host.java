@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,21 @@ import java.util.stream.Stream;
 record Host(List<Integer> cores, List<String> ownNetwork) {
   /** A lane of two cores may hold a cluster of ten JVMs. */
   private static final long BYTES_PER_CORE = 2L << 30;
+
+  /**
+   * Chromium is offline with loopback alone, so it gets a cable that leads nowhere. That has no
+   * IPv6 address, whose late arrival Chromium would take for a change of network.
+   */
+  private static final String LINKS =
+      """
+      ip link set lo up
+      ip link add lane type veth peer nowhere
+      ip link set lane addrgenmode none
+      ip link set nowhere addrgenmode none
+      ip address add 192.0.2.1/32 dev lane
+      ip link set lane up
+      ip link set nowhere up
+      """;
 
   static Host measure() throws IOException, InterruptedException {
     long memory =
@@ -42,11 +58,12 @@ record Host(List<Integer> cores, List<String> ownNetwork) {
   private static List<String> newNetwork() throws IOException, InterruptedException {
     String script =
         new UnixSystem().getUid() == 0
-            ? "exec unshare --net sh -c 'ip link set lo up && exec \"$@\"' - \"$@\""
-            : "exec unshare --net --map-current-user --keep-caps sh -c 'ip link set lo up &&"
+            ? "exec unshare --net sh -ec '%s exec \"$@\"' - \"$@\""
+            : "exec unshare --net --map-current-user --keep-caps sh -ec '%s"
                 + " exec setpriv --inh-caps=-all --ambient-caps=-all \"$@\"' - \"$@\"";
-    Process trial =
-        new ProcessBuilder("sh", "-c", script, "-", "true").redirectError(Redirect.DISCARD).start();
-    return trial.waitFor() == 0 ? List.of("sh", "-c", script, "-") : List.of();
+    List<String> command = List.of("sh", "-c", script.formatted(LINKS), "-");
+    ProcessBuilder trial = new ProcessBuilder(new ArrayList<>(command));
+    trial.command().add("true");
+    return trial.redirectError(Redirect.DISCARD).start().waitFor() == 0 ? command : List.of();
   }
 }
