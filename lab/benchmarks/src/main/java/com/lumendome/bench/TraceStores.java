@@ -117,7 +117,7 @@ final class TraceStores implements Callable<Integer> {
   private static void purge(StoreRig rig, TraceClient client)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    long erased = client.delete(new DeleteRequest("v0", null)).orElseThrow();
+    long erased = client.delete(new DeleteRequest("v0", null));
     double deleteS = secondsSince(startNs);
     // The third store of a group has the tombstone a moment later.
     Thread.sleep(1_000);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
 public final class Deletes {
   private final Set<Tombstone> all = new HashSet<>();
-  private final Lineage lineage = new Lineage();
-  private final Map<Digest, Integer> generations = lineage.generations();
+  private final DeleteHistory history = new DeleteHistory();
+  private final Map<Digest, Integer> generations = history.generations();
   private final Map<Digest, Integer> takenGenerations = new HashMap<>();
   private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
@@ -43,7 +43,7 @@ public final class Deletes {
   public void learn(Tombstone tombstone) {
     if (all.add(tombstone)) {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
-      lineage.learn(tombstone);
+      history.learn(tombstone);
       if (KnownGroups.isNote(tombstone)) {
         DiskClaim.in(tombstone)
             .ifPresent(
@@ -82,12 +82,12 @@ public final class Deletes {
     return expiries;
   }
 
-  public Lineage lineage() {
-    return lineage;
+  public DeleteHistory history() {
+    return history;
   }
 
   public KnownGroups knownGroups() {
-    return lineage.groups();
+    return history.groups();
   }
 
   /** The one in which the show's chunks are kept now; see {@link ShowDelete}. */

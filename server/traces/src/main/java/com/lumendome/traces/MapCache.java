@@ -6,10 +6,8 @@ import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A site's copies of the crowd maps that its viewers are near. */
@@ -25,12 +23,6 @@ final class MapCache {
     long version;
     @Nullable String askedStore;
     long askedUs;
-
-    /**
-     * When each store was first asked since its last reply. An earlier version's reply names no
-     * query, and is taken to be that old.
-     */
-    final Map<String, Long> unansweredUs = new HashMap<>();
   }
 
   private final StoreGroups groups;
@@ -55,15 +47,14 @@ final class MapCache {
   }
 
   /** A reply is as old as its query, since it may have been held up on its way. */
-  void receive(String store, MapReply reply) {
+  void receive(MapReply reply) {
     Copy copy = leastRecentFirst.get(reply.window());
     if (copy == null) {
       return;
     }
-    Long firstAskedUs = copy.unansweredUs.remove(store);
-    Long askedUs = reply.askedUs() == null ? firstAskedUs : reply.askedUs();
+    long askedUs = reply.askedUs();
     // A later time than that of the last query is from the clock of an earlier boot.
-    if (askedUs == null || askedUs > copy.askedUs || copy.freshness.checkedAfter(askedUs)) {
+    if (askedUs > copy.askedUs || copy.freshness.checkedAfter(askedUs)) {
       return;
     }
     boolean changed = reply.version() != copy.version;
@@ -89,7 +80,7 @@ final class MapCache {
     if (copy.askedStore == null && copy.freshness.due(nowUs)) {
       copy.askedStore = chooser.choose(groups.forWindow(window), nowUs);
       copy.askedUs = nowUs;
-      copy.unansweredUs.putIfAbsent(copy.askedStore, nowUs);
+
       peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version, nowUs)));
     }
     return copy;

@@ -114,7 +114,7 @@ public final class TraceRelay implements PeerMachine {
         case Outcome outcome ->
             outcome.uploads().forEach(id -> answered(from, id, outcome.result(), nowUs));
         case ShowGeneration news -> resend(from, news, nowUs);
-        case MapReply reply -> maps.receive(from, reply);
+        case MapReply reply -> maps.receive(reply);
         default -> badMessages++;
       }
     } catch (BadInputException e) {

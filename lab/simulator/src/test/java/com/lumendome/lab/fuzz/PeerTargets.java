@@ -19,6 +19,7 @@ import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
 import com.lumendome.traces.store.StoreConfig;
 import com.lumendome.traces.store.TraceStore;
+import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
@@ -143,11 +144,15 @@ final class PeerTargets {
                 true,
                 true,
                 Map.of(1L, 0L),
-                new TraceMessage.Vote(5, true, 0, 7L, null)),
+                new TraceMessage.Vote(
+                    5, true, 0, 7L, new TraceMessage.Standing(0, 2, 0, ClockReading.NONE, 0))),
             new TraceMessage.MapQuery(window, 0, 0L),
             new TraceMessage.MapReply(
                 window, 1, 0L, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),
             new TraceMessage.SampleQuery(window, 8),
+            new TraceMessage.Upload(ENTRY, true),
+            new TraceMessage.MembershipQuery(1),
+            new TraceMessage.MembershipReply(1),
             new TraceMessage.SampleReply(window, List.of(ENTRY)),
             new TraceMessage.TombstoneQuery(0, 10, "t7,t8,t9"),
             new TraceMessage.TombstoneReply(1, 0, List.of(TOMBSTONE)),

@@ -20,7 +20,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -94,9 +93,9 @@ final class TracesDeleteCommand implements Callable<Integer> {
 
   /** One keyboard writes an accented letter as one character, and another as two. */
   private void delete(TraceClient client, DeleteRequest request, String where) throws IOException {
-    OptionalLong chunks = client.delete(request);
+    long chunks = client.delete(request);
     report(chunks, where);
-    if (chunks.equals(OptionalLong.of(0))) {
+    if (chunks == 0) {
       for (DeleteRequest other : request.lookalikes()) {
         if (client.count(other) > 0) {
           doubts.add(
@@ -151,17 +150,14 @@ final class TracesDeleteCommand implements Callable<Integer> {
             chunks >= Ledger.MOST_COUNTED_IN_SHOW ? "at least " : "", chunks, id);
   }
 
-  private void report(OptionalLong chunks, String where) {
+  private void report(long chunks, String where) {
     PrintWriter out = spec.commandLine().getOut();
-    if (chunks.isEmpty()) {
-      out.printf(
-          "Whatever '%s' had in %s is gone; a store is too old to count it.%n", viewer, where);
-    } else if (chunks.getAsLong() == 0) {
+    if (chunks == 0) {
       out.printf(
           "Found 0 chunks of '%s' in %s. Check the spelling and the case, unless this is a repeat.%n",
           viewer, where);
     } else {
-      out.printf("Deleted %d chunks of '%s' in %s.%n", chunks.getAsLong(), viewer, where);
+      out.printf("Deleted %d chunks of '%s' in %s.%n", chunks, viewer, where);
     }
     out.println("Later uploads under that name will be refused there.");
   }

@@ -96,10 +96,7 @@ final class DeleteWatch {
   /** A store's list only grows, so the pages hold at least what the first one's tag stands for. */
   private void hear(String store, List<Long> offsetsMs, Map<Long, Long> uptimesMs) {
     DeletesFeed.News first = page(store, String.join(",", Set.copyOf(tagsByStore.values())), "");
-    Long storeMs = first.nowMs();
-    if (storeMs != null) {
-      offsetsMs.add(clock.offsetOf(storeMs));
-    }
+    offsetsMs.add(clock.offsetOf(first.nowMs()));
     ClockReading clocks = first.clocks();
     if (clocks != null) {
       uptimesMs.put(clocks.boot(), clock.offsetOf(clocks.uptimeMs()));

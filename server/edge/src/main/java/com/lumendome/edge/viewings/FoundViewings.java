@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Member;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
@@ -54,12 +53,7 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
   private static String gather(
       OperatorClient client, String site, ViewingQuery query, Map<Identity, ViewingRecord> found)
       throws IOException {
-    InputStream answer;
-    try {
-      answer = client.open(site, "GET", query.target(), new byte[0]);
-    } catch (HttpError e) {
-      throw e.status() == 404 ? new HttpError(404, site + ": its release keeps none") : e;
-    }
+    InputStream answer = client.open(site, "GET", query.target(), new byte[0]);
     try (BufferedReader lines = new BufferedReader(new InputStreamReader(answer, UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
         ViewingRecord record = Json.read(line.getBytes(UTF_8), ViewingRecord.class);

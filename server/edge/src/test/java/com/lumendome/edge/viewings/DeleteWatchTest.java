@@ -74,7 +74,7 @@ class DeleteWatchTest {
     byte[] answer =
         Json.write(
             DeletesFeed.News.page(
-                "tag", deletes, after == null ? null : after.getFirst(), now.toEpochMilli()));
+                "tag", deletes, after == null ? "" : after.getFirst(), now.toEpochMilli()));
     return answer.length > MAX_ANSWER_BYTES
         ? CompletableFuture.failedFuture(new IOException("too long"))
         : CompletableFuture.completedFuture(answer);

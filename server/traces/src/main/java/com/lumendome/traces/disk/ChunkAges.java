@@ -10,14 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks carry no date, so a store notes now and then how far each stream has come. Whatever lies
@@ -43,9 +41,9 @@ public final class ChunkAges {
    * How far each stream had come.
    *
    * @param heads by the store's wall clock as it is now, in ms
-   * @param nowMs that clock; null from version 0.4.0
+   * @param nowMs that clock
    */
-  public record Marks(NavigableMap<Long, Map<Long, Long>> heads, @Nullable Long nowMs) {
+  public record Marks(NavigableMap<Long, Map<Long, Long>> heads, long nowMs) {
     public Marks {
       Json.requirePresent(heads);
       heads.values().forEach(Json::requirePresent);
@@ -152,8 +150,8 @@ public final class ChunkAges {
   }
 
   private NavigableMap<Long, Map<Long, Long>> inOwnTime(Marks marks) {
-    long theirNowMs = Objects.requireNonNullElse(marks.nowMs(), time.reading().wallMs());
-    return shifted(marks.heads(), time.nowMs() - theirNowMs);
+
+    return shifted(marks.heads(), time.nowMs() - marks.nowMs());
   }
 
   private static NavigableMap<Long, Map<Long, Long>> shifted(
@@ -165,8 +163,8 @@ public final class ChunkAges {
 
   /**
    * Fills the gaps in this store's marks, or the chunks that it has copied would count their age
-   * anew. It takes only what both peers say, since one of version 0.4.0 may have a wrong clock.
-   * Throws {@link Storage.WriteFailedException}.
+   * anew. It takes only what both peers say, since one may be wrong. Throws {@link
+   * Storage.WriteFailedException}.
    */
   public void learn(Marks left, Marks right, Optional<Duration> keep) {
     NavigableMap<Long, Map<Long, Long>> own = marksUntil(Long.MAX_VALUE);

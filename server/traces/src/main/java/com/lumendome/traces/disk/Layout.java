@@ -9,7 +9,6 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Disk formats 1 and 2: the keys and values of a trace store. Numbers are big-endian.
@@ -17,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * key                                              value
  * 'v'                                              format u32
- * 'u' commit u64                                   nothing; see Baton
+ * 'u' commit u64                                   nothing; see CommitChain
  * 'g'                                              the group's name; empty until the store has joined
- * 'o'                                              the origin that the group's disks share u64
+ * 'o'                                              the lineage that the group's disks share u64
  * 'd'                                              this disk's id u64
  * 'p'                                              how many deletes are purged u32
  * 'h' stream u64                                   the stream's last number u64
@@ -45,11 +44,11 @@ public final class Layout {
   static final byte[] FORMAT_KEY = {'v'};
   static final byte[] GROUP_KEY = {'g'};
   static final byte[] PURGED_KEY = {'p'};
-  static final byte[] ORIGIN_KEY = {'o'};
+  static final byte[] LINEAGE_KEY = {'o'};
   static final byte[] DISK_KEY = {'d'};
 
   static final byte[] TIME_KEY = {'t'};
-  static final byte[] BATONS = {'u'};
+  static final byte[] COMMIT_LINKS = {'u'};
 
   static final byte[] LOGS = {'l'};
   static final byte[] MARKS = {'m'};
@@ -140,11 +139,6 @@ public final class Layout {
 
   public static byte[] chunksOf(Digest show, String viewer) {
     return owner(CHUNKS, show, viewer);
-  }
-
-  /** A key before every chunk of a later show, or of any show if this one is null. */
-  public static byte[] chunksAfter(@Nullable Digest show) {
-    return show == null ? CHUNKS.clone() : afterAll(chunksOf(show));
   }
 
   static byte[] head(long stream) {

@@ -44,7 +44,7 @@ public final class Ledger {
   private long lastOwnTombstone;
   private int purgedDeletes;
   private @Nullable String group;
-  private long origin;
+  private long lineage;
   private boolean joined;
   private boolean unsynced;
 
@@ -92,7 +92,7 @@ public final class Ledger {
     lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
     byte[] purged = storage.get(Layout.PURGED_KEY);
     purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
-    origin = readLong(Layout.ORIGIN_KEY);
+    lineage = readLong(Layout.LINEAGE_KEY);
     byte[] name = storage.get(Layout.GROUP_KEY);
     group = name == null || name.length == 0 ? null : new String(name, UTF_8);
     joined = name == null ? !heads.isEmpty() : name.length > 0;
@@ -258,13 +258,13 @@ public final class Ledger {
   }
 
   /** The same on all disks that have descended from one start of a group; 0 until it has one. */
-  public long origin() {
-    return origin;
+  public long lineage() {
+    return lineage;
   }
 
-  public void recordOrigin(long shared) {
-    writeLong(Layout.ORIGIN_KEY, shared);
-    origin = shared;
+  public void recordLineage(long shared) {
+    writeLong(Layout.LINEAGE_KEY, shared);
+    lineage = shared;
   }
 
   /** 0 until it has one. */

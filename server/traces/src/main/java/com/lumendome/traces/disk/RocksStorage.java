@@ -71,7 +71,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final Path folder;
   private final StoreFolder files;
   private final FileStore disk;
-  private final Ballast ballast;
+  private final ReservedSpace reservedSpace;
   private final ScrapFile scrapFile;
   private final long reserveBytes;
   private final BloomFilter filter = new BloomFilter(10);
@@ -84,8 +84,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
           .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
   private CompletableFuture<?> rewriting = CompletableFuture.completedFuture(null);
   private RocksDB db;
-  private Baton baton;
-  private boolean passedBaton;
+  private CommitChain chain;
+  private boolean linkedCommit;
   private boolean writable;
   private int jobs;
   private long tooFewBytesToOpen;
@@ -103,7 +103,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
     try {
       this.files = new StoreFolder(this.folder);
       this.disk = Files.getFileStore(this.folder);
-      this.ballast = new Ballast(this.folder);
+      this.reservedSpace = new ReservedSpace(this.folder);
       this.db = open(usualOpenBytes());
       this.scrapFile = new ScrapFile(this.folder);
     } catch (IOException | RocksDBException e) {
@@ -112,8 +112,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
           ? new BadInputException(message, e)
           : new UncheckedIOException(message, new IOException(e));
     }
-    this.baton = new Baton(this);
-    if (baton.wasDropped()) {
+    this.chain = new CommitChain(this);
+    if (chain.isBroken()) {
       close();
       throw new BadInputException(
           folder
@@ -178,7 +178,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
     try {
       batch.clear();
       for (Change change :
-          passedBaton ? changes : Stream.concat(baton.pass().stream(), changes.stream()).toList()) {
+          linkedCommit
+              ? changes
+              : Stream.concat(chain.nextLink().stream(), changes.stream()).toList()) {
         byte[] value = change.value();
         if (change.wholePrefix()) {
           batch.deleteRange(change.key(), Layout.afterAll(change.key()));
@@ -189,7 +191,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
         }
       }
       engine().write(unsynced, batch);
-      passedBaton = true;
+      linkedCommit = true;
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -201,7 +203,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       long sequence = engine().getLatestSequenceNumber();
       db.flushWal(true);
       syncedSequence = sequence;
-      passedBaton = false;
+      linkedCommit = false;
     } catch (RocksDBException e) {
       throw failed(e);
     }
@@ -229,7 +231,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       reopenIfReadOnly(usualOpenBytes());
       long freeBytes = disk.getUsableSpace();
       if (rewriting.isDone()) {
-        ballast.growTowards(purgeBytes(), freeBytes, reserveBytes);
+        reservedSpace.growTowards(purgeBytes(), freeBytes, reserveBytes);
       }
       fitJobs(freeBytes);
       boolean hasRoom = writable && freeBytes >= reserveBytes;
@@ -248,7 +250,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
     engine();
     try {
       if (!hasSpace(purgeBytes())) {
-        ballast.release();
+        reservedSpace.release();
       }
       if (writable && rewriting.isCompletedExceptionally()) {
         // After a failed flush the engine refuses all work until it is opened again.
@@ -408,8 +410,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
     closeEngine();
     try {
       db = open(leastFreeBytes);
-      baton = new Baton(this);
-      passedBaton = false;
+      chain = new CommitChain(this);
+      linkedCommit = false;
     } catch (IOException | RocksDBException e) {
       throw end(unreadable(e));
     } catch (UncheckedIOException e) {

@@ -1,11 +1,9 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.media.Digest;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -37,17 +35,6 @@ final class KeyReads {
             throw e;
           }
         });
-  }
-
-  /** The shows that have chunks in the stores that can be read. Each costs a page. */
-  Set<Digest> shows() {
-    Set<Digest> shows = new HashSet<>();
-    for (Entry first = after(Layout.chunksAfter(null)).next();
-        first != null;
-        first = after(Layout.chunksAfter(first.show())).next()) {
-      shows.add(first.show());
-    }
-    return shows;
   }
 
   /**

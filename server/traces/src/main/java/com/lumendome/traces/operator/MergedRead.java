@@ -1,8 +1,8 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.traces.DeleteHistory;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.Lineage;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.time.Duration;
@@ -29,7 +29,7 @@ public final class MergedRead {
       List<String> stores,
       List<StoreCursor> cursors,
       Map<String, String> failures,
-      Lineage lineage) {
+      DeleteHistory history) {
     boolean isAt(StoreCursor.Row row) {
       return cursors.stream().anyMatch(cursor -> MergedRead.isAt(cursor, row));
     }
@@ -56,7 +56,7 @@ public final class MergedRead {
           List.of(
               new StoreCursor(pages, unread, failures, patience),
               new StoreCursor(pages, unread, failures, patience));
-      groups.add(new GroupRead(stores, pair, failures, new Lineage()));
+      groups.add(new GroupRead(stores, pair, failures, new DeleteHistory()));
       cursors.addAll(pair);
     }
   }
@@ -68,7 +68,7 @@ public final class MergedRead {
       deletes.learn(tombstone);
       for (GroupRead group : groups) {
         if (group.isAt(row)) {
-          group.lineage().learn(tombstone);
+          group.history().learn(tombstone);
         }
       }
       skip(row);
@@ -104,9 +104,9 @@ public final class MergedRead {
       for (GroupRead other : groups) {
         if (holder.isAt(row)
             && !holder.equals(other)
-            && holder.lineage().clashesWith(other.lineage())) {
+            && holder.history().clashesWith(other.history())) {
           clashes.add(
-              Lineage.advice(
+              DeleteHistory.advice(
                   "the disks of %s and of %s"
                       .formatted(
                           KnownGroups.name(holder.stores()), KnownGroups.name(other.stores()))));

@@ -130,8 +130,8 @@ public final class Restore {
 
   /** Every group has every delete, so one that has lasted since the backup needs no site. */
   private void checkNoDeleteIsMissed(Backup.Summary backup) throws IOException {
-    Set<Long> then = Objects.requireNonNullElse(backup.origins(), Set.of());
-    if (!sites.silent().isEmpty() && Collections.disjoint(then, client.origins())) {
+    Set<Long> then = Objects.requireNonNullElse(backup.lineages(), Set.of());
+    if (!sites.silent().isEmpty() && Collections.disjoint(then, client.lineages())) {
       throw new IOException(
           "nothing was restored. The stores may have lost deletes since the backup, and these sites, which would know them, did not answer: %s. Start them, or add --despite-silent-sites"
               .formatted(String.join(", ", sites.silent())));

@@ -1,7 +1,5 @@
 package com.lumendome.traces.operator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
@@ -53,9 +51,6 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /** Time for a store to restart and catch up. */
   private static final Duration RESTART_WAIT = Duration.ofSeconds(30);
 
-  /** From a store of version 0.2.0. */
-  private static final String ANSWER_WITHOUT_COUNT = "deleted";
-
   private final ClusterFile cluster;
   private final List<List<String>> groups;
   private final OperatorClient client;
@@ -84,29 +79,26 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   public MergedRead readAll() {
-    return new MergedRead(groups, new UnbrokenPages(groups, this, this::origin), RESTART_WAIT);
+    return new MergedRead(groups, new UnbrokenPages(groups, this, this::lineage), RESTART_WAIT);
   }
 
-  private OptionalLong origin(String store) throws IOException {
+  private long lineage(String store) throws IOException {
     try {
-      return OptionalLong.of(
-          Json.read(client.call(store, "GET", TraceServer.ORIGIN_PATH, new byte[0]), Long.class));
+      return Json.read(
+          client.call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]), Long.class);
     } catch (HttpError e) {
-      if (e.status() == 404) {
-        return OptionalLong.empty();
-      }
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  /** The origin of each group in which two stores name the same. One may have an older disk. */
-  Set<Long> origins() throws IOException {
-    Set<Long> origins = new TreeSet<>();
+  /** The lineage of each group in which two stores name the same. One may have an older disk. */
+  Set<Long> lineages() throws IOException {
+    Set<Long> lineages = new TreeSet<>();
     for (List<String> group : groups) {
       List<Long> named =
           GroupAnswers.ask(
                   group,
-                  store -> client.call(store, "GET", TraceServer.ORIGIN_PATH, new byte[0]),
+                  store -> client.call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]),
                   THIRD_STORE_WAIT)
               .bodies()
               .stream()
@@ -114,9 +106,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
               .toList();
       named.stream()
           .filter(it -> it != 0 && Collections.frequency(named, it) >= GroupAnswers.ENOUGH)
-          .forEach(origins::add);
+          .forEach(lineages::add);
     }
-    return origins;
+    return lineages;
   }
 
   /** Whether the stores hold this chunk, in any generation. */
@@ -150,13 +142,13 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /**
    * Returns once two stores of every group have synced the tombstone. It is safe to repeat.
    *
-   * @return how many chunks went, unless a store is too old to say
+   * @return how many chunks went
    */
-  public OptionalLong delete(DeleteRequest request) throws IOException {
+  public long delete(DeleteRequest request) throws IOException {
     List<String> gaps = new ArrayList<>();
     Set<String> known = new TreeSet<>();
     long chunks = 0;
-    boolean counted = true;
+
     // Groups copy each other's deletes, so a later one may have nothing left by its turn.
     Queue<Long> before = new ArrayDeque<>();
     for (List<String> group : groups) {
@@ -168,19 +160,16 @@ public final class TraceClient implements StorePages, AutoCloseable {
       // A group that is joining has been noted by two stores, so by one of any two.
       long most = before.remove();
       for (byte[] body : postToTwo(group, TraceServer.DELETE_PATH, request, gaps)) {
-        if (new String(body, UTF_8).startsWith(ANSWER_WITHOUT_COUNT)) {
-          counted = false;
-        } else {
-          DeleteAnswer answer = Json.read(body, DeleteAnswer.class);
-          most = Math.max(most, answer.chunks());
-          known.addAll(answer.groups());
-        }
+
+        DeleteAnswer answer = Json.read(body, DeleteAnswer.class);
+        most = Math.max(most, answer.chunks());
+        known.addAll(answer.groups());
       }
       chunks += most;
     }
     checkDone(gaps, known);
     note(request.tombstone());
-    return counted ? OptionalLong.of(once.orElse(chunks)) : OptionalLong.empty();
+    return once.orElse(chunks);
   }
 
   /**
@@ -254,20 +243,15 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /** The ids of the shows of which stores hold chunks. */
   public Set<String> shows() throws IOException {
     Set<String> shows = new TreeSet<>();
-    boolean listed = true;
+
     for (List<String> group : groups) {
       GroupAnswers answers =
           GroupAnswers.ask(
               group,
               store -> client.call(store, "GET", TraceServer.SHOW_LIST_PATH, new byte[0]),
               Duration.ZERO);
-      checkAnswered(answers.refusal(404).isPresent() ? List.of() : answers.gaps());
+      checkAnswered(answers.gaps());
       answers.bodies().forEach(body -> shows.addAll(List.of(Json.read(body, String[].class))));
-      listed &= answers.enough();
-    }
-    if (!listed) {
-      // Stores up to version 0.4.0 have no such list.
-      reads.shows().forEach(show -> shows.add(show.toString()));
     }
     return shows;
   }
@@ -290,18 +274,11 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
   }
 
-  /** Asks all three, since a store of an earlier version would keep the chunks. */
+  /** Asks all three, since only one may know the generation that a failed delete announced. */
   private List<ShowTraces> describe(List<String> group, String path) throws IOException {
     GroupAnswers answers =
         GroupAnswers.ask(
             group, store -> client.call(store, "GET", path, new byte[0]), THIRD_STORE_WAIT);
-    Optional<HttpError> tooOld = answers.refusal(404);
-    if (tooOld.isPresent()) {
-      throw new IOException(
-          "nothing was deleted: upgrade the store that cannot delete a whole show ("
-              + tooOld.get().getMessage()
-              + ")");
-    }
     Optional<HttpError> bad = answers.refusal(400);
     if (bad.isPresent()) {
       throw new BadInputException(String.valueOf(bad.get().getMessage()));
@@ -413,8 +390,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
           client.call(store, "POST", TraceServer.RESTORE_PATH, Entry.encodeAll(entries)),
           Long.class);
     } catch (HttpError e) {
-      throw new IOException(
-          e.status() == 404 ? store + " is too old to restore" : e.getMessage(), e);
+      throw new IOException(e.getMessage(), e);
     }
   }
 

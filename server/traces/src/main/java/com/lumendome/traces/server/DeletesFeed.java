@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells sites which viewers have been deleted: {@code GET
- * /v1/traces/deleted?unless=TAG,TAG&after=KEY}. The first page has an empty {@code after}. A site
- * of version 0.4 sends none, and gets the whole list.
+ * /v1/traces/deleted?unless=TAG,TAG&after=KEY}. The first page has an empty {@code after}.
  */
 public final class DeletesFeed {
   public static final String PATH = "/v1/traces/deleted";
@@ -41,26 +40,22 @@ public final class DeletesFeed {
    * @param tag equal for equal deletes
    * @param viewers none if the asker has named this tag
    * @param next the {@code after} of the next page, if there is one
-   * @param nowMs the store's clock, since 1970; null from a store of version 0.4
-   * @param clocks by which a site measures its stops; null from a site too
+   * @param nowMs the store's clock, since 1970
+   * @param clocks by which a site measures its stops; null from a site
    */
   public record News(
       String tag,
       DeletedViewers viewers,
       @Nullable String next,
-      @Nullable Long nowMs,
+      long nowMs,
       @Nullable ClockReading clocks) {
     public News {
       Json.requirePresent(tag, viewers);
     }
 
-    /** The page of these keys that follows {@code after}, or all of them if that is null. */
-    public static News page(
-        String tag, NavigableSet<String> keys, @Nullable String after, long nowMs) {
-      List<String> page =
-          after == null
-              ? List.copyOf(keys)
-              : keys.tailSet(after, false).stream().limit(PAGE_KEYS).toList();
+    /** The page of these keys that follows {@code after}. */
+    public static News page(String tag, NavigableSet<String> keys, String after, long nowMs) {
+      List<String> page = keys.tailSet(after, false).stream().limit(PAGE_KEYS).toList();
       boolean more = !page.isEmpty() && keys.higher(page.getLast()) != null;
       return new News(
           tag, new DeletedViewers(Set.copyOf(page)), more ? page.getLast() : null, nowMs, null);
@@ -102,7 +97,7 @@ public final class DeletesFeed {
     NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
     ClockReading now = clock.get();
     return Response.json(
-        News.page(copy.tag(), keys, request.query("after").orElse(null), now.wallMs()).with(now));
+        News.page(copy.tag(), keys, request.query("after").orElse(""), now.wallMs()).with(now));
   }
 
   private NavigableSet<String> keysOf(Copy copy, Listing kept) {

@@ -43,9 +43,7 @@ final class ForgottenFeed {
     node.routes().get(PATH, Access.NODE_OR_FORMER_STORE, this::answer);
   }
 
-  /**
-   * Asks the next store of the other groups. A failure, or an earlier release's 404, is no news.
-   */
+  /** Asks the next store of the other groups. A failure is no news. */
   void ask() {
     if (!outsiders.isEmpty()) {
       turn = (turn + 1) % outsiders.size();

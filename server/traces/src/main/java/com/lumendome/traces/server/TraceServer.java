@@ -58,7 +58,7 @@ public final class TraceServer implements PeerMachine {
   public static final String COUNT_PATH = "/v1/traces/count";
   public static final String SHOW_LIST_PATH = "/v1/traces/shows";
   public static final String SHOWS_PATH = "/v1/traces/shows/";
-  public static final String ORIGIN_PATH = "/v1/traces/origin";
+  public static final String LINEAGE_PATH = "/v1/traces/origin";
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   public static final String RESTORE_PATH = "/v1/traces/restore";
@@ -130,7 +130,7 @@ public final class TraceServer implements PeerMachine {
     TraceServer server = new TraceServer(node);
     node.routes()
         .get(READ_PATH, Access.OPERATOR, server::read)
-        .get(ORIGIN_PATH, Access.OPERATOR, server::origin)
+        .get(LINEAGE_PATH, Access.OPERATOR, server::lineage)
         .post(DELETE_PATH, Access.OPERATOR, server::delete)
         .post(COUNT_PATH, Access.OPERATOR, server::count)
         .get(SHOW_LIST_PATH, Access.OPERATOR, server::listShows)
@@ -248,8 +248,8 @@ public final class TraceServer implements PeerMachine {
     return Response.bytes("application/octet-stream", body.toByteArray());
   }
 
-  private Response origin(Request request) throws InterruptedException, ExecutionException {
-    return Response.json(fromDisk(store::origin));
+  private Response lineage(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(fromDisk(store::lineage));
   }
 
   private Response delete(Request request) throws InterruptedException, ExecutionException {

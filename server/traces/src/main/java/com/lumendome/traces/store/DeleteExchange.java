@@ -1,9 +1,9 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.machine.Peers;
+import com.lumendome.traces.DeleteHistory;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.Lineage;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.Entry;
@@ -142,22 +142,22 @@ final class DeleteExchange {
     copier.startOver();
   }
 
-  /** A store of another group whose {@link Lineage} clashes with this one's. */
+  /** A store of another group whose {@link DeleteHistory} clashes with this one's. */
   Optional<String> clashingStore() {
     return copier.refused();
   }
 
-  /** A blank disk has nothing to lose and no delete to pass on, and may have no lineage yet. */
+  /** A blank disk has nothing to lose and no delete to pass on, and may have no history yet. */
   private TombstoneCopier.Sink sinkFor(String from) {
     boolean blank =
         !ledger.joined() && ledger.shows().isEmpty() && ledger.deletes().wholeShows().isEmpty();
     return outsiders.contains(from) && !blank ? new HeldList(from) : entry -> found(from, entry);
   }
 
-  /** Takes nothing until it has seen all, since one claim would make two lineages pass for one. */
+  /** Takes nothing until it has seen all, since one claim would make two histories pass for one. */
   private final class HeldList implements TombstoneCopier.Sink {
     private final String from;
-    private final Lineage theirs = new Lineage();
+    private final DeleteHistory theirs = new DeleteHistory();
     private final List<Tombstone> missing = new ArrayList<>();
 
     HeldList(String from) {
@@ -176,7 +176,7 @@ final class DeleteExchange {
 
     @Override
     public boolean accept() {
-      if (theirs.clashesWith(ledger.deletes().lineage())) {
+      if (theirs.clashesWith(ledger.deletes().history())) {
         return false;
       }
       missing.forEach(tombstone -> found(from, tombstone));

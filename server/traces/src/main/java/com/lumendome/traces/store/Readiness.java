@@ -1,7 +1,7 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.traces.DeleteHistory;
 import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.Lineage;
 import com.lumendome.traces.disk.Ledger;
 import java.util.List;
 import java.util.Optional;
@@ -118,7 +118,7 @@ final class Readiness {
     }
     Optional<String> clash = clash();
     if (clash.isPresent()) {
-      return Lineage.advice("its disk and that of " + clash.get());
+      return DeleteHistory.advice("its disk and that of " + clash.get());
     }
     if (!enrolment.isVouchedFor()) {
       return "its whole group was stopped, so it needs the deletes of another group. Two stores of one must be up, with a cluster file that lists "

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ final class Replica {
   private final Ledger ledger;
   private final Peers peers;
   private final Map<Long, Cursor> cursors = new HashMap<>();
-  private Status last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of(), null);
+  private Status last;
   private long echoedCommit;
   private long echoedUs;
   private long statusDueUs = Long.MIN_VALUE;
@@ -75,6 +74,8 @@ final class Replica {
     this.ownAddress = config.addressHash(config.name());
     this.ledger = ledger;
     this.peers = peers;
+    Vote none = new Vote(groupHash, false, 0, 0, new Standing(0, 0, 0, ClockReading.NONE, 0));
+    last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of(), none);
   }
 
   String name() {
@@ -142,8 +143,7 @@ final class Replica {
 
   /** False if the peer's cluster file gives it another group, in which it may save without us. */
   boolean agrees() {
-    Vote vote = last.vote();
-    return (vote == null || vote.group() == groupHash) && !isForeign();
+    return last.vote().group() == groupHash && !isForeign();
   }
 
   /**
@@ -153,21 +153,20 @@ final class Replica {
    */
   boolean isForeign() {
     Standing theirs = standing();
-    if (theirs == null || theirs.origin() == 0) {
+    if (theirs == null || theirs.lineage() == 0) {
       return false;
     }
-    if (ledger.origin() != 0) {
-      return ledger.origin() != theirs.origin();
+    if (ledger.lineage() != 0) {
+      return ledger.lineage() != theirs.lineage();
     }
-    // This disk is from an earlier version. Those of one origin have streams in common.
+    // This disk is from an earlier version. Those of one lineage have streams in common.
     return !ledger.deletes().wholeShows().isEmpty()
         && Collections.disjoint(ledger.heads().keySet(), last.heads().keySet());
   }
 
-  /** Null if the peer has not spoken, or is of an earlier version. */
+  /** Null if the peer has not spoken. */
   @Nullable Standing standing() {
-    Vote vote = last.vote();
-    return vote == null ? null : vote.standing();
+    return hasSpoken() ? last.vote().standing() : null;
   }
 
   /** Whether the peer knows another disk under this store's id, and another address for it. */
@@ -194,10 +193,7 @@ final class Replica {
 
   /** Whether every tombstone is here that the peer had at its last status. */
   boolean sharedItsDeletes() {
-    Vote vote = last.vote();
-    long stream = last.sent().incarnation();
-    return ledger.head(stream) >= (vote == null ? head(stream) : vote.lastTombstone())
-        && caughtUpFrom();
+    return ledger.head(last.sent().incarnation()) >= last.vote().lastTombstone() && caughtUpFrom();
   }
 
   /**
@@ -205,14 +201,12 @@ final class Replica {
    * this store then has it, or had it from that peer.
    */
   boolean votes() {
-    Vote vote = last.vote();
-    return (vote == null || vote.counts()) && knowEachOther() && sharedItsDeletes();
+    return last.vote().counts() && knowEachOther() && sharedItsDeletes();
   }
 
   /** Whether the peer has said since this store's start that it votes in the same group. */
   boolean vouches() {
-    Vote vote = last.vote();
-    return echoedCommit > 0 && agrees() && (vote == null || vote.counts());
+    return echoedCommit > 0 && agrees() && last.vote().counts();
   }
 
   /** Whether the peer had the entry synced at a moment after this store's given commit. */
@@ -227,13 +221,11 @@ final class Replica {
    * full store takes no streams, so for it this stands in for {@link #confirms}.
    */
   boolean hadSameDeletes(long commit) {
-    Vote vote = last.vote();
     return last.echo().incarnation() == ownStream
         && last.echo().commit() >= commit
-        && vote != null
         && agrees()
         && knowEachOther()
-        && Objects.equals(vote.deletes(), ledger.deletes().fingerprint());
+        && last.vote().deletes() == ledger.deletes().fingerprint();
   }
 
   boolean caughtUpFrom() {
@@ -313,7 +305,7 @@ final class Replica {
                   ledger.lastOwnTombstone(),
                   ledger.deletes().fingerprint(),
                   new Standing(
-                      ledger.origin(),
+                      ledger.lineage(),
                       ownDisk,
                       ledger.deletes().claimOn(name).disk(),
                       clock,

@@ -75,7 +75,7 @@ public final class TraceStore implements PeerMachine {
   private final MembershipCheck membership;
   private final StoreGroups groups;
   private final Readiness readiness;
-  private final GroupOrigin origin;
+  private final GroupLineage lineage;
   private final PendingWrites pending;
   private final Purge purge;
   private final ChunkAges ages;
@@ -116,7 +116,7 @@ public final class TraceStore implements PeerMachine {
     this.exchange = new DeleteExchange(ledger, storage, peers, group, otherGroups);
     this.membership = new MembershipCheck(otherGroups, peers, config.incarnation());
     this.readiness = new Readiness(config, ledger, enrolment, exchange, left, right);
-    this.origin = new GroupOrigin(config, ledger, left, right);
+    this.lineage = new GroupLineage(config, ledger, left, right);
     this.pending = new PendingWrites(ledger, peers);
     this.purge = new Purge(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
@@ -177,7 +177,7 @@ public final class TraceStore implements PeerMachine {
       readiness.seekVoucher();
       if (readiness.caughtUp() || (left.caughtUpFrom() && right.caughtUpFrom())) {
         enrolment.claimId(hasRoom, storage::makeRoomToErase);
-        origin.draw(hasRoom);
+        lineage.draw(hasRoom);
       }
       ages.compare(peersClocks(nowUs));
       if (nowUs >= agesDueUs) {
@@ -202,7 +202,7 @@ public final class TraceStore implements PeerMachine {
     enrolment.synced();
     readiness.update();
     pending.settle(left, right, nowUs);
-    if (!origin.isStray()) {
+    if (!lineage.isStray()) {
       left.feed(commit, right, nowUs);
       right.feed(commit, left, nowUs);
     }
@@ -283,8 +283,8 @@ public final class TraceStore implements PeerMachine {
   }
 
   /** Changes only when the whole group begins from nothing; 0 until this disk has learned it. */
-  public long origin() {
-    return ledger.origin();
+  public long lineage() {
+    return ledger.lineage();
   }
 
   /** Those of which it holds chunks. */
@@ -351,13 +351,13 @@ public final class TraceStore implements PeerMachine {
     Replica peer = from.equals(left.name()) ? left : from.equals(right.name()) ? right : null;
     if (peer != null
         && !(message instanceof Status)
-        && (!peer.hasSpoken() || peer.isForeign() || origin.isStray())) {
+        && (!peer.hasSpoken() || peer.isForeign() || lineage.isStray())) {
       return;
     }
     switch (message) {
       case Status status when peer != null -> {
         peer.receive(status, nowUs);
-        origin.adopt(peer, hasRoom);
+        lineage.adopt(peer, hasRoom);
         pending.settle(left, right, nowUs);
       }
       case Forward forward when peer != null -> {
@@ -380,7 +380,7 @@ public final class TraceStore implements PeerMachine {
         // A peer asks the third store too. A group that joins takes this list for the whole.
         if (readiness.caughtUp()
             || peer != null
-            || (query.joining().isEmpty() && enrolment.isOnDisk() && origin.isShared())) {
+            || (query.joining().isEmpty() && enrolment.isOnDisk() && lineage.isShared())) {
           exchange.receive(from, query);
         }
       }

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a {@link TraceMessage}, big-endian. "..." repeats to the end of the message.
@@ -43,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * 0x22 Forward         stream u64 | first number u64 | entry ...
  * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ... | vote
  * 0x24 MapQuery        window | version u64 | asked us i64
- * 0x25 MapReply        window | version u64 | (length u16 | map) ...
  * 0x26 SampleQuery     window | viewers u32
  * 0x27 SampleReply     window | entry ...
  * 0x28 TombstoneQuery  skip u32 | count u32 | joining, UTF-8
@@ -56,13 +54,9 @@ import org.jspecify.annotations.Nullable;
  *
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
- * standing: origin, disk, your disk, wall ms, boot, uptime ms, keep ms and your address,
+ * standing: lineage, disk, your disk, wall ms, boot, uptime ms, keep ms and your address,
  *           each an i64 followed by -5 i64
  * </pre>
- *
- * <p>A store of version 0.2.0 sends no vote. It reads one as three streams with heads below zero,
- * which ask nothing of it. Version 0.3.0 stops before the deletes, and 0.4.0 before the standing.
- * Earlier versions neither send nor read the time of a map's query, and get 0x25 in reply.
  */
 public final class TraceCodec {
   /** Enough for the fixed fields of any message. */
@@ -108,11 +102,11 @@ public final class TraceCodec {
               head ->
                   ByteBuffer.allocate(16).putLong(head.getKey()).putLong(head.getValue()).array());
       case MapQuery m ->
-          fixed(0x24, out -> putIfAny(put(out, m.window()).putLong(m.version()), m.askedUs()));
+          fixed(0x24, out -> put(out, m.window()).putLong(m.version()).putLong(m.askedUs()));
       case MapReply m ->
           join(
-              m.askedUs() == null ? 0x25 : 0x2c,
-              out -> putIfAny(put(out, m.window()).putLong(m.version()), m.askedUs()),
+              0x2c,
+              out -> put(out, m.window()).putLong(m.version()).putLong(m.askedUs()),
               m.maps(),
               map ->
                   ByteBuffer.allocate(2 + map.length).putChar((char) map.length).put(map).array());
@@ -142,9 +136,8 @@ public final class TraceCodec {
         case 0x21 -> new Outcome(result(in.get()), rest(in, Digest::read));
         case 0x22 -> new Forward(in.getLong(), in.getLong(), rest(in, Entry::read));
         case 0x23 -> status(in);
-        case 0x24 ->
-            new MapQuery(window(in), in.getLong(), in.hasRemaining() ? in.getLong() : null);
-        case 0x25 -> new MapReply(window(in), in.getLong(), null, rest(in, TraceCodec::map));
+        case 0x24 -> new MapQuery(window(in), in.getLong(), in.getLong());
+
         case 0x26 -> new SampleQuery(window(in), in.getInt());
         case 0x27 -> new SampleReply(window(in), rest(in, Entry::read));
         case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt(), Utf8.decode(in));
@@ -187,10 +180,6 @@ public final class TraceCodec {
 
   private static ByteBuffer put(ByteBuffer out, Stamp stamp) {
     return out.putLong(stamp.incarnation()).putLong(stamp.commit());
-  }
-
-  private static ByteBuffer putIfAny(ByteBuffer out, @Nullable Long value) {
-    return value == null ? out : out.putLong(value);
   }
 
   private static byte flag(boolean value) {
@@ -240,26 +229,20 @@ public final class TraceCodec {
   private static List<Map.Entry<Long, Long>> pairs(Status status) {
     List<Map.Entry<Long, Long>> pairs = new ArrayList<>(status.heads().entrySet());
     Vote vote = status.vote();
-    if (vote != null) {
-      pairs.add(Map.entry(vote.group(), vote.counts() ? VOTES : ABSTAINS));
-      pairs.add(Map.entry(vote.lastTombstone(), LAST_TOMBSTONE));
-      if (vote.deletes() != null) {
-        pairs.add(Map.entry(vote.deletes(), DELETES));
-        Standing standing = vote.standing();
-        if (standing != null) {
-          LongStream.of(
-                  standing.origin(),
-                  standing.disk(),
-                  standing.yourDisk(),
-                  standing.clock().wallMs(),
-                  standing.clock().boot(),
-                  standing.clock().uptimeMs(),
-                  standing.clock().keepMs(),
-                  standing.yourAddress())
-              .forEach(field -> pairs.add(Map.entry(field, STANDING)));
-        }
-      }
-    }
+    Standing standing = vote.standing();
+    pairs.add(Map.entry(vote.group(), vote.counts() ? VOTES : ABSTAINS));
+    pairs.add(Map.entry(vote.lastTombstone(), LAST_TOMBSTONE));
+    pairs.add(Map.entry(vote.deletes(), DELETES));
+    LongStream.of(
+            standing.lineage(),
+            standing.disk(),
+            standing.yourDisk(),
+            standing.clock().wallMs(),
+            standing.clock().boot(),
+            standing.clock().uptimeMs(),
+            standing.clock().keepMs(),
+            standing.yourAddress())
+        .forEach(field -> pairs.add(Map.entry(field, STANDING)));
     return pairs;
   }
 
@@ -270,25 +253,15 @@ public final class TraceCodec {
     boolean linkedToThird = in.get() != 0;
     boolean hasRoom = in.get() != 0;
     Map<Long, Long> heads = new LinkedHashMap<>();
-    Vote vote = null;
-    while (in.hasRemaining() && vote == null) {
+    while (true) {
       long stream = in.getLong();
       long head = in.getLong();
-      if (head >= 0) {
-        heads.put(stream, head);
-      } else {
-        long lastTombstone = field(in);
-        Long deletes = in.hasRemaining() ? field(in) : null;
-        vote =
-            new Vote(
-                stream,
-                head == VOTES,
-                lastTombstone,
-                deletes,
-                in.hasRemaining() ? standing(in) : null);
+      if (head < 0) {
+        Vote vote = new Vote(stream, head == VOTES, field(in), field(in), standing(in));
+        return new Status(sent, echo, wantsReply, linkedToThird, hasRoom, heads, vote);
       }
+      heads.put(stream, head);
     }
-    return new Status(sent, echo, wantsReply, linkedToThird, hasRoom, heads, vote);
   }
 
   private static Standing standing(ByteBuffer in) {
@@ -297,10 +270,10 @@ public final class TraceCodec {
         field(in),
         field(in),
         new ClockReading(field(in), field(in), field(in), field(in)),
-        in.hasRemaining() ? field(in) : 0);
+        field(in));
   }
 
-  /** The first of a pair. The second only keeps version 0.2.0 from taking it for a stream. */
+  /** The first of a pair. The second only sets it apart from a stream. */
   private static long field(ByteBuffer in) {
     long value = in.getLong();
     in.getLong();

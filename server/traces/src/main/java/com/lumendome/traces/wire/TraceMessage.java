@@ -4,7 +4,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.UploadResult;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A message to or from a trace store. {@link TraceCodec} draws the bytes. */
 public sealed interface TraceMessage {
@@ -49,7 +48,6 @@ public sealed interface TraceMessage {
    * @param linkedToThird whether the sender and the group's third store hear each other
    * @param hasRoom whether the sender's disk takes writes
    * @param heads how many entries of each stream are synced at the sender
-   * @param vote null from a store of version 0.2.0
    */
   record Status(
       Stamp sent,
@@ -58,7 +56,7 @@ public sealed interface TraceMessage {
       boolean linkedToThird,
       boolean hasRoom,
       Map<Long, Long> heads,
-      @Nullable Vote vote)
+      Vote vote)
       implements TraceMessage {}
 
   /**
@@ -67,25 +65,19 @@ public sealed interface TraceMessage {
    * @param group a hash of the names of the sender's group
    * @param counts whether the sender has every delete that succeeded before it started
    * @param lastTombstone its number in the sender's own stream, or 0
-   * @param deletes the fingerprint of the sender's tombstones; null before version 0.4.0
-   * @param standing null up to version 0.4.0
+   * @param deletes the fingerprint of the sender's tombstones
    */
-  record Vote(
-      long group,
-      boolean counts,
-      long lastTombstone,
-      @Nullable Long deletes,
-      @Nullable Standing standing) {}
+  record Vote(long group, boolean counts, long lastTombstone, long deletes, Standing standing) {}
 
   /**
    * Whose disks a status is about, and what the sender's clock says.
    *
-   * @param origin of the sender's disk, or 0 if it has none yet
+   * @param lineage of the sender's disk, or 0 if it has none yet
    * @param disk the sender's
    * @param yourDisk the one that the sender lets vote under the receiver's id, or 0 for any
    * @param yourAddress a hash of the receiver's in the sender's cluster file, or 0 if it has none
    */
-  record Standing(long origin, long disk, long yourDisk, ClockReading clock, long yourAddress) {}
+  record Standing(long lineage, long disk, long yourDisk, ClockReading clock, long yourAddress) {}
 
   /** A moment in the life of one store: its start, and the commits since. */
   record Stamp(long incarnation, long commit) {
@@ -95,17 +87,17 @@ public sealed interface TraceMessage {
   /**
    * Site to store: send this window's crowd maps, unless they are still {@code version}.
    *
-   * @param askedUs the site's clock; null from an earlier version
+   * @param askedUs the site's clock
    */
-  record MapQuery(MapWindow window, long version, @Nullable Long askedUs) implements TraceMessage {}
+  record MapQuery(MapWindow window, long version, long askedUs) implements TraceMessage {}
 
   /**
    * Store to site.
    *
    * @param maps one for each segment, empty where there is none; no list if the site has them
-   * @param askedUs that of the query; null if the site or the store is of an earlier version
+   * @param askedUs that of the query
    */
-  record MapReply(MapWindow window, long version, @Nullable Long askedUs, List<byte[]> maps)
+  record MapReply(MapWindow window, long version, long askedUs, List<byte[]> maps)
       implements TraceMessage {}
 
   /** Store to a store of another group: send the chunks of so many of this window's viewers. */

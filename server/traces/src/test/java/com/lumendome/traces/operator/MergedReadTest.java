@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
@@ -52,7 +51,7 @@ class MergedReadTest {
         new UnbrokenPages(
             List.of(STORES),
             (store, after) -> rebuilt.get() ? List.of() : page(store, after),
-            _ -> OptionalLong.of(rebuilt.get() ? 8 : 7));
+            _ -> rebuilt.get() ? 8 : 7);
     MergedRead read = new MergedRead(List.of(STORES), pages);
     assertThat(read.next()).isNotNull();
     rebuilt.set(true);
@@ -61,12 +60,8 @@ class MergedReadTest {
   }
 
   @Test
-  void storesThatAreOldOrHaveNoOriginYetAreReadWhole() {
-    StorePages pages =
-        new UnbrokenPages(
-            List.of(STORES),
-            this::page,
-            store -> store.equals("a") ? OptionalLong.empty() : OptionalLong.of(0));
+  void storesThatHaveNoLineageYetAreReadWhole() {
+    StorePages pages = new UnbrokenPages(List.of(STORES), this::page, _ -> 0);
     MergedRead read = new MergedRead(List.of(STORES), pages);
     assertThat(Chunks.ids(all(read))).isEqualTo(Chunks.ids(chunks));
     assertThat(read.gaps()).isEmpty();

@@ -98,7 +98,7 @@ class RebuiltClusterTest {
     group.run(15);
   }
 
-  /** It has no origin and no claims, and the same streams as its peers'. */
+  /** It has no lineage and no claims, and the same streams as its peers'. */
   private void makeDiskOfVersion04(String store) {
     Set<Tombstone> held = group.stores.get(store).deletes().orElseThrow().all();
     group.crash(store);

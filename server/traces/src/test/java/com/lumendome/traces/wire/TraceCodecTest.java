@@ -26,8 +26,9 @@ class TraceCodecTest {
         new TraceMessage.Outcome(UploadResult.REFUSED, List.of(SHOW, Chunks.OTHER_SHOW)),
         new TraceMessage.Forward(-5, 6, entries),
         new TraceMessage.Declined(entries),
-        new TraceMessage.Status(
-            new Stamp(1, 2), new Stamp(3, 4), true, false, true, Map.of(-5L, 9L), null),
+        new TraceMessage.Upload(Chunks.of("ann", 0), true),
+        new TraceMessage.MembershipQuery(7),
+        new TraceMessage.MembershipReply(7),
         new TraceMessage.Status(
             new Stamp(1, 2),
             new Stamp(3, 4),
@@ -48,11 +49,11 @@ class TraceCodecTest {
             true,
             false,
             Map.of(),
-            new TraceMessage.Vote(6, false, 0, null, null)),
-        new TraceMessage.MapQuery(window, -1, null),
+            new TraceMessage.Vote(
+                6, false, 0, 0, new TraceMessage.Standing(0, 0, 0, ClockReading.NONE, 0))),
         new TraceMessage.MapQuery(window, -1, -9L),
         new TraceMessage.MapReply(window, 8, -9L, List.of(new byte[] {1, 2})),
-        new TraceMessage.MapReply(window, 8, null, List.of(new byte[0], new byte[] {1, 2})),
+        new TraceMessage.MapReply(window, 8, 0, List.of(new byte[0], new byte[] {1, 2})),
         new TraceMessage.SampleQuery(window, 48),
         new TraceMessage.SampleReply(window, entries),
         new TraceMessage.TombstoneQuery(512, 3, ""),

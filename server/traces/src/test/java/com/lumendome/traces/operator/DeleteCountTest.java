@@ -29,8 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two groups that answer as version 0.4.0 does, with no list of their shows. */
-class OldStoresTest {
+/** Two groups that hold the same chunks, as after a restore. */
+class DeleteCountTest {
   @TempDir Path folder;
 
   private final List<Node> nodes = new ArrayList<>();
@@ -53,7 +53,7 @@ class OldStoresTest {
     }
 
     try (TraceClient client = new TraceClient(cluster)) {
-      assertThat(client.delete(new DeleteRequest("ann", null))).hasValue(2);
+      assertThat(client.delete(new DeleteRequest("ann", null))).isEqualTo(2);
     }
   }
 
@@ -69,6 +69,10 @@ class OldStoresTest {
               return Response.bytes(
                   "application/octet-stream", Entry.encodeAll(ledger.page(after, 1, true)));
             })
+        .get(
+            TraceServer.SHOW_LIST_PATH,
+            Access.OPERATOR,
+            _ -> Response.json(ledger.shows().stream().map(Digest::toString).toList()))
         .post(TraceServer.COUNT_PATH, Access.OPERATOR, _ -> Response.json(chunks))
         .post(
             TraceServer.DELETE_PATH,

@@ -10,7 +10,7 @@ import java.util.SplittableRandom;
  * A file that holds room on the disk for deletes. Free space is no reserve, since any other program
  * may take it.
  */
-final class Ballast {
+final class ReservedSpace {
   /** Written at once by the store's thread. */
   private static final int PIECE_BYTES = 1 << 20;
 
@@ -23,7 +23,7 @@ final class Ballast {
   private long lentBytes;
   private long releasedNs = System.nanoTime() - HOLD_OFF_NS;
 
-  Ballast(Path folder) throws IOException {
+  ReservedSpace(Path folder) throws IOException {
     file = folder.resolve("room-for-deletes");
     bytes = Files.exists(file) ? Files.size(file) : 0;
     // Some file systems compress.

@@ -13,7 +13,7 @@ import java.util.Set;
  * Tells from their tombstones whether the cluster was rebuilt from nothing between two groups'
  * disks. A group copies the others' {@link DiskClaim}s before it saves, and a restore brings none.
  */
-public final class Lineage {
+public final class DeleteHistory {
   private final KnownGroups groups = new KnownGroups();
   private final Set<DiskClaim> claims = new HashSet<>();
 
@@ -49,7 +49,7 @@ public final class Lineage {
    * Whether one side's delete of a show could erase what the other saved later. Disks of version
    * 0.4.0 have no claims, so only the operator can {@link DiskClaim#adoption vouch} for them.
    */
-  public boolean clashesWith(Lineage other) {
+  public boolean clashesWith(DeleteHistory other) {
     return !generations.equals(other.generations) && Collections.disjoint(claims, other.claims);
   }
 }
