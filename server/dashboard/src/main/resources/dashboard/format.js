@@ -33,7 +33,7 @@ export function rateOf(part, whole) {
 export const bookedRate = now => now && now.base_rate + now.granted_rate;
 export const bookedShare = now => now && bookedRate(now) / now.link_rate;
 
-/** What is worth saying about a site, the gravest first: each a colour's name, a label and a sentence. */
+/** What is worth saying about a site, the most urgent first: each a colour's name, a label and a sentence. */
 export function notices({ health, note, warnings, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
   const stalledS = minute.stalled_seconds + minute.uncertain_stalled_seconds;
   const label = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' }[health];
@@ -43,12 +43,6 @@ export function notices({ health, note, warnings, last_minute: minute, takeover,
   ].filter(Boolean);
   return [
     label && { tone: health, label, sentence: `This site is ${label}${note ? `: ${note}` : ''}` },
-    ...warnings.map(text => ({ tone: 'warning', label: 'warns', sentence: `Warning: ${text}` })),
-    stalledS > STALLING_SHARE * minute.played_seconds && {
-      tone: 'warning',
-      label: 'stalls',
-      sentence: `Its viewers stalled for ${minute.uncertain_stalled_seconds > 0 ? 'up to ' : ''}${seconds(stalledS)} in the last minute`,
-    },
     ways.length > 0 && {
       tone: 'turning',
       label: 'turning',
@@ -59,6 +53,12 @@ export function notices({ health, note, warnings, last_minute: minute, takeover,
       label: `+${count(takeover.viewers)}`,
       sentence: `It has taken in ${count(takeover.viewers)} more ${takeover.viewers === 1 ? 'viewer' : 'viewers'} since ${takeover.from} went silent`,
     },
+    ...warnings.map(text => ({ tone: 'warning', label: 'warns', sentence: `Warning: ${text}` })),
+    stalledS > STALLING_SHARE * minute.played_seconds && {
+      tone: 'warning',
+      label: 'stalls',
+      sentence: `Its viewers stalled for ${minute.uncertain_stalled_seconds > 0 ? 'up to ' : ''}${seconds(stalledS)} in the last minute`,
+    },
   ].filter(Boolean);
 }
 
@@ -67,5 +67,5 @@ export const allNotices = site => [...notices(site), ...steeringNotices(site)];
 /** One for each label, since a site may have several warnings. */
 export const badges = site => allNotices(site).filter((it, i, all) => all.findIndex(other => other.label === it.label) === i);
 
-/** The gravest, which gives the site its colour. */
+/** The first, which gives the site its colour. */
 export const state = site => allNotices(site)[0] ?? { tone: 'up', label: '', sentence: '' };
