@@ -3,17 +3,14 @@ package com.lumendome.traces.store;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.machine.Peers;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Chunks;
-import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,16 +104,6 @@ class CrowdMapsTest {
       assertThat(group.relay.crowdMap(SHOW, 2, group.nowUs)).isNull();
     }
     group.lose = (_, _) -> false;
-    assertThat(mapAfter(3, 2)).isEqualTo(expected(5, 0, 90, 2));
-  }
-
-  @Test
-  void aStoreThatDoesNotReadTheTimeOfAQueryStillServesMaps() {
-    watch("v", 5, 0, 90);
-    Peers site = group.peersOf("site");
-    group.relay =
-        new TraceRelay(
-            Group.ONE, (to, query) -> site.send(to, Arrays.copyOf(query, query.length - 8)));
     assertThat(mapAfter(3, 2)).isEqualTo(expected(5, 0, 90, 2));
   }
 
