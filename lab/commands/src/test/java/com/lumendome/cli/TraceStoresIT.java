@@ -631,7 +631,8 @@ class TraceStoresIT {
       await()
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
-          .until(() -> Json.read(call("traces1", "GET", TraceServer.ORIGIN_PATH), Long.class) == 0);
+          .until(
+              () -> Json.read(call("traces1", "GET", TraceServer.LINEAGE_PATH), Long.class) == 0);
       byte[] ann = Json.write(new DeleteRequest("ann", null));
       assertThatThrownBy(() -> operator.call("traces1", "POST", TraceServer.COUNT_PATH, ann))
           .hasMessageContaining("not yet caught up");
