@@ -1,0 +1,134 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.lab.run.os.Children;
+import com.lumendome.node.Node;
+import com.lumendome.node.NodeLauncher;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.RevocationKey;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The control log in registrars' processes, and on their real disks. */
+@Timeout(180)
+class ControlLogIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  @TempDir Path folder;
+  private final Children children = new Children();
+  private final Map<String, Process> registrars = new HashMap<>();
+  private ClusterFile cluster;
+  private Node origin;
+  private ControlLog log;
+
+  @BeforeEach
+  void foundWithTwoMembers() throws IOException {
+    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 2);
+    origin = new Node(folder.resolve("cluster.yaml"), "origin1", Role.ORIGIN);
+    log = ControlServer.follow(origin);
+    origin.start();
+    start("registrar1", "registrar2");
+    revoke("ann");
+  }
+
+  @AfterEach
+  void stopAll() {
+    children.close();
+    origin.close();
+  }
+
+  @Test
+  void aMemberThatIsRestoredFromABackupWaitsForTheOneThatHasTheRevocation() throws Exception {
+    kill("registrar1");
+    Path backup = folder.resolve("backup");
+    FileUtils.copyDirectory(cluster.dataFolder("registrar1").toFile(), backup.toFile());
+    start("registrar1", "registrar3");
+    awaitStatus("registrar3 +registrar +ready");
+    kill("registrar3");
+    revoke("bob");
+    kill("registrar1", "registrar2");
+    FileUtils.copyDirectory(backup.toFile(), cluster.dataFolder("registrar1").toFile());
+
+    start("registrar1", "registrar3");
+    awaitStatus(
+        "(?s)registrar1 [^\n]*NOT READY[^\n]*waits for registrar2\\b(?! and).*log has no leader");
+    assertThat(propose("cat")).isInstanceOf(Outcome.NotCommitted.class);
+
+    start("registrar2");
+    revoke("dan");
+    assertThat(log.part(AccessState.KIND).revocations()).isEqualTo(3);
+  }
+
+  @Test
+  void afterTwoDisksAreLostACommandRebuildsTheLogFromAFollower() throws Exception {
+    String id = log.clusterId();
+    kill("registrar1", "registrar2");
+    FileUtils.deleteDirectory(cluster.dataFolder("registrar1").toFile());
+    FileUtils.deleteDirectory(cluster.dataFolder("registrar2").toFile());
+    start("registrar1", "registrar2", "registrar3");
+    awaitStatus("(?s)(registrar[123] +registrar [^\n]*lumen control rebuild.*){3}");
+
+    assertThat(lumen("control", "rebuild", "cluster.yaml").exitsWith(3)).contains("--skip-silent");
+    assertThat(lumen("control", "rebuild", "cluster.yaml", "--skip-silent").exitsWith(0))
+        .contains("from origin1");
+    revoke("bob");
+    assertThat(log.part(AccessState.KIND).revocations()).isEqualTo(2);
+    awaitStatus("log of cluster " + id + " is at index 10995");
+  }
+
+  private Outcome propose(String viewer) {
+    return new AccessChange.Revocation(List.of(RevocationKey.of(viewer))).proposeTo(log).join();
+  }
+
+  private void revoke(String viewer) {
+    await().atMost(PATIENCE).until(() -> propose(viewer) instanceof Outcome.Committed);
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> log.read().join() > 0);
+  }
+
+  private void awaitStatus(String pattern) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(lumen("status", "cluster.yaml").exitsWith(3)).containsPattern(pattern));
+  }
+
+  private Launched lumen(Object... arguments) throws IOException {
+    return Launched.lumen(folder, arguments);
+  }
+
+  private void start(String... ids) {
+    for (String id : ids) {
+      List<String> command = NodeLauncher.command(cluster, folder.resolve("cluster.yaml"), id);
+      registrars.put(
+          id,
+          children.start(
+              new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT)));
+    }
+  }
+
+  private void kill(String... ids) throws InterruptedException {
+    for (String id : ids) {
+      registrars.get(id).destroyForcibly().waitFor();
+    }
+  }
+}
