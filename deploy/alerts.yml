@@ -82,12 +82,14 @@ groups:
         expr: increase(lumen_cache_rejected_total[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "A source sends {{ $labels.instance }} bytes that fail their check."}
+      - alert: LumenControlLogDown
+        expr: max by (job) (lumen_control_leads) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The control log has no leader, so no ticket is sold. 'lumen status' says why."}
       - alert: LumenRevocationMissed
-        expr: >-
-          count by (job, instance) (
-            lumen_access_entries < on (job) group_left max by (job) (lumen_access_entries)
-            or lumen_access_serials < on (job, of) group_left max by (job, of) (lumen_access_serials))
-        for: 5m
+        expr: lumen_control_index < on (job) group_left max by (job) (lumen_control_index offset 1m)
+        for: 4m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks revocations or shows that other nodes know of."}
 

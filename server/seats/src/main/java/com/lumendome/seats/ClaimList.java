@@ -7,7 +7,7 @@ import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Claims that one site tells another of. A site of release 0.4.0 or earlier ignores it.
+ * Claims that one site tells another of.
  *
  * <pre>
  * 'R' | version (1) | whether it is an answer (1) | claim ...

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Claims that go from site to site. A site of release 0.4.0 or earlier ignores it.
+ * Claims that go from site to site.
  *
  * <pre>
  * 'R' | 2 (1) | when it set out, by its first sender's clock (8) | a {@link ClaimList}, not empty

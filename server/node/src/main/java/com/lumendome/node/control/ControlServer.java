@@ -89,7 +89,12 @@ public final class ControlServer extends ThreadHost {
   }
 
   private static LogFile open(Node node, String groupChange) {
-    return node.own(new LogFile(folderOf(node), node.id() + groupChange, Boot.id()));
+    LogFile file = node.own(new LogFile(folderOf(node), node.id() + groupChange, Boot.id()));
+    if (!file.lock()) {
+      throw new IllegalStateException(
+          node.id() + " is already running, and holds " + folderOf(node));
+    }
+    return file;
   }
 
   private List<String> relays() {

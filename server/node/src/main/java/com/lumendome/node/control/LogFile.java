@@ -2,6 +2,7 @@ package com.lumendome.node.control;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.files.DataFolder;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -17,15 +18,18 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.zip.CRC32C;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link LogDisk} in a folder of two files.
+ * A {@link LogDisk} in a folder of its own.
  *
  * <pre>
  * log:      record*
@@ -55,6 +59,7 @@ final class LogFile implements LogDisk, AutoCloseable {
   private final String owner;
   private final String boot;
   private volatile @Nullable FileChannel channel;
+  private @Nullable FileChannel lock;
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
   private int loadedTerm;
   private boolean own;
@@ -70,6 +75,20 @@ final class LogFile implements LogDisk, AutoCloseable {
     sealFile = folder.resolve("seal");
     this.owner = owner;
     this.boot = boot;
+  }
+
+  /** False if another process has the folder. One that cannot be written to needs no lock. */
+  boolean lock() {
+    try {
+      Path folder = AtomicFiles.createFolders(AtomicFiles.folderOf(file));
+      lock =
+          FileChannel.open(
+              folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      return DataFolder.tryLock(lock);
+    } catch (IOException e) {
+      LOG.debug("cannot lock {}", file, e);
+      return true;
+    }
   }
 
   @Override
@@ -125,15 +144,17 @@ final class LogFile implements LogDisk, AutoCloseable {
 
   @Override
   public void rewrite(LogHistory history, int term) throws IOException {
-    close();
+    IOUtils.close(channel);
     Path folder = AtomicFiles.createFolders(AtomicFiles.folderOf(file));
     Path draft = folder.resolve("log.draft");
     channel =
         FileChannel.open(
             draft,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.TRUNCATE_EXISTING);
+            Set.of(
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.TRUNCATE_EXISTING),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     LogSnapshot snapshot = history.snapshot();
     write(
         SNAPSHOT,
@@ -197,10 +218,7 @@ final class LogFile implements LogDisk, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    FileChannel open = channel;
-    if (open != null) {
-      open.close();
-    }
+    IOUtils.close(channel, lock);
   }
 
   private void appendSeal(Path log, String era) throws IOException {

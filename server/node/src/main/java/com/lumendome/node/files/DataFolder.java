@@ -171,7 +171,8 @@ public final class DataFolder implements AutoCloseable {
             .formatted(folder, owner.isEmpty() ? "another node" : owner, id, OWNER_FILE));
   }
 
-  private static boolean tryLock(FileChannel file) throws IOException {
+  /** False if any process, this one included, holds a lock on the file. */
+  public static boolean tryLock(FileChannel file) throws IOException {
     try {
       return file.tryLock() != null;
     } catch (OverlappingFileLockException heldInThisProcess) {

@@ -79,6 +79,9 @@ class ControlServerTest {
             .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
       }
 
+      assertThatThrownBy(() -> start(cluster, "registrar1", nodes))
+          .hasMessageContaining("already running");
+
       nodes.get(1).close();
       nodes.get(2).close();
       assertThatThrownBy(() -> proposeNonsense(operator).orThrow())
