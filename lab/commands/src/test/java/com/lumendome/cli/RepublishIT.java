@@ -110,12 +110,18 @@ class RepublishIT {
 
     assertThat(lumen(3, "unpublish", "encore")).contains("Nothing was changed");
     assertThat(lumen(3, "publish", "opener", "--seconds=1")).contains("may still take effect");
-    assertThat(lumen(0, "shows")).contains("what they last knew", id).doesNotContain("opener");
+    assertThat(lumen(0, "shows"))
+        .contains("what they last knew", "origin1,origin2  " + id)
+        .containsPattern("'opener' .* waits for the control log");
 
     log = new LogMajority(file);
     await()
         .atMost(WAIT)
-        .untilAsserted(() -> assertThat(lumen(0, "shows")).contains("opener", "encore"));
+        .untilAsserted(
+            () ->
+                assertThat(lumen(0, "shows"))
+                    .containsPattern("(?m)^opener")
+                    .containsPattern("(?m)^encore"));
   }
 
   @Test

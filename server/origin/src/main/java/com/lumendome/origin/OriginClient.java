@@ -45,10 +45,6 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
    * @param silent why each of the others did not say, by its id
    */
   public record Sightings(List<OriginServer.Sighting> seen, Map<String, String> silent) {
-    public boolean isNowhere() {
-      return silent.isEmpty() && seen.stream().noneMatch(OriginServer.Sighting::holds);
-    }
-
     public List<UnfinishedShow> unfinished() {
       return seen.stream().flatMap(each -> each.unfinished().stream()).distinct().toList();
     }

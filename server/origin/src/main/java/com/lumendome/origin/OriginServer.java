@@ -153,10 +153,11 @@ public final class OriginServer {
   }
 
   private Response list(Request request) {
-    if (request.query(LAST_KNOWN).isEmpty()) {
+    boolean current = request.query(LAST_KNOWN).isEmpty();
+    if (current) {
       new SaleOrder(access).catchUp();
     }
-    return Response.json(shows.list());
+    return Response.json(shows.list(current));
   }
 
   /** The folder of the show that the request names. */
@@ -173,6 +174,16 @@ public final class OriginServer {
     new SaleOrder(access).catchUp();
     if (stored.catalogue().listing(id).unpublished()) {
       throw new HttpError(404, "the show has been unpublished");
+    }
+  }
+
+  /** Likewise, a show in a bucket may have returned under another prefix. */
+  private void checkNotMoved(String folder) {
+    if (storage.isBucket()) {
+      new SaleOrder(access).catchUp();
+      if (!stored.folderOf(stored.catalogue().listing(StoredCopy.idOf(folder))).equals(folder)) {
+        throw new HttpError(503, "the show has moved; ask again");
+      }
     }
   }
 
@@ -205,6 +216,7 @@ public final class OriginServer {
     try {
       return threads.callHere(show, work);
     } catch (NoSuchFileException e) {
+      checkNotMoved(show);
       missing.increment();
       throw new HttpError(404, "this origin has no such show or segment");
     } catch (EOFException e) {

@@ -30,15 +30,17 @@ final class ShowList {
     this.firstScan = firstScan;
   }
 
-  /** The newest first. */
-  List<Show> list() {
+  /** The newest first. What it finds is published first, unless the log is known to be silent. */
+  List<Show> list(boolean logAnswers) {
     if (storage.isBucket()) {
       firstScan.run();
       stored.read(published().filter(show -> !holds(show)).map(stored::folderOf).toList());
     } else {
       scanAndReadAll();
     }
-    offerIfPossible();
+    if (logAnswers) {
+      offerIfPossible();
+    }
     return published().filter(this::holds).map(Show::of).toList();
   }
 
@@ -88,12 +90,19 @@ final class ShowList {
       ShowEntry show = stored.catalogue().listing(StoredCopy.idOf(folder));
       Reading reading = stored.reading(folder).orElse(null);
       boolean heldBack = show.unpublished() && stored.holdsOneOf(folder, show.copies());
-      if (reading != null && (heldBack || reading.whole() == null)) {
+      if (reading != null && (reading.whole() == null || !show.sellable())) {
         Instant date = reading.failed() ? null : dateOf(folder).orElse(null);
         if (date == null || !show.withdrawn().contains(date)) {
           String title = reading.title().isEmpty() ? show.title() : reading.title();
           unfinished.add(
-              new UnfinishedShow(show.id(), title, folder, date, reading.damage(), heldBack));
+              new UnfinishedShow(
+                  show.id(),
+                  title,
+                  folder,
+                  date,
+                  reading.damage(),
+                  reading.whole() != null,
+                  heldBack));
         }
       }
     }

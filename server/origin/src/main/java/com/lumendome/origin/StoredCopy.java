@@ -41,11 +41,6 @@ public record StoredCopy(ShowStorage storage, String folder) {
     return folder.substring(0, ID_LENGTH);
   }
 
-  /** The serial in the folder's name, or 0. */
-  long follows() {
-    return folder.length() > ID_LENGTH ? Long.parseLong(folder.substring(ID_LENGTH + 1)) : 0;
-  }
-
   /** Throws {@link BadInputException} if it is damaged. */
   public Manifest manifest() throws IOException {
     Manifest manifest = Manifest.decode(ByteBuffer.wrap(storage.read(folder + "/manifest")));

@@ -195,7 +195,15 @@ final class StoredShows {
       return failed(folder, "an earlier read of it has not ended");
     }
     try {
-      Reading reading = threads.call(StoredCopy.idOf(folder), () -> readNow(folder));
+      Reading reading =
+          threads.call(
+              StoredCopy.idOf(folder),
+              () -> {
+                // Kept here too, so that a read which outlasts the wait still counts.
+                Reading now = readNow(folder);
+                readings.put(folder, now);
+                return now;
+              });
       if (reading.damage == null) {
         parts.works(part(folder));
       } else {
@@ -244,7 +252,7 @@ final class StoredShows {
   /** Version 0.5.0 also left its mark beside a copy whose stamp it could not place after it. */
   private long follows(StoredCopy copy, ShowEntry show) throws IOException {
     if (storage.isBucket()) {
-      return copy.follows();
+      return ShowEntry.serialIn(copy.folder());
     }
     long mark = new UnpublishMarks(storage).latest(show.id());
     return copy.stamp().orElse(mark) >= mark ? mark : 0;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param id empty while the show is still being made, since its id is a digest of all of it
  * @param title empty if nobody can read it
  * @param damage what is wrong with a show whose publish did finish
+ * @param whole true if it lacks only the catalogue's word
  * @param heldBack true if nobody can tell whether it came before its show's unpublishing or after
  */
 public record UnfinishedShow(
@@ -18,11 +19,12 @@ public record UnfinishedShow(
     @Nullable String folder,
     @Nullable Instant date,
     @Nullable String damage,
+    @Nullable Boolean whole,
     @Nullable Boolean heldBack) {
   /** Holds the title, from a publish's first write to its last. */
   public static final String TITLE_FILE = "unfinished";
 
   public UnfinishedShow(String id, String title) {
-    this(id, title, null, null, null, null);
+    this(id, title, null, null, null, null, null);
   }
 }

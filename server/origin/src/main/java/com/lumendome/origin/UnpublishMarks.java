@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ public record UnpublishMarks(ShowStorage storage) {
   Map<String, Long> all() throws IOException {
     Map<String, Long> latest = new HashMap<>();
     for (String name : StoredCopy.among(storage.names(FOLDER))) {
-      latest.merge(StoredCopy.idOf(name), new StoredCopy(storage, name).follows(), Math::max);
+      latest.merge(StoredCopy.idOf(name), ShowEntry.serialIn(name), Math::max);
     }
     return latest;
   }

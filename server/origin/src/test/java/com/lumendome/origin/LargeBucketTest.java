@@ -2,9 +2,11 @@ package com.lumendome.origin;
 
 import static com.lumendome.origin.OriginRig.WAIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +75,31 @@ class LargeBucketTest {
       calls.clear();
       rig.operator.call("origin1", "GET", "/v1/shows/" + id + "/catalog", new byte[0]);
       assertThat(calls).contains("open " + down.folder() + "/catalog");
+    }
+  }
+
+  @Test
+  void anOriginThatIsCutOffFromTheLogDoesNotSayThatAFileIsGone(@TempDir Path folder)
+      throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start("origin1", asBucket(rig.shows));
+      rig.sell("origin1", "encore");
+      Files.delete(rig.shows.resolve(id + "/catalog"));
+      Supplier<HttpError> refusal =
+          () ->
+              catchThrowableOfType(
+                  HttpError.class,
+                  () ->
+                      rig.operator.call(
+                          "origin1", "GET", "/v1/shows/" + id + "/catalog", new byte[0]));
+      assertThat(refusal.get().status()).isEqualTo(404);
+
+      rig.log.setReachable(false);
+
+      assertThat(refusal.get().status()).isEqualTo(503);
+      assertThat(rig.operator.call("origin1", "GET", "/v1/shows/" + id + "/0/index", new byte[0]))
+          .isNotEmpty();
     }
   }
 

@@ -15,6 +15,7 @@ import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage.Show;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.OriginServer.Sighting;
 import com.lumendome.origin.ShowStorage;
 import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.origin.UnpublishMarks;
@@ -120,10 +121,16 @@ final class Publication implements VersionOrder, AutoCloseable {
       return;
     }
     OriginClient origins = up.get().origins;
-    if (!storage.isBucket() && origins.look(copy.id()).isNowhere()) {
-      notes.accept(
-          "the show is written, but no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
-      return;
+    if (!storage.isBucket()) {
+      OriginClient.Sightings look = origins.look(copy.id());
+      if (!look.seen().isEmpty() && look.seen().stream().noneMatch(Sighting::holds)) {
+        notes.accept(
+            "the show is written, but no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
+        // This folder is no origin's, and the title's last version stays on sale meanwhile.
+        if (look.silent().isEmpty()) {
+          return;
+        }
+      }
     }
     CatalogueClient.Done done;
     try {

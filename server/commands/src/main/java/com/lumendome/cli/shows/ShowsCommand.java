@@ -97,24 +97,25 @@ public final class ShowsCommand implements Callable<Integer> {
 
   private static String unfinished(UnfinishedShow show, String place) {
     String title = show.title().isEmpty() ? "a show" : "'" + Excerpt.of(show.title()) + "'";
-    String advice =
-        show.title().isEmpty() && show.id().isEmpty()
-            ? "The next publish there removes it"
-            : Boolean.TRUE.equals(show.heldBack())
-                ? "Put it on sale with 'publish --keep', or delete it with 'unpublish'"
-                : "Publish it again, or unpublish it";
-    return "lumen: %s%s is %s. %s"
-        .formatted(
-            title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place), advice);
+    return "lumen: %s%s is %s"
+        .formatted(title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place));
   }
 
   private static String state(UnfinishedShow show, String place) {
     if (Boolean.TRUE.equals(show.heldBack())) {
-      return "kept off sale in %s, since it may have been published before it was unpublished or after"
+      return "kept off sale in %s, since it may have been published before it was unpublished or after. Put it on sale with 'publish --keep', or delete it with 'unpublish'"
           .formatted(place);
     }
-    return show.damage() == null
-        ? "unfinished in " + place
-        : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
+    if (Boolean.TRUE.equals(show.whole())) {
+      return "in %s, and waits for the control log".formatted(place);
+    }
+    String state =
+        show.damage() == null
+            ? "unfinished in " + place
+            : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
+    return state
+        + (show.title().isEmpty() && show.id().isEmpty()
+            ? ". The next publish there removes it"
+            : ". Publish it again, or unpublish it");
   }
 }

@@ -2,6 +2,7 @@ package com.lumendome.node.catalogue;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
@@ -38,7 +39,9 @@ public sealed interface CatalogueChange {
   record Copy(String id, String title, int seconds, double byteScale, Instant date, String folder) {
     public Copy {
       Json.requirePresent(id, title, date, folder);
-      Digest.parse(id);
+      if (!folder.matches(Digest.parse(id) + "(\\.[0-9]{1,18})?")) {
+        throw new BadInputException("a copy's folder is not named after its show");
+      }
     }
   }
 

@@ -245,8 +245,10 @@ public final class ShowCatalogue implements ControlPart {
         union(entry.withdrawnStamps(), old.stamps()));
   }
 
+  /** A bucket may be older than this log, and so have a prefix that is ahead of the serial. */
   private static long nextSerial(ShowEntry entry) {
-    return Math.max(entry.serial(), OLD_SERIALS_END) + 1;
+    long used = Math.max(entry.serial(), ShowEntry.serialIn(entry.folder()));
+    return Math.max(used, OLD_SERIALS_END) + 1;
   }
 
   private static Instant later(Instant one, Instant other) {

@@ -50,6 +50,12 @@ public record ShowEntry(
     return serial == 0 ? id : id + "." + serial;
   }
 
+  /** The serial in a folder's name, or 0. */
+  public static long serialIn(String folder) {
+    int dot = folder.indexOf('.');
+    return dot < 0 ? 0 : Long.parseLong(folder.substring(dot + 1));
+  }
+
   public boolean sellable() {
     return !unpublished && !title.isEmpty();
   }

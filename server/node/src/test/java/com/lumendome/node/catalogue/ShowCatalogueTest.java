@@ -101,6 +101,15 @@ class ShowCatalogueTest {
   }
 
   @Test
+  void aPrefixFromAnEarlierLogIsNotOpenedAgain() {
+    String taken = unpublish(FIRST).getFirst().folder();
+    catalogue = new ShowCatalogue();
+    apply(new Found(List.of(new Offer(copy(FIRST, 1, taken), 0))));
+
+    assertThat(unpublish(FIRST).getFirst().folder()).isNotEqualTo(taken);
+  }
+
+  @Test
   void importsAgreeInAnyOrderAndUndoNothingThatTheLogDid() {
     List<CatalogueChange> imports = new ArrayList<>();
     for (OldListing old :
