@@ -20,7 +20,11 @@ import java.util.function.Supplier;
 
 /** A {@link LogHost} on a thread of its own, with the machine's clock. */
 abstract class ThreadHost implements LogHost, AutoCloseable {
+  /** A disk that hangs must not keep a node from stopping. */
+  private static final int CLOSING_S = 2;
+
   private final ScheduledExecutorService thread = Background.timer("control-log");
+  private final ScheduledExecutorService diskThread = Background.timer("control-disk");
   private final Random random = new SecureRandom();
   private final Supplier<ClusterFile> cluster;
 
@@ -65,7 +69,7 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
             done.completeExceptionally(e);
           }
         };
-    Thread.ofPlatform().name("control-disk").daemon().start(task);
+    diskThread.execute(task);
     return onThread(done, result -> result);
   }
 
@@ -109,8 +113,16 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
     return cluster.get().sites().stream().map(site -> site.id()).toList();
   }
 
+  /** Lets a write finish, so that the folder is at rest afterwards. */
   @Override
   public void close() {
-    thread.shutdownNow();
+    try {
+      thread.shutdownNow();
+      thread.awaitTermination(CLOSING_S, TimeUnit.SECONDS);
+      diskThread.shutdown();
+      diskThread.awaitTermination(CLOSING_S, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }
