@@ -13,7 +13,7 @@ They needed one order. It had to cost no new kind of node, port or setting, and 
 | Storage | Included | An interface; ours is one file of checksummed records |
 | Upkeep | An Apache project with large users | A small project that still has releases |
 
-MicroRaft was chosen for the second and third rows. Ratis was only read about and fetched, and not run.
+MicroRaft was chosen for the second and third rows. Ratis was not run.
 
 **Do not go below 0.9.** The plan named 0.7. Reading its source showed two ways to a wrong answer: a read could join a round of confirmations that had begun before it, and a leader counted acknowledgements from an earlier term. Both are mended in 0.9.
 
@@ -41,7 +41,7 @@ A mark in `/dev/shm` with the file's length would close that gap. It was not bui
 **Wrong guesses.**
 
 - A follower with provably its own files was at first allowed to serve while the log was down. But `revoke` succeeds while a site is stopped, so that site would have admitted the ticket. Only a node that has caught up may vouch.
-- A member at first sealed its files as soon as it had copied a log. The others then saw two lost disks where there were three, and refused. It now seals once it hears a leader.
+- The first sketch had a member seal its files as soon as it had copied a log. The others would then see two lost disks where there were three, and refuse. It seals once it hears a leader.
 - Three copied disks were at first taken as they were. After a restore from a backup, that gives out indexes which sold tickets already carry. They now begin a new generation.
 - The library ends itself after a failed write, and throws only on some paths. A member that missed this went on calling itself the leader. The simulation found it in its second seed.
 
