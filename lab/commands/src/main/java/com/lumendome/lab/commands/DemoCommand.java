@@ -1,8 +1,8 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.lab.report.ReportJson;
+import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.NetworkMode;
-import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.os.ExitHook;
@@ -101,7 +101,7 @@ final class DemoCommand implements Callable<Integer> {
       if (keep) {
         runner.repeat();
       }
-      Outcome outcome = runner.run();
+      JudgedRun outcome = runner.run();
       out.print(story.chart(outcome.report().timeline()));
 
       return RunCommand.print(outcome, spec);

@@ -1,8 +1,8 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.NetworkMode;
-import com.lumendome.lab.run.Outcome;
 import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.net.OwnNamespace;
@@ -79,7 +79,7 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  static int print(Outcome outcome, CommandSpec spec) {
+  static int print(JudgedRun outcome, CommandSpec spec) {
     spec.commandLine().getOut().println();
     spec.commandLine().getOut().println(outcome.summary().stripTrailing());
     return CheckCommand.status(outcome.verdict(), ExitStatus.FAILED);

@@ -3,7 +3,7 @@ package com.lumendome.lab.commands;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.run.FleetPlacement;
-import com.lumendome.lab.run.Outcome;
+import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.Placement;
 import com.lumendome.lab.run.Staging;
 import com.lumendome.node.config.ClusterFile;
@@ -92,7 +92,7 @@ final class StageCommand {
   @Command(name = "play", description = "Plays this machine's nodes, crowd and faults. Needs root.")
   int play(@Mixin Prepared prepared, @Parameters(index = "1", paramLabel = "HOST") String host)
       throws IOException, InterruptedException {
-    Optional<Outcome> outcome = open(prepared).play(host);
+    Optional<JudgedRun> outcome = open(prepared).play(host);
     return outcome.isPresent() ? RunCommand.print(outcome.get(), spec) : ExitStatus.OK;
   }
 

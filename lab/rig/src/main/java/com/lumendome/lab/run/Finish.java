@@ -107,7 +107,7 @@ final class Finish {
   }
 
   /** Writes {@code run.txt} and {@code report.json}. The run's own folder comes first. */
-  Outcome judge(RunFacts facts, List<Path> folders) throws IOException {
+  JudgedRun judge(RunFacts facts, List<Path> folders) throws IOException {
     List<CrowdFacts> crowds = new ArrayList<>();
     Scores scores = new Scores();
     for (Path each : folders) {
@@ -132,7 +132,7 @@ final class Finish {
     Verdict verdict = Checker.check(folders);
     Report report = Report.of(facts, scores, verdict);
     report.write(folder.root());
-    return new Outcome(report, verdict, notes.toString());
+    return new JudgedRun(report, verdict, notes.toString());
   }
 
   private void noteTrouble(List<CrowdFacts> crowds) {

@@ -82,7 +82,7 @@ final class MachineRunner {
   }
 
   /** Only the leading machine has an outcome. */
-  Optional<Outcome> run() throws IOException, InterruptedException {
+  Optional<JudgedRun> run() throws IOException, InterruptedException {
     Address at = machines.meetingPoint();
     try (MeetingPoint point =
             leads
@@ -104,7 +104,7 @@ final class MachineRunner {
     }
   }
 
-  private Optional<Outcome> play(Meeting meeting, ShowCache shows)
+  private Optional<JudgedRun> play(Meeting meeting, ShowCache shows)
       throws IOException, InterruptedException {
     Files.createDirectories(folder.root().resolve("logs"));
     List<Member> members =
@@ -242,7 +242,7 @@ final class MachineRunner {
                 Function.identity(), each -> MachineFacts.read(folder.gathered().resolve(each))));
   }
 
-  private Outcome judge(Finish finish) throws IOException {
+  private JudgedRun judge(Finish finish) throws IOException {
     listener.step("Checking the promises");
     List<Fault> faults = new ArrayList<>();
     Map<String, RunFacts.Site> sites = new TreeMap<>();

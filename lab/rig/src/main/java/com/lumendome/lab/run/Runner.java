@@ -47,7 +47,7 @@ public final class Runner {
   private @Nullable Upgrade upgrade;
 
   private interface Use {
-    Outcome of(Rig rig) throws IOException, InterruptedException;
+    JudgedRun of(Rig rig) throws IOException, InterruptedException;
   }
 
   /** Refuses bad input, and touches nothing. */
@@ -70,7 +70,7 @@ public final class Runner {
     upgrade = new Upgrade(jar, scenario);
   }
 
-  public Outcome run() throws IOException, InterruptedException {
+  public JudgedRun run() throws IOException, InterruptedException {
     return withCluster(true, rig -> finish(rig, showing(rig).play()));
   }
 
@@ -86,7 +86,8 @@ public final class Runner {
         });
   }
 
-  private Outcome withCluster(boolean recorded, Use use) throws IOException, InterruptedException {
+  private JudgedRun withCluster(boolean recorded, Use use)
+      throws IOException, InterruptedException {
     try (Closeable _ = folder.claim();
         Closeable _ = cores.reserve();
         ShowCache shows = ShowCache.ofUser();
@@ -136,7 +137,7 @@ public final class Runner {
     }
   }
 
-  private Outcome finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {
+  private JudgedRun finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {
     listener.step("Reading the traces back and checking the promises");
     Finish finish = new Finish(folder);
     LinkAudit audit = LinkAudit.of(seen.traffic(), CrowdFacts.read(folder.root()));

@@ -138,7 +138,7 @@ public final class Staging {
   }
 
   /** Plays this machine's share of the run. Only the leading machine has an outcome. */
-  public Optional<Outcome> play(String host) throws IOException, InterruptedException {
+  public Optional<JudgedRun> play(String host) throws IOException, InterruptedException {
     if (machines == null) {
       throw new BadInputException(folder.root() + " was not written by 'lumen stage place'");
     }
@@ -228,7 +228,7 @@ public final class Staging {
   }
 
   /** Judges the folders of all machines, taking the scenario's faults to have happened on time. */
-  public Outcome finish(List<Path> others) throws IOException {
+  public JudgedRun finish(List<Path> others) throws IOException {
     Map<String, RunFacts.Site> sites = read("sites.json", new TypeReference<>() {}, "collect");
     List<Path> folders = new ArrayList<>(List.of(folder.root()));
     others.forEach(other -> folders.add(other.toAbsolutePath().normalize()));

@@ -8,7 +8,7 @@ import com.lumendome.lab.report.Report;
  *
  * @param notes lines on the run itself: its shapers, its crowds and its stores
  */
-public record Outcome(Report report, Verdict verdict, String notes) {
+public record JudgedRun(Report report, Verdict verdict, String notes) {
   public String summary() {
     return report.summary() + notes + "\n" + verdict.summary();
   }
