@@ -1,7 +1,6 @@
 package com.lumendome.node.tickets;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
@@ -13,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 /** An entry of the control log that changes the {@link AccessState}. The names are on disks. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
-  @Type(value = AccessChange.Revocation.class, name = "revocation"),
-  @Type(value = AccessChange.Sales.class, name = "sales"),
-  @Type(value = AccessChange.HourPassed.class, name = "hour"),
-  @Type(value = AccessChange.SiteDisk.class, name = "site-disk"),
-  @Type(value = AccessChange.OldRevocations.class, name = "old-revocations"),
-  @Type(value = AccessChange.RegistrarMerged.class, name = "registrar-merged")
+  @JsonSubTypes.Type(value = AccessChange.Revocation.class, name = "revocation"),
+  @JsonSubTypes.Type(value = AccessChange.Sales.class, name = "sales"),
+  @JsonSubTypes.Type(value = AccessChange.HourPassed.class, name = "hour"),
+  @JsonSubTypes.Type(value = AccessChange.SiteDisk.class, name = "site-disk"),
+  @JsonSubTypes.Type(value = AccessChange.OldRevocations.class, name = "old-revocations"),
+  @JsonSubTypes.Type(value = AccessChange.RegistrarMerged.class, name = "registrar-merged")
 })
 public sealed interface AccessChange {
   default CompletableFuture<Outcome> proposeTo(Proposer log) {

@@ -9,6 +9,7 @@ import com.lumendome.node.http.Response;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -97,7 +98,10 @@ public final class AccessRoutes {
     try {
       log.await(commit.index).join();
     } catch (CompletionException e) {
-      throw new HttpError(503, "the change has not reached it: " + e.getCause().getMessage());
+      throw new HttpError(
+          503,
+          "the change has not reached it: "
+              + Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
     int ended = connections.applyAsInt(commit);
     Optional<String> left =

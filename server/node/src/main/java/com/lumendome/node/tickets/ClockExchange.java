@@ -98,10 +98,15 @@ final class ClockExchange implements AutoCloseable {
   }
 
   @Override
-  public void close() throws InterruptedException {
+  public void close() {
     asker.interrupt();
-    // The network closes next, and would log a request that is made then.
-    asker.join(ROUND);
+    try {
+      // The network closes next, and would log a request that is made then.
+      asker.join(ROUND);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    firstRound.complete(null);
   }
 
   private OriginClocks heard() {
