@@ -58,12 +58,7 @@ public final class TicketOffice {
   public record Issued(String show, List<String> tickets) {}
 
   private record Signing(
-      TicketIssuer issuer, Map<String, Digest> passSecrets, SigningSchedule schedule) {
-    static Signing of(Node node, SigningSchedule schedule) {
-      TicketIssuer issuer = new TicketIssuer(node.keys(), InstantSource.system());
-      return new Signing(issuer, issuer.passSecrets(), schedule);
-    }
-  }
+      TicketIssuer issuer, Map<String, Digest> passSecrets, SigningSchedule schedule) {}
 
   private final Node node;
   private final Function<String, Optional<ShowEntry>> shows;
@@ -78,8 +73,7 @@ public final class TicketOffice {
     this.access = access;
     threads = node.own(new SigningThreads(node.metrics()));
     issued = node.metrics().counter("lumen.tickets.issued");
-    signing =
-        Signing.of(node, SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
+    signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }
 
   static void install(Node node, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
@@ -91,8 +85,13 @@ public final class TicketOffice {
         .post(ISSUE_PATH, Access.TICKETS, request -> office.issue(request.json(Order.class)));
   }
 
+  private Signing readKeys(SigningSchedule schedule) {
+    TicketIssuer issuer = new TicketIssuer(node.keys(), InstantSource.system());
+    return new Signing(issuer, issuer.passSecrets(), schedule);
+  }
+
   private void followKeys() {
-    signing = Signing.of(node, signing.schedule().updated(node.keys(), MachineLoop.nowUs()));
+    signing = readKeys(signing.schedule().updated(node.keys(), MachineLoop.nowUs()));
   }
 
   private String keyId(Signing signer) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.LogUnavailableException;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 public final class AccessUpkeep implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration PERIOD_AT_START = Duration.ofMillis(50);
+  private static final String PART = "the record of tickets and revocations";
   private static final Logger LOG = LoggerFactory.getLogger(AccessUpkeep.class);
 
   private final Node node;
@@ -89,8 +91,11 @@ public final class AccessUpkeep implements AutoCloseable {
           log.await(change.proposeTo(log).join().orThrow().index()).join();
         }
       }
+      node.parts().works(PART);
     } catch (LogUnavailableException | CompletionException e) {
       LOG.debug("the control log is out of reach", e);
+    } catch (BadInputException refused) {
+      node.parts().fails(PART, "the control log refuses it: " + refused.getMessage());
     }
   }
 }

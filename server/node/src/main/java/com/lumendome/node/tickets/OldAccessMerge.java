@@ -7,6 +7,7 @@ import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.LogUnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +61,7 @@ final class OldAccessMerge {
 
   /**
    * Returns once the file is merged, or is set aside as another cluster's. Throws {@link
-   * com.lumendome.node.control.LogUnavailableException}.
+   * LogUnavailableException}.
    */
   void attempt() {
     OldAccessFile file = waiting;
@@ -73,6 +74,14 @@ final class OldAccessMerge {
           .fails(part, "it names none of this cluster's ticket keys, and is left out; delete it");
       return;
     }
+    commit(file);
+    waiting = null;
+    node.parts().works(part);
+    LOG.info("the control log has {} and its {} revocations", path.get(), file.viewers().size());
+    rename(path.get());
+  }
+
+  private void commit(OldAccessFile file) {
     long index = 0;
     for (AccessChange change : file.accessChanges()) {
       index = change.proposeTo(log).join().orThrow().index();
@@ -81,10 +90,6 @@ final class OldAccessMerge {
       index = change.proposeTo(log).join().orThrow().index();
     }
     log.await(index).join();
-    waiting = null;
-    node.parts().works(part);
-    LOG.info("the control log has {} and its {} revocations", path.get(), file.viewers().size());
-    rename(path.get());
   }
 
   /**
