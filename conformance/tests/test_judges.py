@@ -289,6 +289,12 @@ class JudgesTest(unittest.TestCase):
         self.change(LAST_BASE, [])
         self.rejects(resume, "waited ms: 5000")
 
+    def test_a_viewer_whose_every_known_site_has_died(self) -> None:
+        """The sites had to tell it of another."""
+        self.change(LAST_BASE, [Ended(2600 * MS, 2, -1, True)])
+        self.rejects(base_deadline, "segment 2")
+        self.rejects(resume, "lost connection 2")
+
     def test_a_saved_chunk_on_one_store(self) -> None:
         self.record["traces1"] *= 2
         self.record["traces2"] = [Stored(0, SHOW, "bob", "key")]

@@ -33,6 +33,9 @@ export class Connection {
   /** @type {string[]} addresses */
   neighbors = [];
 
+  /** @type {string[]} addresses */
+  refuges = [];
+
   /** Of a standby: the ids of the sites that it hears from. @type {string[]} */
   hears = [];
 

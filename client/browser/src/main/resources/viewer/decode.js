@@ -19,6 +19,7 @@ export function decode(bytes) {
   const from = new Reader(bytes);
   const [u8, u16, u24, u32, u64] = [1, 2, 3, 4, 8].map(size => () => from.unsigned(size));
   const digests = (/** @type {number} */ count) => from.list(count, () => from.digest());
+  const sites = () => from.list(u8(), () => ({ address: from.text(), room: u32() }));
   switch (u8()) {
     case 1:
       return message('welcome', { site: from.text(), incarnation: from.take(8), manifest: from.rest() });
@@ -47,7 +48,7 @@ export function decode(bytes) {
     case 7:
       return message('crowd-map', { segment: u32(), bytes: from.rest() });
     case 9:
-      return message('neighbors', { sites: from.list(u8(), () => ({ address: from.text(), room: u32() })) });
+      return message('neighbors', { sites: sites() });
     case 10:
       return message('receipt', { key: from.digest(), outcome: OUTCOMES[u8()] });
     case 11:
@@ -64,6 +65,10 @@ export function decode(bytes) {
       return message('psnrs', { segment: u32(), quarterDbs: from.take((TOP_LEVEL + 1) * TILES) });
     case 18:
       return message('report-taken', { number: u32() });
+    case 19:
+      return message('refuges', { sites: sites() });
+    case 20:
+      return message('your-turn', {});
     default:
       return message('unused', {}); // Grants.
   }

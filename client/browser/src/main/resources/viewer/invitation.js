@@ -1,9 +1,9 @@
-// What a watch link holds: #ticket=JWT&site=ADDRESS&site=ADDRESS. The first site is home.
+// What a watch link holds: #ticket=JWT&site=ADDRESS&site=ADDRESS&refuge=ADDRESS. The first site is home.
 
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, opensAtMs: number, sites: string[]}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, opensAtMs: number, sites: string[], refuges?: string[]}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -18,7 +18,7 @@ export function readLink(fragment) {
   const sites = all('site').filter(isSafeAddress);
   if (!ticket) throw new ViewerError('bad-link', 'The link has no ticket.');
   if (sites.length === 0) throw new ViewerError('bad-link', 'The link has no site of the form wss://HOST:PORT, or ws:// on loopback.');
-  return { ticket, sites, ...claims(ticket) };
+  return { ticket, sites, refuges: all('refuge').filter(isSafeAddress), ...claims(ticket) };
 }
 
 /** A ticket never leaves this machine in the clear. @param {string} address */

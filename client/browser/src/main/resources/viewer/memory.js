@@ -86,10 +86,10 @@ const viewings = () => newestFirst(stored(PREFIX).flatMap(([, text]) => parsed(t
 function parsed(text) {
   try {
     const it = JSON.parse(text);
-    const { ticket, viewer, show, pass, sites = [], heardOf, unsaved, positionMs, savedAtMs, gaze = { yaw: 0, pitch: 0 }, loudness = { volume: 1 } } = it;
-    const texts = [ticket, viewer, show, pass, ...sites, ...heardOf, ...unsaved];
+    const { ticket, viewer, show, pass, sites = [], refuges = [], heardOf, unsaved, positionMs, savedAtMs, gaze = { yaw: 0, pitch: 0 }, loudness = { volume: 1 } } = it;
+    const texts = [ticket, viewer, show, pass, ...sites, ...refuges, ...heardOf, ...unsaved];
     const numbers = [positionMs, gaze.yaw, gaze.pitch, savedAtMs, loudness.volume];
-    const whole = [sites, heardOf, unsaved].every(Array.isArray) && texts.every(part => typeof part === 'string') && numbers.every(Number.isFinite);
+    const whole = [sites, refuges, heardOf, unsaved].every(Array.isArray) && texts.every(part => typeof part === 'string') && numbers.every(Number.isFinite);
     return whole && positionMs >= 0 ? [it] : [];
   } catch {
     return [];

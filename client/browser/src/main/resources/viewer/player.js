@@ -44,13 +44,14 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, pass, sites, heardOf, unsaved, positionMs, gaze }, nowMs) {
+  constructor({ show, pass, sites, refuges = [], heardOf, unsaved, positionMs, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
-    this.failover = new Failover([...sites, ...heardOf], this, this.deadline);
+    this.failover = new Failover(sites, this, this.deadline, refuges);
+    for (const address of heardOf) this.failover.sites.knows(address);
     this.receiver = new Receiver(this, show, pass);
     this.reporter = new Reporter(this, nowMs);
   }
@@ -78,8 +79,10 @@ export class Player {
     const slowed = serving.find(it => it.pace.slowness !== 'NONE');
     if (!online) return new ViewerError('offline', 'The device has no network.');
     if (slowed) return new ViewerError('site-slow', `${slowed.site} ${slowed.pace.slowness === 'NO_SOURCE' ? 'cannot reach the origins' : 'is short of CPU'}.`);
+    const waitedAt = this.failover.connections.all.find(it => it.state === 'asked' && !it.media && !this.deadline.isSilent(it));
     if (setback && nowMs - setback.atMs < EXPLAINS_MS) return setback.error;
     if (serving.length > 0) return new ViewerError('slow', `The base layer from ${serving[0].site} is late.`);
+    if (waitedAt) return new ViewerError('site-slow', `${waitedAt.address} does not have the show yet.`);
     // A page is not told why a connection failed.
     return new ViewerError('unreachable', 'No site answers. A certificate that this browser does not trust looks the same.');
   }
@@ -141,7 +144,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, 'report', 'wait'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, 'report', 'wait', 'refuges', 'queue'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

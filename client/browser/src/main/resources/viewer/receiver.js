@@ -51,8 +51,12 @@ export class Receiver {
     const { failover, deadline } = this.#player;
     switch (message.type) {
       case 'neighbors':
+      case 'refuges':
         failover.learn(from, message);
         return false;
+      case 'your-turn':
+        failover.sites.called(from.address);
+        return true;
       case 'renewed':
         this.pass = message.ticket;
         this.renewals++;

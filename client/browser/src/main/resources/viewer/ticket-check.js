@@ -17,9 +17,9 @@ const dialer = new Dialer();
  * Whether a site has found nothing wrong with the ticket but its time. One site may be stale, so this throws a refusal only if none has.
  * @param {Invitation} invitation @param {AbortSignal} signal
  */
-export async function isConfirmed({ ticket, sites }, signal) {
+export async function isConfirmed({ ticket, sites, refuges = [] }, signal) {
   let objection;
-  for (const address of sites) {
+  for (const address of [...sites, ...refuges]) {
     const done = new AbortController();
     const answer = await ask(address, ticket, AbortSignal.any([signal, done.signal, AbortSignal.timeout(ANSWER_MS)])).catch(() => undefined);
     done.abort();

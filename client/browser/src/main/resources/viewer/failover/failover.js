@@ -3,7 +3,7 @@ import { refusal, ViewerError } from '../error.js';
 import { DialBudget } from './budget.js';
 import { Connections } from './connections.js';
 import { SAFE_MS } from './deadline.js';
-import { Errands } from './errands.js';
+import { VoluntaryMoves } from './voluntary-moves.js';
 import { Objections } from './objections.js';
 import { MovePolicy } from './policy.js';
 import { Rivalry } from './rivalry.js';
@@ -28,24 +28,24 @@ export class Failover {
   /** @type {ViewerError | undefined} why play must stop for good */
   verdict;
   #deadline;
-  #errands;
+  #voluntaryMoves;
   #policy;
   #search;
   #standby;
   #objections = new Objections();
 
-  /** @param {string[]} addresses home first @param {Opener} opener @param {Deadline} deadline */
-  constructor(addresses, opener, deadline) {
-    const sites = new KnownSites(addresses);
-    const connections = new Connections(opener, sites.home);
-    const [budget, errands] = [new DialBudget(), new Errands(sites)];
-    const policy = new MovePolicy(connections, sites, deadline, errands);
+  /** @param {string[]} addresses home first @param {Opener} opener @param {Deadline} deadline @param {string[]} refuges */
+  constructor(addresses, opener, deadline, refuges = []) {
+    const connections = new Connections(opener, addresses[0]);
+    const sites = new KnownSites(addresses, refuges, address => connections.all.some(it => it.address === address));
+    const [budget, voluntaryMoves] = [new DialBudget(), new VoluntaryMoves(sites)];
+    const policy = new MovePolicy(connections, sites, deadline, voluntaryMoves);
     this.sites = sites;
     this.connections = connections;
     this.#deadline = deadline;
-    this.#errands = errands;
+    this.#voluntaryMoves = voluntaryMoves;
     this.#policy = policy;
-    this.#search = new BaseSearch({ connections, policy, sites, deadline, budget, errands });
+    this.#search = new BaseSearch({ connections, policy, sites, deadline, budget, voluntaryMoves });
     this.#standby = new StandbyKeeper({ connections, sites, deadline, budget });
   }
 
@@ -71,7 +71,7 @@ export class Failover {
   search(nowMs) {
     const deadline = this.#deadline;
     for (const it of this.connections.all) {
-      const barren = it.state === 'asked' && !deadline.isSilent(it) && it.pace.slowness === 'NONE' && deadline.waitedMs(it) >= DEAD_MS;
+      const barren = it.media && !deadline.isSilent(it) && it.pace.slowness === 'NONE' && deadline.waitedMs(it) >= DEAD_MS;
       if (barren || nowMs - it.heardAtMs >= DEAD_MS) this.failed(it, nowMs);
     }
     this.verdict ??= this.#objections.verdict(this.serving(nowMs).length > 0, this.sites.addresses.length, nowMs);
@@ -80,16 +80,17 @@ export class Failover {
     this.#standby.tick(!this.#policy.isInTrouble && this.#policy.motive === 'none' && deadline.isSafe, nowMs);
   }
 
-  /** @param {Connection} from @param {Message<'neighbors'>} neighbors */
-  learn(from, { sites }) {
-    from.neighbors = sites.map(({ address }) => address);
+  /** The lists that count are those of the site that plays or, while none does, those of home. @param {Connection} from @param {Message<'neighbors' | 'refuges'>} list */
+  learn(from, { type, sites }) {
+    from[type] = sites.map(({ address }) => address);
+    if (this.playing ? from === this.playing : from.address === this.sites.home) this.sites.centerOn(from);
     this.sites.learn(sites);
   }
 
   /** Follows the playing site's advice, unless the player has other plans. @param {Connection} from @param {string} address empty for home @param {number} nowMs */
   moveTo(from, address, nowMs) {
     const target = address || this.sites.home;
-    if (from === this.playing && from.address !== target && this.#policy.motive === 'none') this.#errands.invite(target, nowMs);
+    if (from === this.playing && from.address !== target && this.#policy.motive === 'none') this.#voluntaryMoves.invite(target, nowMs);
   }
 
   /**
@@ -99,8 +100,9 @@ export class Failover {
    */
   paced(connection, pace, nowMs) {
     const { connections } = this;
+    const news = pace.slowness !== connection.pace.slowness;
     connections.paced(connection, pace, nowMs);
-    if (!connection.asks || pace.slowness !== 'SHORT_OF_CPU') return;
+    if (!news || !connection.asks || pace.slowness !== 'SHORT_OF_CPU') return;
     for (const dial of connections.all.filter(it => it.state === 'dialing').slice(1)) connections.close(dial);
   }
 
@@ -109,7 +111,7 @@ export class Failover {
     this.connections.ready(connection, ready);
     this.sites.learn([{ address: connection.address, room: ready.room }]);
     if (this.connections.isTwin(connection) && !connection.asks && !this.#policy.isInTrouble) {
-      this.#errands.alreadyAt(connection.address);
+      this.#voluntaryMoves.alreadyAt(connection.address);
       this.sites.failed(connection.address, nowMs);
       this.connections.close(connection);
     }
@@ -135,7 +137,7 @@ export class Failover {
       // The site is well, so it may be asked as a last resort at once, unless this was that.
       if (connection.hello.need === Need.lastResort) this.sites.holdOff(connection.address, nowMs);
       this.sites.refused(connection.address, nowMs);
-      this.#errands.turnedDown(connection.address);
+      this.#voluntaryMoves.turnedDown(connection.address);
       if (connection.hedges && connection.state === 'asked' && !connection.media) {
         this.connections.refused(connection);
       } else {
@@ -219,10 +221,12 @@ export class Failover {
   /** @param {Connection} connection @param {number} nowMs */
   #play(connection, nowMs) {
     const [policy, old] = [this.#policy, this.playing];
-    if (old && (policy.motive !== 'errand' || policy.isInTrouble)) this.sites.failed(old.address, nowMs);
+    if (old && (policy.motive !== 'voluntary' || policy.isInTrouble)) this.sites.failed(old.address, nowMs);
+    if (old && policy.isBlamed && old.address !== connection.address) this.#voluntaryMoves.fled(old.address, nowMs);
     if (old && this.#deadline.isSilent(old) && this.#deadline.isSafe) this.connections.close(old);
     this.connections.play(connection);
-    this.#errands.moved(connection, nowMs);
+    this.sites.centerOn(connection);
+    this.#voluntaryMoves.moved(connection, nowMs);
     this.#standby.timer.restart(nowMs);
     policy.moved();
     policy.tick(nowMs);
@@ -234,7 +238,7 @@ export class Failover {
   #drop(connection, nowMs) {
     this.sites.holdOff(connection.address, connection.helloAtMs);
     this.sites.ended(connection, nowMs);
-    this.#errands.turnedDown(connection.address);
+    this.#voluntaryMoves.turnedDown(connection.address);
     this.connections.close(connection);
   }
 }

@@ -4,9 +4,9 @@ import { HORIZON_MS } from './hedge.js';
 /** @import { Connection } from '../connection.js' */
 /** @import { Connections } from './connections.js' */
 /** @import { Deadline } from './deadline.js' */
-/** @import { Errands } from './errands.js' */
+/** @import { VoluntaryMoves } from './voluntary-moves.js' */
 /** @import { KnownSites } from './sites.js' */
-/** @typedef {'none' | 'in-doubt' | 'lost' | 'drained' | 'no-sharp-tiles' | 'errand'} Motive why the player wants another site */
+/** @typedef {'none' | 'in-doubt' | 'lost' | 'drained' | 'no-sharp-tiles' | 'voluntary'} Motive why the player wants another site */
 
 /** More than TCP's backoff adds to a dropout of 600 ms. Blame fades slower than it grows, so that short silences add up. */
 const [MOST_BLAME_MS, FADING] = [1500, 4];
@@ -24,18 +24,20 @@ export class MovePolicy {
   starves = false;
   #tickedAtMs = 0;
   #blameMs = 0;
-  #blamed = false;
+
+  /** Whether the playing site has long kept the player short, though nobody says that it is dead. */
+  isBlamed = false;
   #connections;
   #sites;
   #deadline;
-  #errands;
+  #voluntaryMoves;
 
-  /** @param {Connections} connections @param {KnownSites} sites @param {Deadline} deadline @param {Errands} errands */
-  constructor(connections, sites, deadline, errands) {
+  /** @param {Connections} connections @param {KnownSites} sites @param {Deadline} deadline @param {VoluntaryMoves} voluntaryMoves */
+  constructor(connections, sites, deadline, voluntaryMoves) {
     this.#connections = connections;
     this.#sites = sites;
     this.#deadline = deadline;
-    this.#errands = errands;
+    this.#voluntaryMoves = voluntaryMoves;
   }
 
   get isLoss() {
@@ -52,7 +54,7 @@ export class MovePolicy {
   tick(nowMs) {
     const { playing } = this.#connections;
     this.motive = playing ? this.#judge(playing, nowMs) : 'lost';
-    if (this.motive !== 'errand' && this.motive !== 'none') this.#errands.current = undefined;
+    if (this.motive !== 'voluntary' && this.motive !== 'none') this.#voluntaryMoves.current = undefined;
     this.#tickedAtMs = nowMs;
   }
 
@@ -60,21 +62,21 @@ export class MovePolicy {
   wouldTry(address, motive, nowMs) {
     if (motive === 'drained') return !this.#sites.hasFailed(address, nowMs);
     if (motive === 'no-sharp-tiles') return !this.#sites.isPoor(address, nowMs);
-    return motive !== 'errand' || address === this.#errands.current?.address;
+    return motive !== 'voluntary' || address === this.#voluntaryMoves.current?.address;
   }
 
   /** Whether to bid from now on at a site that has delivered. An older site serves only a player that bids. @param {Connection} other */
   prefers(other) {
     if (!this.#connections.playing?.delivered || (!other.hedges && this.isInTrouble)) return true;
     if (this.motive === 'drained') return !other.leaving;
-    const errand = this.#errands.current;
-    if (this.motive === 'errand') return other.address === errand?.address && other.invited === errand.invited;
+    const move = this.#voluntaryMoves.current;
+    if (this.motive === 'voluntary') return other.address === move?.address && other.invited === move.invited;
     return this.motive === 'lost' || this.motive === 'no-sharp-tiles';
   }
 
   moved() {
     this.#blameMs = 0;
-    this.#blamed = this.starves = false;
+    this.isBlamed = this.starves = false;
   }
 
   /** @param {Connection} playing @param {number} nowMs @returns {Motive} */
@@ -92,12 +94,12 @@ export class MovePolicy {
     if (silent ? lost || heardSince.length > 0 : this.starves) this.#blameMs = Math.min(MOST_BLAME_MS, this.#blameMs + sinceMs);
     else if (!silent) this.#blameMs = Math.max(0, this.#blameMs - sinceMs / FADING);
     // A site that flaps speaks now and then, which must not call the search off.
-    this.#blamed = this.#blamed ? this.#blameMs > MOST_BLAME_MS / 2 : this.#blameMs === MOST_BLAME_MS;
+    this.isBlamed = this.isBlamed ? this.#blameMs > MOST_BLAME_MS / 2 : this.#blameMs === MOST_BLAME_MS;
 
-    if ((lost && !playing.isStrained) || this.#blamed || (silent && playing.leaving)) return 'lost';
+    if ((lost && !playing.isStrained) || this.isBlamed || (silent && playing.leaving)) return 'lost';
     if (!playing.delivered || (silent ? !vouched : this.#deadline.isMissed(playing))) return 'in-doubt';
     if (playing.leaving) return 'drained';
     if (nowMs - playing.cutOffSinceMs >= CUT_OFF_MS || playing.badTiles >= MOST_BAD_TILES) return 'no-sharp-tiles';
-    return this.#errands.isUnderWay(nowMs) && this.#deadline.inHandMs >= SAFE_MS ? 'errand' : 'none';
+    return this.#voluntaryMoves.isUnderWay(nowMs) && this.#deadline.inHandMs >= SAFE_MS ? 'voluntary' : 'none';
   }
 }

@@ -1,12 +1,12 @@
 import { Need } from '../encode.js';
+import { DialBudget } from './budget.js';
 import { expectedMs, HORIZON_MS, nextStep, PATIENCE_MS } from './hedge.js';
 import { DEAD_MS, RETRY_MS } from './sites.js';
 
 /** @import { Connection } from '../connection.js' */
-/** @import { DialBudget } from './budget.js' */
 /** @import { Connections, Plea } from './connections.js' */
 /** @import { Deadline } from './deadline.js' */
-/** @import { Errands } from './errands.js' */
+/** @import { VoluntaryMoves } from './voluntary-moves.js' */
 /** @import { Source } from './hedge.js' */
 /** @import { Motive, MovePolicy } from './policy.js' */
 /** @import { KnownSites } from './sites.js' */
@@ -25,9 +25,10 @@ export class BaseSearch {
 
   /** Whether a site has admitted the player, or has failed to answer it. */
   #displaced = false;
+  #refugeBudget = new DialBudget();
   #parts;
 
-  /** @param {{connections: Connections, policy: MovePolicy, sites: KnownSites, deadline: Deadline, budget: DialBudget, errands: Errands}} parts */
+  /** @param {{connections: Connections, policy: MovePolicy, sites: KnownSites, deadline: Deadline, budget: DialBudget, voluntaryMoves: VoluntaryMoves}} parts */
   constructor(parts) {
     this.#parts = parts;
   }
@@ -77,11 +78,12 @@ export class BaseSearch {
 
   /** @param {number} nowMs */
   #takeStep(nowMs) {
-    const { connections, policy, deadline, errands } = this.#parts;
+    const { connections, policy, deadline, voluntaryMoves } = this.#parts;
     const slackMs = policy.isLoss ? Math.min(deadline.slackMs, this.#servedAtMs + RESUME_MS - nowMs) : deadline.slackMs;
     const motive = !policy.isLoss && slackMs <= HORIZON_MS ? 'none' : policy.motive; // A better place can wait.
     const { sites } = this.#parts;
-    const all = sites.ranked(nowMs).flatMap(address => this.#candidates(address, motive, nowMs));
+    const unanswered = connections.all.filter(it => it.state === 'dialing' || it.heardAtMs < this.#sinceMs).map(it => it.address);
+    const all = sites.ranked(nowMs, unanswered).flatMap(address => this.#candidates(address, motive, nowMs));
     // Burdened sites take turns, since nothing says which of them will come back first.
     const again = all.filter(it => !it.connection && this.#isBurdened(it.address)).sort((a, b) => sites.dialedAtMs(a.address) - sites.dialedAtMs(b.address));
     const sources = [...all.filter(it => !again.includes(it)), ...again.slice(0, 1)];
@@ -90,15 +92,16 @@ export class BaseSearch {
     if (step.source >= 0) {
       this.#displaced ||= connections.all.some(it => it.asks && deadline.isOverdue(it));
       const need = step.lastResort ? Need.lastResort : this.#displaced ? Need.displaced : Need.newcomer;
-      const errand = motive === 'errand' ? errands.current : undefined;
-      this.#turnTo(sources[step.source], errand ? { need: Need.newcomer, invited: errand.invited } : { need, invited: false }, nowMs);
+      const move = motive === 'voluntary' ? voluntaryMoves.current : undefined;
+      this.#turnTo(sources[step.source], move ? { need: Need.newcomer, invited: move.invited } : { need, invited: false }, nowMs);
     }
     return step;
   }
 
   /** @param {Candidate} candidate @param {Plea} plea @param {number} nowMs */
   #turnTo({ address, connection }, plea, nowMs) {
-    const { connections, sites, deadline, budget } = this.#parts;
+    const { connections, sites, deadline } = this.#parts;
+    const budget = this.#budgetFor(address);
     if (!connection) {
       budget.spend(this.#isBurdened(address) && budget.allows(true, nowMs), nowMs);
       sites.dialed(address, nowMs);
@@ -118,9 +121,10 @@ export class BaseSearch {
 
   /** @param {string} address @param {Motive} motive @param {number} nowMs @returns {Candidate[]} */
   #candidates(address, motive, nowMs) {
-    const { connections, policy, sites, deadline, budget } = this.#parts;
+    const { connections, policy, sites, deadline } = this.#parts;
+    const budget = this.#budgetFor(address);
     const { playing } = connections;
-    const poor = motive !== 'errand' && sites.isPoor(address, nowMs);
+    const poor = motive !== 'voluntary' && sites.isPoor(address, nowMs);
     const welcome = policy.wouldTry(address, motive, nowMs) && !sites.isHeldOff(address, nowMs);
     const mayTry = welcome && (!sites.wasTriedInVain(address) || budget.allows(false, nowMs));
     const open = connections.all.filter(it => it.address === address);
@@ -130,7 +134,7 @@ export class BaseSearch {
     const writtenOff = open.every(it => this.#isWrittenOff(it, nowMs));
     const burdened = this.#isBurdened(address);
     // A move that can wait is worth one handshake.
-    const tried = motive === 'errand' && open.some(it => !it.isSpare);
+    const tried = motive === 'voluntary' && open.some(it => !it.isSpare);
     const affordable = burdened && this.#isLapsed(address, nowMs) ? budget.allows(false, nowMs) || budget.lends(nowMs) : budget.allows(burdened, nowMs);
     if (!welcome || !writtenOff || tried || !affordable) return described;
     return [...described, { stage: 'CLOSED', waitedMs: 0, says: 'NONE', poor: poor || burdened, address }];
@@ -168,6 +172,15 @@ export class BaseSearch {
     const longAgoMs = nowMs - this.#parts.deadline.lateMs - RETRY_MS;
     const awaited = it.state !== 'standby' || (this.#isUnproven(it, nowMs) && this.#sinceMs <= longAgoMs);
     return awaited && Math.max(it.heardAtMs, it.helloAtMs) <= longAgoMs;
+  }
+
+  /**
+   * A dead region must not use up the dials that lead out of it. A newcomer has one budget for all,
+   * since its sites are more often silent for a rush, which more dials would only spread.
+   * @param {string} address
+   */
+  #budgetFor(address) {
+    return this.#servedAtMs < Infinity && this.#parts.sites.isRefuge(address) ? this.#refugeBudget : this.#parts.budget;
   }
 
   /** Whether no dial can still be waiting there, to be answered when the site comes back. @param {string} address @param {number} nowMs */

@@ -14,6 +14,9 @@ export const RETRY_MS = 1200;
 /** A site closes a silent connection long before this, though the page may never hear of it. A busy site takes dials in turn. */
 export const DEAD_MS = 10_000;
 
+/** With so many sites down nearby, a refuge is likelier to answer than the next neighbor. */
+const DOWN_IN_A_DEAD_REGION = 2;
+
 /** How many tries of a site have come to nothing since the player was last at ease, and whether dials have kept it busy in vain. */
 const AT_EASE = { vainTries: 0, burdened: false };
 
@@ -22,20 +25,49 @@ export class KnownSites {
   /** @type {Map<string, {draw: number, room: number, dialedAtMs: number, failedAtMs: number, refusedAtMs: number, retryAtMs: number} & typeof AT_EASE>} */
   #sites = new Map();
 
-  /** @param {string[]} addresses home first */
-  constructor(addresses) {
+  /** The site that has played last, and its neighbors. */
+  #near;
+  #refuges;
+  #inUse;
+
+  /** @param {string[]} addresses home first @param {string[]} refuges @param {(address: string) => boolean} inUse whether a site has a connection */
+  constructor(addresses, refuges, inUse) {
     this.home = addresses[0];
-    for (const address of addresses) this.knows(address);
+    this.#near = addresses;
+    this.#refuges = refuges;
+    this.#inUse = inUse;
+    for (const address of [...addresses, ...refuges]) this.knows(address);
   }
 
   get addresses() {
     return [...this.#sites.keys()];
   }
 
-  /** Adds the site, unless it is unsafe or the list is full. @param {string} address */
+  /** @param {string} address */
+  isRefuge(address) {
+    return this.#refuges.includes(address);
+  }
+
+  /** Goes by this site's lists from now on, once it has sent them. @param {Connection} site */
+  centerOn({ address, neighbors, refuges }) {
+    if (neighbors.length + refuges.length > 0) [this.#near, this.#refuges] = [[address, ...neighbors], refuges];
+  }
+
+  /** Adds the site unless it is unsafe, if need be in place of the oldest that no longer matters. @param {string} address */
   knows(address) {
-    if (this.#sites.size < MAX_SITES && isSafeAddress(address)) this.#site(address);
+    if (this.#sites.has(address) || !isSafeAddress(address)) return this.#sites.has(address);
+    if (this.#sites.size >= MAX_SITES) {
+      const listed = [this.home, ...this.#near, ...this.#refuges];
+      this.#sites.delete(this.addresses.find(it => !listed.includes(it) && !this.#inUse(it)) ?? '');
+    }
+    if (this.#sites.size < MAX_SITES) this.#site(address);
     return this.#sites.has(address);
+  }
+
+  /** The site keeps a place for the player, whatever it has said and done before. @param {string} address */
+  called(address) {
+    this.#sites.delete(address);
+    this.#site(address);
   }
 
   /** @param {{address: string, room: number}[]} neighbors */
@@ -108,12 +140,19 @@ export class KnownSites {
     return room === 0 || nowMs - Math.max(failedAtMs, refusedAtMs) < POOR_MS;
   }
 
-  /** Home, and then the others at random by their room. Poor sites come last, and the latest to fail last of all. @param {number} nowMs */
-  ranked(nowMs) {
+  /**
+   * Home, the sites nearby, the refuges and then the rest. Each group is drawn at random by room. Poor sites come last and take turns,
+   * with one that has lately failed after any that has refused.
+   * @param {number} nowMs @param {string[]} unanswered the sites that the player has turned to, and heard nothing from
+   */
+  ranked(nowMs, unanswered = []) {
+    const down = this.#near.filter(it => unanswered.includes(it) || (this.#sites.has(it) && this.hasFailed(it, nowMs)));
+    const regionIsDown = down.length >= DOWN_IN_A_DEAD_REGION;
     const rank = (/** @type {string} */ address) => {
-      const { failedAtMs, draw, room } = this.#site(address);
+      const { failedAtMs, refusedAtMs, draw, room } = this.#site(address);
       const poor = this.isPoor(address, nowMs);
-      return [Number(poor), poor ? Math.max(0, failedAtMs) : 0, Number(address !== this.home), draw / Math.max(1, room)];
+      const group = this.#near.includes(address) ? (regionIsDown ? 3 : 1) : this.isRefuge(address) ? 2 : 4;
+      return [Number(poor), poor ? Math.max(0, failedAtMs + POOR_MS, refusedAtMs) : 0, address === this.home ? 0 : group, draw / Math.max(1, room)];
     };
     return this.addresses.sort((a, b) => rank(a).map((part, i) => part - rank(b)[i]).find(Boolean) ?? 0);
   }

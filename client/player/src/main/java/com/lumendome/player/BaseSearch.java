@@ -29,9 +29,10 @@ final class BaseSearch {
 
   private final Connections connections;
   private final MovePolicy policy;
-  private final KnownSites book;
+  private final KnownSites sites;
   private final Deadline deadline;
-  private final DialBudget budget;
+  private final DialBudget nearBudget;
+  private final DialBudget refugeBudget;
 
   /** Since when another site has been needed. */
   private long sinceUs = NEVER;
@@ -47,14 +48,16 @@ final class BaseSearch {
   BaseSearch(
       Connections connections,
       MovePolicy policy,
-      KnownSites book,
+      KnownSites sites,
       Deadline deadline,
-      DialBudget budget) {
+      DialBudget nearBudget,
+      DialBudget refugeBudget) {
     this.connections = connections;
     this.policy = policy;
-    this.book = book;
+    this.sites = sites;
     this.deadline = deadline;
-    this.budget = budget;
+    this.nearBudget = nearBudget;
+    this.refugeBudget = refugeBudget;
   }
 
   void tick(long nowUs) {
@@ -65,7 +68,7 @@ final class BaseSearch {
     if (policy.motive() == Motive.NONE && deadline.slackUs() > Hedge.HORIZON_US) {
       sinceUs = NEVER;
       if (deadline.isSafe() && !policy.isInTrouble()) {
-        book.atEase();
+        sites.atEase();
       }
       return;
     }
@@ -137,7 +140,7 @@ final class BaseSearch {
     if (step.source() >= 0) {
       displaced |= connections.first(it -> it.asks() && deadline.isOverdue(it)) != null;
       Need need = step.lastResort() ? Need.LAST_RESORT : displaced ? Need.DISPLACED : Need.NEWCOMER;
-      Plea plea = motive == Motive.ERRAND ? policy.errandPlea() : new Plea(need, false);
+      Plea plea = motive == Motive.VOLUNTARY ? policy.voluntaryPlea() : new Plea(need, false);
       turnTo(candidates.get(step.source()), plea, nowUs);
     }
     return step;
@@ -154,9 +157,10 @@ final class BaseSearch {
   }
 
   private void turnTo(Candidate site, Plea plea, long nowUs) {
+    DialBudget budget = budgetFor(site.address);
     if (site.connection == null) {
       budget.spend(isBurdened(site.address) && budget.allows(true, nowUs), nowUs);
-      book.dialed(site.address, nowUs);
+      sites.dialed(site.address, nowUs);
       connections.dial(site.address, plea, nowUs);
       return;
     }
@@ -166,12 +170,12 @@ final class BaseSearch {
           && !other.equals(connections.playing())
           && (deadline.waitedUs(other) >= KnownSites.RETRY_US
               || other.pace.slowness() == Slowness.NO_SOURCE)) {
-        book.failed(other.address, nowUs);
-        book.holdOff(other.address, nowUs);
+        sites.failed(other.address, nowUs);
+        sites.holdOff(other.address, nowUs);
         connections.withdraw(other);
       }
     }
-    if (book.wasTriedInVain(site.address)) {
+    if (sites.wasTriedInVain(site.address)) {
       budget.spend(false, nowUs);
     }
     connections.ask(site.connection, plea, nowUs);
@@ -181,15 +185,16 @@ final class BaseSearch {
     SiteConnection playing = connections.playing();
     List<Candidate> candidates = new ArrayList<>();
     String again = null;
-    for (String address : book.ranked(nowUs)) {
-      boolean welcome = policy.wouldTry(address, motive, nowUs) && !book.isHeldOff(address, nowUs);
-      boolean poor = motive != Motive.ERRAND && book.isPoor(address, nowUs);
-      boolean mayTry = welcome && (!book.wasTriedInVain(address) || budget.allows(false, nowUs));
+    for (String address : sites.ranked(this::isUnanswered, nowUs)) {
+      boolean welcome = policy.wouldTry(address, motive, nowUs) && !sites.isHeldOff(address, nowUs);
+      boolean poor = motive != Motive.VOLUNTARY && sites.isPoor(address, nowUs);
+      boolean mayTry =
+          welcome && (!sites.wasTriedInVain(address) || budgetFor(address).allows(false, nowUs));
       boolean mayDial = welcome && canPayFor(address, nowUs);
       for (SiteConnection it : connections.all()) {
         if (it.address.equals(address)) {
           // A move that can wait is worth one handshake.
-          mayDial &= isWrittenOff(it, nowUs) && (motive != Motive.ERRAND || it.isSpare());
+          mayDial &= isWrittenOff(it, nowUs) && (motive != Motive.VOLUNTARY || it.isSpare());
           if (it.asks() || (mayTry && (!connections.isTwin(it) || isPlayingSilent()))) {
             boolean leaving = it.equals(playing) && it.delivered && motive != Motive.NONE;
             candidates.add(new Candidate(describe(it, poor, leaving, nowUs), address, it));
@@ -198,7 +203,8 @@ final class BaseSearch {
       }
       if (mayDial && !isBurdened(address)) {
         candidates.add(closed(address, poor));
-      } else if (mayDial && (again == null || book.dialedAtUs(address) < book.dialedAtUs(again))) {
+      } else if (mayDial
+          && (again == null || sites.dialedAtUs(address) < sites.dialedAtUs(again))) {
         again = address;
       }
     }
@@ -207,6 +213,13 @@ final class BaseSearch {
       candidates.add(closed(again, true));
     }
     return candidates;
+  }
+
+  private boolean isUnanswered(String address) {
+    return connections.first(
+            it ->
+                it.address.equals(address) && (it.state == State.DIALING || it.heardAtUs < sinceUs))
+        != null;
   }
 
   private static Candidate closed(String address, boolean poor) {
@@ -258,7 +271,16 @@ final class BaseSearch {
     return awaited && quietUs >= KnownSites.RETRY_US;
   }
 
+  /**
+   * A dead region must not use up the dials that lead out of it. A newcomer has one budget for all,
+   * since its sites are more often silent for a rush, which more dials would only spread.
+   */
+  private DialBudget budgetFor(String address) {
+    return servedAtUs != NEVER && sites.isRefuge(address) ? refugeBudget : nearBudget;
+  }
+
   private boolean canPayFor(String address, long nowUs) {
+    DialBudget budget = budgetFor(address);
     if (isBurdened(address) && isLapsed(address, nowUs)) {
       return budget.allows(false, nowUs) || budget.lends(nowUs);
     }
@@ -267,13 +289,12 @@ final class BaseSearch {
 
   /** Whether no dial can still be waiting there, to be answered when the site comes back. */
   private boolean isLapsed(String address, long nowUs) {
-    return nowUs - book.dialedAtUs(address) >= Failover.DEAD_US;
+    return nowUs - sites.dialedAtUs(address) >= Failover.DEAD_US;
   }
 
   private boolean isBurdened(String address) {
-    return book.isBurdened(address)
-        || (connections.first(it -> it.address.equals(address)) != null
-            && !deservesSecondDial(address));
+    return sites.isBurdened(address)
+        || (connections.isOpenTo(address) && !deservesSecondDial(address));
   }
 
   /**

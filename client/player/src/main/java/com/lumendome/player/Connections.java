@@ -85,6 +85,10 @@ final class Connections {
     return null;
   }
 
+  boolean isOpenTo(String address) {
+    return first(it -> it.address.equals(address)) != null;
+  }
+
   /** Whether it is a second connection to the playing site, by whatever address. */
   boolean isTwin(SiteConnection connection) {
     return playing != null && !playing.equals(connection) && playing.site.equals(connection.site);
@@ -195,7 +199,8 @@ final class Connections {
   }
 
   private Hello hello(String address, Plea plea, boolean standby, long nowUs) {
-    Set<Ability> abilities = EnumSet.of(Ability.HEDGE, Ability.REPORT, Ability.WAIT);
+    Set<Ability> abilities =
+        EnumSet.of(Ability.HEDGE, Ability.REPORT, Ability.WAIT, Ability.REFUGES, Ability.QUEUE);
     if (address.equals(home)) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));
     }

@@ -24,10 +24,10 @@ final class Failover {
    */
   static final long DEAD_US = 10_000_000;
 
-  private final KnownSites book;
+  private final KnownSites sites;
   private final Connections connections;
   private final Deadline deadline;
-  private final Errands errands;
+  private final VoluntaryMoves moves;
   private final MovePolicy policy;
   private final BaseSearch search;
   private final StandbyKeeper standby;
@@ -44,15 +44,15 @@ final class Failover {
   private @Nullable String lastFailure;
   private @Nullable PlayerException verdict;
 
-  Failover(List<String> sites, Connections.Opener opener, Deadline deadline, Randomness random) {
+  Failover(PlayerConfig config, Connections.Opener opener, Deadline deadline, Randomness random) {
     this.deadline = deadline;
     DialBudget budget = new DialBudget(random);
-    book = new KnownSites(sites, random);
-    connections = new Connections(opener, book.home());
-    errands = new Errands(book, random);
-    policy = new MovePolicy(connections, book, deadline, errands);
-    search = new BaseSearch(connections, policy, book, deadline, budget);
-    standby = new StandbyKeeper(connections, book, deadline, budget, random);
+    connections = new Connections(opener, config.sites().get(0));
+    sites = new KnownSites(config.sites(), config.refuges(), connections::isOpenTo, random);
+    moves = new VoluntaryMoves(sites, random);
+    policy = new MovePolicy(connections, sites, deadline, moves);
+    search = new BaseSearch(connections, policy, sites, deadline, budget, new DialBudget(random));
+    standby = new StandbyKeeper(connections, sites, deadline, budget, random);
   }
 
   /** Chooses where to bid, and returns that connection if it is another than before. */
@@ -73,7 +73,7 @@ final class Failover {
     for (SiteConnection it : connections.all()) {
       if (nowUs - it.heardAtUs >= DEAD_US) {
         failed(it, "no answer", nowUs);
-      } else if (it.state == State.ASKED
+      } else if (it.media != null
           && !deadline.isSilent(it)
           && deadline.waitedUs(it) >= DEAD_US
           && it.pace.slowness() == Slowness.NONE) {
@@ -81,7 +81,7 @@ final class Failover {
       }
     }
     if (verdict == null && objections.pending()) {
-      verdict = objections.verdict(isWelcome(nowUs), book.size(), nowUs);
+      verdict = objections.verdict(isWelcome(nowUs), sites.size(), nowUs);
     }
     if (content && rivalry.isDisplaced()) {
       servedAtUs = nowUs;
@@ -119,12 +119,33 @@ final class Failover {
     if (connections.first(it -> it.pace.slowness() == Slowness.NO_SOURCE) != null) {
       return "the sites cannot reach the show's origins";
     }
-    return isWelcome(nowUs) ? "no site sends video" : "no site answers";
+    boolean waits =
+        connections.first(it -> it.state == State.ASKED && !deadline.isSilent(it)) != null;
+    return waits || isWelcome(nowUs) ? "no site sends video" : "no site answers";
   }
 
-  void learn(SiteConnection from, List<Neighbor> neighbors) {
+  void learnNeighbors(SiteConnection from, List<Neighbor> neighbors) {
     from.neighbors = neighbors;
-    book.learn(neighbors);
+    learn(from, neighbors);
+  }
+
+  void learnRefuges(SiteConnection from, List<Neighbor> refuges) {
+    from.refuges = refuges;
+    learn(from, refuges);
+  }
+
+  /** The lists that count are those of the site that plays or, while none does, those of home. */
+  private void learn(SiteConnection from, List<Neighbor> others) {
+    SiteConnection playing = connections.playing();
+    if (playing == null ? from.address.equals(sites.home()) : playing.equals(from)) {
+      sites.centerOn(from);
+    }
+    sites.learn(others);
+  }
+
+  /** A site that has refused the player now keeps a place for it. */
+  void called(SiteConnection from) {
+    sites.called(from.address);
   }
 
   /**
@@ -133,11 +154,11 @@ final class Failover {
    * @param address empty for home
    */
   void moveTo(SiteConnection from, String address, long nowUs) {
-    String target = address.isEmpty() ? book.home() : address;
+    String target = address.isEmpty() ? sites.home() : address;
     if (from.equals(connections.playing())
         && !from.address.equals(target)
         && policy.motive() == Motive.NONE) {
-      errands.invite(target, nowUs);
+      moves.invite(target, nowUs);
     }
   }
 
@@ -159,8 +180,9 @@ final class Failover {
    * that has reached its site.
    */
   void paced(SiteConnection connection, Pace pace, long nowUs) {
+    boolean news = !pace.equals(connection.pace);
     connections.paced(connection, pace, nowUs);
-    if (connection.asks() && pace.slowness() == Slowness.SHORT_OF_CPU) {
+    if (news && connection.asks() && pace.slowness() == Slowness.SHORT_OF_CPU) {
       connections.all().stream()
           .filter(it -> it.state == State.DIALING)
           .sorted(Comparator.comparing(SiteConnection::isUnreached))
@@ -171,10 +193,10 @@ final class Failover {
 
   void ready(SiteConnection connection, Ready ready, long nowUs) {
     connections.ready(connection, ready);
-    book.learn(List.of(new Neighbor(connection.address, ready.room())));
+    sites.learn(List.of(new Neighbor(connection.address, ready.room())));
     if (connections.isTwin(connection) && !connection.asks() && !policy.isInTrouble()) {
-      errands.alreadyAt(connection.address);
-      book.failed(connection.address, nowUs);
+      moves.alreadyAt(connection.address);
+      sites.failed(connection.address, nowUs);
       connections.close(connection);
     }
   }
@@ -219,7 +241,7 @@ final class Failover {
   /** The site broke the connection, or the player no longer trusts it. */
   void failed(SiteConnection connection, String cause, long nowUs) {
     search.displaced();
-    book.failed(connection.address, nowUs);
+    sites.failed(connection.address, nowUs);
     drop(connection, cause, nowUs);
   }
 
@@ -239,7 +261,7 @@ final class Failover {
     if (wanted && !outranked && !isRejoiningElsewhere(other)) {
       play(other, nowUs);
     } else if (other.delivered && other.askedToLeave() && policy.motive() == Motive.DRAINED) {
-      book.failed(other.address, nowUs);
+      sites.failed(other.address, nowUs);
       connections.withdraw(other);
     } else if ((outranked && deadline.isSafe()) || (playing != null && !isNeeded(other, playing))) {
       connections.withdraw(other);
@@ -288,15 +310,19 @@ final class Failover {
 
   private void play(SiteConnection connection, long nowUs) {
     SiteConnection old = connections.playing();
-    if (old != null && (policy.motive() != Motive.ERRAND || policy.isInTrouble())) {
-      book.failed(old.address, nowUs);
+    if (old != null && (policy.motive() != Motive.VOLUNTARY || policy.isInTrouble())) {
+      sites.failed(old.address, nowUs);
+    }
+    if (old != null && policy.isBlamed() && !old.address.equals(connection.address)) {
+      moves.fled(old.address, nowUs);
     }
     if (old != null && deadline.isSilent(old) && deadline.isSafe()) {
       connections.close(old);
     }
     connections.play(connection);
+    sites.centerOn(connection);
     rivalry.wantsSite();
-    errands.moved(connection, nowUs);
+    moves.moved(connection, nowUs);
     standby.moved(nowUs);
     policy.moved();
     policy.tick(nowUs);
@@ -305,15 +331,15 @@ final class Failover {
   /** The site is well, so it may be asked as a last resort at once, unless this was that. */
   private void refused(SiteConnection connection, Goodbye goodbye, long nowUs) {
     if (connection.hello.need() == Need.LAST_RESORT) {
-      book.holdOff(connection.address, nowUs);
+      sites.holdOff(connection.address, nowUs);
     }
-    book.refused(connection.address, nowUs);
-    errands.turnedDown(connection.address);
+    sites.refused(connection.address, nowUs);
+    moves.turnedDown(connection.address);
     blame(connection, goodbye.cause());
     if (connection.hedges && connection.state == State.ASKED && connection.media == null) {
       connections.refused(connection);
     } else {
-      book.ended(connection, nowUs);
+      sites.ended(connection, nowUs);
       connections.close(connection);
     }
   }
@@ -366,9 +392,9 @@ final class Failover {
   /** A site that drops each connection at once must not be dialed in a tight loop. */
   private void drop(SiteConnection connection, String cause, long nowUs) {
     blame(connection, cause);
-    book.holdOff(connection.address, connection.helloAtUs);
-    book.ended(connection, nowUs);
-    errands.turnedDown(connection.address);
+    sites.holdOff(connection.address, connection.helloAtUs);
+    sites.ended(connection, nowUs);
+    moves.turnedDown(connection.address);
     connections.close(connection);
   }
 

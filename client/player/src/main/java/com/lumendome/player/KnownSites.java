@@ -1,12 +1,17 @@
 package com.lumendome.player;
 
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** The sites that a player has heard of, in which order to try them, and how soon. */
 final class KnownSites {
@@ -21,12 +26,21 @@ final class KnownSites {
    */
   static final long RETRY_US = 1_200_000;
 
+  /** With so many sites down nearby, a refuge is likelier to answer than the next neighbor. */
+  private static final int DOWN_IN_A_DEAD_REGION = 2;
+
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Map<String, Entry> sites = new LinkedHashMap<>();
 
   private final Randomness random;
   private final String home;
+  private final Predicate<String> inUse;
+
+  /** The site that has played last, and its neighbors. */
+  private Set<String> near;
+
+  private Set<String> refuges;
 
   private final class Entry {
     /** Divided by the room, it orders the sites as draws in proportion to their room would. */
@@ -45,16 +59,31 @@ final class KnownSites {
     long failedAtUs = LONG_AGO;
     long refusedAtUs = LONG_AGO;
     long retryAtUs = LONG_AGO;
+
+    /** Orders the poor sites. One that has lately failed comes after any that has refused. */
+    long turnUs() {
+      return Math.max(failedAtUs + POOR_US, refusedAtUs);
+    }
   }
 
-  KnownSites(List<String> addresses, Randomness random) {
+  /** Takes home and the sites near it, the refuges, and whether a site has a connection. */
+  KnownSites(
+      List<String> addresses, List<String> refuges, Predicate<String> inUse, Randomness random) {
     this.random = random;
+    this.inUse = inUse;
     home = addresses.get(0);
+    near = new HashSet<>(addresses);
+    this.refuges = new HashSet<>(refuges);
     addresses.forEach(this::entry);
+    refuges.forEach(this::entry);
   }
 
   String home() {
     return home;
+  }
+
+  boolean isRefuge(String address) {
+    return refuges.contains(address);
   }
 
   int size() {
@@ -69,12 +98,37 @@ final class KnownSites {
     }
   }
 
-  /** Adds the site, unless the list is full. */
+  /** Goes by this site's lists from now on, once it has sent them. */
+  void centerOn(SiteConnection site) {
+    if (!site.neighbors.isEmpty() || !site.refuges.isEmpty()) {
+      near = site.neighbors.stream().map(Neighbor::address).collect(toCollection(HashSet::new));
+      near.add(site.address);
+      refuges = site.refuges.stream().map(Neighbor::address).collect(toSet());
+    }
+  }
+
+  /** Adds the site, if need be in place of the oldest that no longer matters. */
   boolean knows(String address) {
+    if (sites.size() >= MAX_SITES && !sites.containsKey(address)) {
+      sites.keySet().stream()
+          .filter(
+              it ->
+                  !it.equals(home)
+                      && !near.contains(it)
+                      && !refuges.contains(it)
+                      && !inUse.test(it))
+          .findFirst()
+          .ifPresent(sites::remove);
+    }
     if (sites.size() < MAX_SITES) {
       entry(address);
     }
     return sites.containsKey(address);
+  }
+
+  /** The site keeps a place for the player, whatever it has said and done before. */
+  void called(String address) {
+    sites.put(address, new Entry());
   }
 
   void dialed(String address, long nowUs) {
@@ -129,7 +183,8 @@ final class KnownSites {
   }
 
   boolean hasFailed(String address, long nowUs) {
-    return nowUs - entry(address).failedAtUs < POOR_US;
+    Entry site = sites.get(address);
+    return site != null && nowUs - site.failedAtUs < POOR_US;
   }
 
   boolean isPoor(String address, long nowUs) {
@@ -137,18 +192,39 @@ final class KnownSites {
     return site.room == 0 || nowUs - Math.max(site.failedAtUs, site.refusedAtUs) < POOR_US;
   }
 
-  /**
-   * Home, and then the others at random by their room, so that a dead site's viewers spread out
-   * without talking to each other. Poor sites come last, and the latest to fail last of all.
-   */
+  /** For a player that no site is failing. */
   List<String> ranked(long nowUs) {
+    return ranked(address -> false, nowUs);
+  }
+
+  /**
+   * Home, the sites nearby, the refuges and then the rest. Each group is drawn at random by room,
+   * so that a dead site's viewers spread out without talking to each other. Poor sites come last,
+   * and take turns.
+   *
+   * @param unanswered whether the player has turned to a site and heard nothing
+   */
+  List<String> ranked(Predicate<String> unanswered, long nowUs) {
+    boolean regionIsDown =
+        near.stream().filter(unanswered.or(address -> hasFailed(address, nowUs))).count()
+            >= DOWN_IN_A_DEAD_REGION;
     return sites.keySet().stream()
         .sorted(
             Comparator.comparing((String site) -> isPoor(site, nowUs))
-                .thenComparingLong(site -> isPoor(site, nowUs) ? entry(site).failedAtUs : 0)
-                .thenComparing(site -> !site.equals(home))
+                .thenComparingLong(site -> isPoor(site, nowUs) ? entry(site).turnUs() : 0)
+                .thenComparingInt(site -> group(site, regionIsDown))
                 .thenComparingDouble(site -> entry(site).draw / Math.max(1, entry(site).room)))
         .collect(toList());
+  }
+
+  private int group(String address, boolean regionIsDown) {
+    if (address.equals(home)) {
+      return 0;
+    }
+    if (near.contains(address)) {
+      return regionIsDown ? 3 : 1;
+    }
+    return refuges.contains(address) ? 2 : 4;
   }
 
   private Entry entry(String address) {

@@ -37,8 +37,8 @@ final class MovePolicy {
     DRAINED,
     /** The site sends the base layer, but has no seats or only bad sharp tiles. */
     NO_SHARP_TILES,
-    /** One site alone will do; see {@link Errands}. */
-    ERRAND;
+    /** One site alone will do; see {@link VoluntaryMoves}. */
+    VOLUNTARY;
 
     boolean isLoss() {
       return this == IN_DOUBT || this == LOST;
@@ -46,9 +46,9 @@ final class MovePolicy {
   }
 
   private final Connections connections;
-  private final KnownSites book;
+  private final KnownSites sites;
   private final Deadline deadline;
-  private final Errands errands;
+  private final VoluntaryMoves moves;
   private Motive motive = Motive.LOST;
   private long tickedAtUs;
   private long blameUs;
@@ -57,11 +57,11 @@ final class MovePolicy {
   /** The playing site has spoken and sent no base layer when that was due, and none since. */
   private boolean starves;
 
-  MovePolicy(Connections connections, KnownSites book, Deadline deadline, Errands errands) {
+  MovePolicy(Connections connections, KnownSites sites, Deadline deadline, VoluntaryMoves moves) {
     this.connections = connections;
-    this.book = book;
+    this.sites = sites;
     this.deadline = deadline;
-    this.errands = errands;
+    this.moves = moves;
   }
 
   Motive motive() {
@@ -74,15 +74,22 @@ final class MovePolicy {
     return playing == null || motive.isLoss() || starves || deadline.isSilent(playing);
   }
 
-  Plea errandPlea() {
-    return new Plea(Need.NEWCOMER, errands.isInvited());
+  /**
+   * Whether the playing site has long kept the player short, though nobody says that it is dead.
+   */
+  boolean isBlamed() {
+    return blamed;
+  }
+
+  Plea voluntaryPlea() {
+    return new Plea(Need.NEWCOMER, moves.isInvited());
   }
 
   void tick(long nowUs) {
     SiteConnection playing = connections.playing();
     motive = playing == null ? Motive.LOST : judge(playing, nowUs);
-    if (motive != Motive.ERRAND && motive != Motive.NONE) {
-      errands.end();
+    if (motive != Motive.VOLUNTARY && motive != Motive.NONE) {
+      moves.end();
     }
     tickedAtUs = nowUs;
   }
@@ -92,9 +99,9 @@ final class MovePolicy {
     return switch (why) {
       case NONE, IN_DOUBT, LOST -> true;
       // The player is being served, so it leaves alone a site that has just failed it.
-      case DRAINED -> !book.hasFailed(address, nowUs);
-      case NO_SHARP_TILES -> !book.isPoor(address, nowUs);
-      case ERRAND -> address.equals(errands.destination());
+      case DRAINED -> !sites.hasFailed(address, nowUs);
+      case NO_SHARP_TILES -> !sites.isPoor(address, nowUs);
+      case VOLUNTARY -> address.equals(moves.destination());
     };
   }
 
@@ -110,9 +117,8 @@ final class MovePolicy {
           case NONE, IN_DOUBT -> false;
           case LOST, NO_SHARP_TILES -> true;
           case DRAINED -> !other.askedToLeave();
-          case ERRAND ->
-              other.address.equals(errands.destination())
-                  && other.isInvited() == errands.isInvited();
+          case VOLUNTARY ->
+              other.address.equals(moves.destination()) && other.isInvited() == moves.isInvited();
         };
   }
 
@@ -162,7 +168,7 @@ final class MovePolicy {
     if (playing.cutOffForUs(nowUs) >= CUT_OFF_US || playing.badTiles >= MAX_BAD_TILES) {
       return Motive.NO_SHARP_TILES;
     }
-    boolean mayGo = errands.isUnderWay(nowUs) && deadline.inHandUs() >= Deadline.SAFE_US;
-    return mayGo ? Motive.ERRAND : Motive.NONE;
+    boolean mayGo = moves.isUnderWay(nowUs) && deadline.inHandUs() >= Deadline.SAFE_US;
+    return mayGo ? Motive.VOLUNTARY : Motive.NONE;
   }
 }

@@ -14,7 +14,7 @@ final class Objections {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** By address, so no larger than the book. */
+  /** By address, so no larger than the sites. */
   private final Set<String> objectors = new HashSet<>();
 
   private @Nullable PlayerException latest;

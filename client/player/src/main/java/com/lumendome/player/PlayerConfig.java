@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param show the id that the ticket names
  * @param sites WebSocket URLs with no path: the home site, then any others to try if it is down
+ * @param refuges sites in other regions, for when those are down too
  * @param maxLevel the sharpest level to ask for
  * @param keepBytes false for a viewer with no renderer, whose tiles then hold only their digests
  * @param uploadTrace whether the viewer's head trace is saved
@@ -18,6 +19,7 @@ public record PlayerConfig(
     String ticket,
     Digest show,
     List<String> sites,
+    List<String> refuges,
     int maxLevel,
     boolean keepBytes,
     boolean uploadTrace) {
@@ -29,5 +31,6 @@ public record PlayerConfig(
       throw new BadInputException("levels go from 0 to 5, not " + maxLevel);
     }
     sites = List.copyOf(sites);
+    refuges = List.copyOf(refuges);
   }
 }

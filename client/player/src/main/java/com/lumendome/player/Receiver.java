@@ -14,10 +14,12 @@ import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Piece;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Receipt;
+import com.lumendome.protocol.SiteMessage.Refuges;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
+import com.lumendome.protocol.SiteMessage.YourTurn;
 
 /** Hands each message from a site to the part of the player that it concerns. */
 final class Receiver {
@@ -110,7 +112,11 @@ final class Receiver {
 
   private boolean dispatch(SiteConnection connection, SiteMessage message, int bytes, long nowUs) {
     if (message instanceof Neighbors neighbors) {
-      failover.learn(connection, neighbors.sites());
+      failover.learnNeighbors(connection, neighbors.sites());
+    } else if (message instanceof Refuges refuges) {
+      failover.learnRefuges(connection, refuges.sites());
+    } else if (message instanceof YourTurn) {
+      failover.called(connection);
     } else if (message instanceof MoveTo move) {
       failover.moveTo(connection, move.address(), nowUs);
     } else if (message instanceof Renewed renewed) {
@@ -131,7 +137,7 @@ final class Receiver {
       }
       return message instanceof BasePiece && !connection.equals(failover.playing());
     }
-    return !(message instanceof Neighbors);
+    return !(message instanceof Neighbors || message instanceof Refuges);
   }
 
   private void stream(

@@ -62,6 +62,7 @@ final class SiteConnection {
 
   Pace pace = Pace.USUAL;
   List<Neighbor> neighbors = List.of();
+  List<Neighbor> refuges = List.of();
 
   /** Of a standby: the ids of the sites that it hears from, and of those that it has just lost. */
   List<String> hears = List.of();

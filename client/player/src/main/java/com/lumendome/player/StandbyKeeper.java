@@ -13,19 +13,19 @@ final class StandbyKeeper {
   private static final long PING_US = 2_000_000;
 
   private final Connections connections;
-  private final KnownSites book;
+  private final KnownSites sites;
   private final Deadline deadline;
   private final DialBudget budget;
   private final RetryTimer timer;
 
   StandbyKeeper(
       Connections connections,
-      KnownSites book,
+      KnownSites sites,
       Deadline deadline,
       DialBudget budget,
       Randomness random) {
     this.connections = connections;
-    this.book = book;
+    this.sites = sites;
     this.deadline = deadline;
     this.budget = budget;
     this.timer = new RetryTimer(PING_US, random);
@@ -75,7 +75,7 @@ final class StandbyKeeper {
       }
       boolean silent = nowUs - deadline.lateUs() - it.heardAtUs >= 2 * PING_US;
       if (isLeftOver(it) ? deadline.isOverdue(it) : silent) {
-        book.failed(it.address, nowUs);
+        sites.failed(it.address, nowUs);
       }
       if (isLeftOver(it)
           || silent
@@ -112,7 +112,7 @@ final class StandbyKeeper {
   }
 
   private @Nullable String choose(SiteConnection playing, long nowUs) {
-    return book.ranked(nowUs).stream()
+    return sites.ranked(nowUs).stream()
         .filter(address -> !address.equals(playing.address))
         .min(order(playing, nowUs))
         .orElse(null);
@@ -120,7 +120,7 @@ final class StandbyKeeper {
 
   /** A neighbor of the playing site can say whether that is alive, even if it has no room. */
   private Comparator<String> order(SiteConnection playing, long nowUs) {
-    return Comparator.comparing((String address) -> book.isPoor(address, nowUs))
+    return Comparator.comparing((String address) -> sites.isPoor(address, nowUs))
         .thenComparing(address -> !playing.hasNeighbor(address));
   }
 }

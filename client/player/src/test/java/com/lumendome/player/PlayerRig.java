@@ -139,7 +139,11 @@ final class PlayerRig implements Dialer, PlayerListener {
   }
 
   PlayerRig(long seed, String... sites) {
-    PlayerConfig config = new PlayerConfig("ticket", SHOW.id(), List.of(sites), 5, true, true);
+    this(seed, List.of(sites), List.of());
+  }
+
+  PlayerRig(long seed, List<String> sites, List<String> refuges) {
+    PlayerConfig config = new PlayerConfig("ticket", SHOW.id(), sites, refuges, 5, true, true);
     player =
         new Player(
             config,

@@ -36,6 +36,12 @@ public enum Ability {
 
   /** The client also reports while it waits for a welcome, each time that the site asks. */
   WAIT,
+
+  /** The client takes refuges in a list of their own, and not among the neighbors. */
+  REFUGES,
+
+  /** The client asks again at once when a site that has refused it says that it is its turn. */
+  QUEUE,
   ;
 
   public String word() {

@@ -25,6 +25,7 @@ import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Receipt;
+import com.lumendome.protocol.SiteMessage.Refuges;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
@@ -32,6 +33,7 @@ import com.lumendome.protocol.SiteMessage.Slowness;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
+import com.lumendome.protocol.SiteMessage.YourTurn;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -59,6 +61,8 @@ import java.util.stream.Stream;
  * move to      16 | address text
  * psnrs        17 | segment u32 | 432 steps u8
  * report taken 18 | number u32
+ * refuges      19 | as neighbors
+ * your turn    20
  * </pre>
  */
 public final class SiteCodec {
@@ -90,6 +94,8 @@ public final class SiteCodec {
   private static final byte MOVE_TO = 16;
   private static final byte PSNRS = 17;
   private static final byte REPORT_TAKEN = 18;
+  private static final byte REFUGES = 19;
+  private static final byte YOUR_TURN = 20;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -165,11 +171,11 @@ public final class SiteCodec {
     } else if (message instanceof CrowdMap map) {
       out.put(CROWD_MAP).putInt(map.segment()).put(map.map());
     } else if (message instanceof Neighbors neighbors) {
-      out.put(NEIGHBORS).put((byte) neighbors.sites().size());
-      for (Neighbor site : neighbors.sites()) {
-        Wire.putText(out, site.address());
-        out.putInt(site.room());
-      }
+      putSites(out.put(NEIGHBORS), neighbors.sites());
+    } else if (message instanceof Refuges refuges) {
+      putSites(out.put(REFUGES), refuges.sites());
+    } else if (message instanceof YourTurn) {
+      out.put(YOUR_TURN);
     } else if (message instanceof Ready ready) {
       out.put(READY).putInt(ready.room()).put((byte) ready.hears().size());
       ready.hears().forEach(site -> Wire.putText(out, site));
@@ -220,7 +226,9 @@ public final class SiteCodec {
       case BASE_PIECE -> new BasePiece(segment(in), in.getInt(), payload(in));
       case TILE_PIECE -> tilePiece(in);
       case CROWD_MAP -> new CrowdMap(segment(in), Wire.rest(in));
-      case NEIGHBORS -> neighbors(in);
+      case NEIGHBORS -> new Neighbors(sites(in));
+      case REFUGES -> new Refuges(sites(in));
+      case YOUR_TURN -> new YourTurn();
       case MOVE_TO -> new MoveTo(Wire.text(in));
       case READY -> ready(in);
       case PACE ->
@@ -262,14 +270,22 @@ public final class SiteCodec {
     return new TilePiece(grant, segment, tile, level, size, offset, proof, payload(in));
   }
 
-  private static Neighbors neighbors(ByteBuffer in) {
+  private static void putSites(ByteBuffer out, List<Neighbor> sites) {
+    out.put((byte) sites.size());
+    for (Neighbor site : sites) {
+      Wire.putText(out, site.address());
+      out.putInt(site.room());
+    }
+  }
+
+  private static List<Neighbor> sites(ByteBuffer in) {
     int count = Wire.inRange(Wire.u8(in), 0, Neighbors.MAX, "number of neighbors");
     List<Neighbor> sites = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       sites.add(
           new Neighbor(Wire.text(in), Wire.inRange(in.getInt(), 0, Integer.MAX_VALUE, "room")));
     }
-    return new Neighbors(sites);
+    return sites;
   }
 
   private static Ready ready(ByteBuffer in) {

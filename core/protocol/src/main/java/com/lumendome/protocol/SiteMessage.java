@@ -83,6 +83,14 @@ public sealed interface SiteMessage {
   }
 
   /**
+   * Where to go if its neighbors fail too. The room at each counts for less the farther away it is.
+   */
+  record Refuges(List<Neighbor> sites) implements SiteMessage {}
+
+  /** Tells a standby that was refused that a place is now kept for it. */
+  record YourTurn() implements SiteMessage {}
+
+  /**
    * Another site.
    *
    * @param address its WebSocket URL with no path, such as {@code wss://host:port}

@@ -73,6 +73,8 @@ class CodecTest {
         new TilePiece(4, 6, 71, 5, 10, 3, List.of(), payload),
         new CrowdMap(3, new byte[] {1, 2}),
         new Neighbors(List.of(new Neighbor("wss://a:1", 400))),
+        new SiteMessage.Refuges(List.of(new Neighbor("wss://b:1", 7))),
+        new SiteMessage.YourTurn(),
         new Receipt(DIGEST, Outcome.RETRY),
         new Renewed("a.b.c"),
         new SiteMessage.Psnrs(9, new byte[432]),

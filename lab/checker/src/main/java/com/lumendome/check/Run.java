@@ -18,6 +18,7 @@ record Run(
     Path shows,
     int players,
     Map<String, Site> sites,
+    Set<String> realSize,
     List<String> origins,
     List<List<String>> storeGroups,
     Faults faults) {
@@ -25,7 +26,7 @@ record Run(
   private static final List<String> REQUIRED =
       List.of("mode", "byte_scale", "shows", "players", "site");
 
-  record Site(String name, double linkMbps, List<String> neighbors) {}
+  record Site(String name, double linkMbps) {}
 
   /** Reads the file, which lies in the {@code record} folder of {@code dir}. */
   static Run read(MappedRecord file, Path dir) {
@@ -34,6 +35,7 @@ record Run(
     Path shows = dir;
     int players = 0;
     Map<String, Site> sites = new HashMap<>();
+    Set<String> realSize = new HashSet<>();
     List<String> origins = new ArrayList<>();
     List<List<String>> storeGroups = new ArrayList<>();
     Faults faults = new Faults();
@@ -47,11 +49,13 @@ record Run(
         case "shows" -> shows = path(in, dir);
         case "players" -> players = in.count();
         case "site" -> {
-          Site site = new Site(in.name(), in.decimal(), names(in));
+          Site site = new Site(in.name(), in.decimal());
+          names(in); // Its neighbors, on which no promise depends.
           if (sites.put(site.name, site) != null) {
             throw in.error("site " + site.name + " is listed twice");
           }
         }
+        case "real_size" -> realSize.addAll(names(in));
         case "origins" -> origins.addAll(names(in));
         case "stores" -> storeGroups.add(names(in));
         case "fault" -> faults.read(in);
@@ -68,12 +72,22 @@ record Run(
       throw in.error("a run with no players proves nothing");
     }
     in.endLastLine();
-    return new Run(simulated, byteScale, shows, players, sites, origins, storeGroups, faults);
+    return new Run(
+        simulated, byteScale, shows, players, sites, realSize, origins, storeGroups, faults);
   }
 
   /** When every origin was down, paused or cut off. */
   Spans noOrigin() {
     return origins.stream().map(faults::impaired).reduce(Spans::and).orElse(Spans.NEVER);
+  }
+
+  /** When every site that has tiles of this one's size was down, paused or cut off. */
+  Spans noSiteLike(Site home) {
+    return sites.keySet().stream()
+        .filter(site -> realSize.contains(site) == realSize.contains(home.name))
+        .map(faults::impaired)
+        .reduce(Spans::and)
+        .orElse(Spans.NEVER);
   }
 
   /** Reads a site's name. */

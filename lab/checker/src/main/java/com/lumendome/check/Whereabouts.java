@@ -124,20 +124,10 @@ final class Whereabouts {
     return slow;
   }
 
-  /** A player knows its first site, that site's neighbors, and any site that has welcomed it. */
+  /** It is the product's job to tell a player of any site that could serve it. */
   private Spans noSite() {
-    if (connections.isEmpty()) {
-      return Spans.NEVER;
-    }
-    Run.Site home = connections.firstEntry().getValue().site;
-    Spans none = run.faults().impaired(home.name());
-    for (String neighbor : home.neighbors()) {
-      none = none.and(run.faults().impaired(neighbor));
-    }
-    for (Connection connection : connections.values()) {
-      Spans unknown = Spans.of(-FOREVER, runUs(connection.welcomedUs));
-      none = none.and(run.faults().impaired(connection.site.name()).or(unknown));
-    }
-    return none;
+    return connections.isEmpty()
+        ? Spans.NEVER
+        : run.noSiteLike(connections.firstEntry().getValue().site);
   }
 }

@@ -139,6 +139,17 @@ class BaseDeadlineTest extends GoodRecord {
   }
 
   @Test
+  void norWhileASiteIsUpOfWhichTheViewerWasNeverTold() {
+    stallUntil(8);
+    fault("1005s crash s2");
+    change("run.txt", "site s1", "site far 10\nsite s1");
+    assertBroken("base_deadline", "segment 5");
+
+    change("run.txt", "origins", "real_size far\norigins");
+    assertHeld("base_deadline", 1);
+  }
+
+  @Test
   void doesNotExcuseAStallThatBeganBeforeTheOutage() {
     stallUntil(9);
     fault("1007.5s pause s2 1008s");

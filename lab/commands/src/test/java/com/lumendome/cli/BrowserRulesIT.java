@@ -221,6 +221,49 @@ class BrowserRulesIT {
   }
 
   @Test
+  void aPageWhoseSiteAndStandbyAreBothSilentTurnsToItsRefuges() {
+    String script =
+        """
+        const sites = (...names) => names.map(name => ({ address: `wss://${name}`, room: 9 }));
+        failover.learn(home, { type: 'neighbors', sites: sites('near', 'near2', 'near3', 'near4') });
+        failover.learn(home, { type: 'refuges', sites: sites(...[...'12345678'].map(n => `far${n}`)) });
+        run(2400);
+        return [dialed[2].address.includes('far'), dialed.filter(it => it.address.includes('far')).length >= 5];
+        """;
+    assertThat(run(PLAYING + script, 0)).isEqualTo(List.of(true, true));
+  }
+
+  @Test
+  void fullSitesTakeTurnsAndOneThatCallsComesFirst() {
+    String script =
+        """
+        const { KnownSites } = await import('./failover/sites.js');
+        const sites = new KnownSites(['wss://a', 'wss://b', 'wss://c'], [], () => false);
+        const asked = [1, 2, 3, 4, 5, 6].map(atMs => {
+          const [best] = sites.ranked(atMs);
+          sites.refused(best, atMs);
+          return best;
+        });
+        sites.called(asked[5]);
+        return [new Set(asked.slice(3)).size, sites.ranked(7)[0] === asked[5]];
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(3L, true));
+  }
+
+  @Test
+  void aPageIsNotSteeredBackToASiteThatItHasFled() {
+    String script =
+        """
+        const { KnownSites } = await import('./failover/sites.js');
+        const { VoluntaryMoves } = await import('./failover/voluntary-moves.js');
+        const moves = new VoluntaryMoves(new KnownSites(['wss://home'], [], () => false));
+        moves.fled('wss://host', 0);
+        return [299_000, 300_000].map(atMs => (moves.invite('wss://host', atMs), moves.isUnderWay(atMs)));
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(false, true));
+  }
+
+  @Test
   void aSiteThatBeatsButHearsNoBidIsLeftWithinThreeSeconds() {
     String script =
         """

@@ -84,6 +84,7 @@ public final class HeadsetPlayer implements AutoCloseable {
             viewing.ticket,
             TicketText.show(viewing.ticket),
             viewing.sites,
+            viewing.refuges,
             viewing.maxLevel,
             true,
             viewing.uploadTrace);

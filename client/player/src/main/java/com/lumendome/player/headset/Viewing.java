@@ -32,6 +32,7 @@ public final class Viewing {
 
   final String ticket;
   final List<String> sites;
+  List<String> refuges = List.of();
   Duration position = Duration.ZERO;
   Duration delay = Duration.ofSeconds(1);
   int maxLevel = Grid.TOP_LEVEL;
@@ -45,6 +46,16 @@ public final class Viewing {
   /** Takes the viewer's home site, as {@code wss://host:port}, then any others to try. */
   public Viewing(String ticket, String... sites) {
     this.ticket = given(ticket, "a ticket").trim();
+    this.sites = checked(sites);
+  }
+
+  /** Sites in other regions, with which play can begin while home and those others are down. */
+  public Viewing refuges(String... addresses) {
+    refuges = checked(addresses);
+    return this;
+  }
+
+  private static List<String> checked(String... sites) {
     for (String site : given(sites, "a site")) {
       if (!isAddress(given(site, "a site's address"))) {
         throw new BadInputException("a site's address looks like wss://host:port, not " + site);
@@ -54,7 +65,7 @@ public final class Viewing {
             site + " would carry the ticket in the clear: use wss://, or ws:// on loopback");
       }
     }
-    this.sites = List.of(sites);
+    return List.of(sites);
   }
 
   static boolean isAddress(String site) {

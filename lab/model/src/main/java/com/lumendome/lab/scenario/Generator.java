@@ -8,6 +8,7 @@ import com.lumendome.lab.scenario.Recipe.Range;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
+import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.YamlValue;
 import java.util.ArrayList;
@@ -166,6 +167,9 @@ final class Generator {
               "s" + (i + 1),
               link.draw(random),
               neighbors,
+              recipe.regions() == 0
+                  ? SitePlace.UNSTATED
+                  : SitePlace.in("r" + (i * recipe.regions() / count + 1)),
               i < real,
               recipe.coresOf(i),
               ScenarioReader.queueUs(block),
@@ -191,7 +195,7 @@ final class Generator {
   /** Returns a home for each viewer, in proportion to the sites' capacities and even past them. */
   private List<Site> takeSites(YamlValue block, List<SiteSpec> deployed) {
     for (String key :
-        List.of("sites", "site_link_mbps", "real_size_sites", "real_size_link_mbps")) {
+        List.of("sites", "regions", "site_link_mbps", "real_size_sites", "real_size_link_mbps")) {
       if (block.find(key).isPresent()) {
         throw block.get(key).error("'" + key + "' does not go with --cluster, which has the sites");
       }

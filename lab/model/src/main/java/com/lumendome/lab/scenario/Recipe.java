@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A scenario's {@code generate} block. With every key left out, it is the reference show.
  *
+ * @param regions into how many arcs the ring of sites is cut; 0 if sites state no region
  * @param siteLinkMbps if absent, one site is exactly full, and several have 10 Gbps each
  * @param siteViewers each site's audience; if empty, sizes follow Zipf's law
  * @param siteCores each site's own cores, 0 for none, or one count for all; may be empty
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 record Recipe(
     int viewers,
     int sites,
+    int regions,
     List<Integer> siteViewers,
     List<Integer> siteCores,
     int realSizeSites,
@@ -84,6 +86,7 @@ record Recipe(
     block.only(
         "viewers",
         "sites",
+        "regions",
         "site_viewers",
         "site_cores",
         "real_size_sites",
@@ -137,6 +140,7 @@ record Recipe(
     return new Recipe(
         integer(block, "viewers", 1, MAX_VIEWERS, listed > 0 ? listed : 2_000),
         sites,
+        integer(block, "regions", 1, sites, 0),
         siteViewers,
         siteCores(block, sites),
         integer(block, "real_size_sites", 0, sites, 0),

@@ -4,8 +4,10 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
+import com.lumendome.node.fleet.FleetMap;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,6 +80,7 @@ public record Scenario(
       String id,
       double linkMbps,
       List<String> neighbors,
+      SitePlace place,
       boolean realSize,
       OptionalInt cores,
       long queueUs,
@@ -91,6 +94,7 @@ public record Scenario(
           id,
           linkMbps,
           neighbors,
+          SitePlace.UNSTATED,
           false,
           OptionalInt.empty(),
           USUAL_QUEUE_US,
@@ -117,6 +121,7 @@ public record Scenario(
           spec.id(),
           spec.linkMbps(),
           spec.neighbors(),
+          spec.place(),
           false,
           cores,
           queueUs,
@@ -274,6 +279,15 @@ public record Scenario(
 
   public Site site(String id) {
     return sites.stream().filter(site -> site.id().equals(id)).findFirst().orElseThrow();
+  }
+
+  /** Each call makes a new one. */
+  public FleetMap fleetMap() {
+    return new FleetMap(
+        sites.stream()
+            .map(
+                it -> new FleetMap.Entry(it.id, it.neighbors, it.place, it.capacity(), it.realSize))
+            .toList());
   }
 
   public double byteScaleOf(Show show) {

@@ -7,6 +7,7 @@ import com.lumendome.lab.link.LinkTraceFiles;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
+import com.lumendome.node.config.SitePlace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -51,11 +52,12 @@ public final class ScenarioFiles {
     yaml.append("sites:\n");
     for (Site site : scenario.sites()) {
       yaml.append(
-          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s%s%s}\n"
+          "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s%s%s%s}\n"
               .formatted(
                   site.id(),
                   plain(BigDecimal.valueOf(site.linkMbps())),
                   site.neighbors(),
+                  place(site.place()),
                   detours(site),
                   realSize(site.realSize()),
                   site.cores().isPresent() ? ", cores: " + site.cores().getAsInt() : "",
@@ -76,6 +78,11 @@ public final class ScenarioFiles {
     return video == null
         ? "seed: " + show.seed()
         : "video: '" + video.toString().replace("'", "''") + "'";
+  }
+
+  private static String place(SitePlace place) {
+    return place.region().map(name -> ", region: " + name).orElse("")
+        + place.location().map(point -> ", location: " + point.asList()).orElse("");
   }
 
   private static String detours(Site site) {

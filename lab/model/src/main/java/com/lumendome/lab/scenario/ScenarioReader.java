@@ -12,6 +12,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.config.YamlValue;
@@ -228,6 +229,8 @@ public final class ScenarioReader {
           "id",
           "link_mbps",
           "neighbors",
+          "region",
+          "location",
           "real_size",
           "cores",
           "queue_ms",
@@ -262,6 +265,7 @@ public final class ScenarioReader {
         id,
         positive(site.get("link_mbps"), MAX_LINK_MBPS),
         List.copyOf(neighbors),
+        SitePlace.read(site),
         realSize(site),
         site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny(),
         queueUs(site),

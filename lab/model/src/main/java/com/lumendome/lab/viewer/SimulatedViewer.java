@@ -109,8 +109,10 @@ public final class SimulatedViewer {
                 Stream.of(viewer.site()), stage.scenario().site(viewer.site()).neighbors().stream())
             .map(stage.addressOf())
             .toList();
+    List<String> refuges =
+        stage.fleet().refugesInALink(viewer.site()).stream().map(stage.addressOf()).toList();
     PlayerConfig config =
-        new PlayerConfig(role.ticket(), role.show(), sites, Grid.TOP_LEVEL, false, true);
+        new PlayerConfig(role.ticket(), role.show(), sites, refuges, Grid.TOP_LEVEL, false, true);
     player =
         new Player(
             config,

@@ -2,6 +2,7 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.node.fleet.FleetMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Stage(
     Scenario scenario,
+    FleetMap fleet,
     Scores scores,
     @Nullable ViewerRecordWriter record,
     UnaryOperator<String> addressOf,
@@ -32,6 +34,14 @@ public record Stage(
       UnaryOperator<String> addressOf,
       UnaryOperator<String> siteAt,
       long networkDelayUs) {
-    this(scenario, scores, record, addressOf, siteAt, networkDelayUs, new HashMap<>());
+    this(
+        scenario,
+        scenario.fleetMap(),
+        scores,
+        record,
+        addressOf,
+        siteAt,
+        networkDelayUs,
+        new HashMap<>());
   }
 }

@@ -100,6 +100,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         OptionalInt.of(site.capacity()),
         OptionalInt.empty(),
         site.neighbors(),
+        site.place(),
         cache.memoryMb(),
         cache.diskMb());
   }

@@ -51,6 +51,14 @@ public final class RunRecord {
           String link = plain(site.linkMbps() * linkScale * exemption);
           out.write("site " + site.id() + " " + link + names(site.neighbors()) + "\n");
         }
+        List<String> realSize =
+            scenario.sites().stream()
+                .filter(Scenario.Site::realSize)
+                .map(Scenario.Site::id)
+                .toList();
+        if (!realSize.isEmpty()) {
+          out.write("real_size" + names(realSize) + "\n");
+        }
         out.write("origins" + names(scenario.backend().origins()) + "\n");
         for (List<String> group : scenario.backend().traceStores()) {
           out.write("stores" + names(group) + "\n");

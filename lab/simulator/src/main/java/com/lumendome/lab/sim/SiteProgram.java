@@ -136,6 +136,7 @@ final class SiteProgram implements Program, SiteLog {
         .forEach(
             it -> entries.put(it.id(), new Reach.Entry(World.addressOf(it.id()), it.neighbors())));
     site.steer(new SteeringConfig(scenario.steering(), spec.maxGuests(), new Reach(entries)));
+    site.refuges(scenario.fleetMap().refugesOf(spec.id()), World::addressOf);
     SimulatedConditions conditions = world.settings().weather();
     cpu =
         new EdgeCpu(

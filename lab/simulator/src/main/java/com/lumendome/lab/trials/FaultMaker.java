@@ -9,6 +9,7 @@ import com.lumendome.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Draws one trial's faults, as episodes: something befalls a node, and later it is well again. */
@@ -72,7 +73,25 @@ final class FaultMaker {
     }
   }
 
-  private List<Fault> withTameBackend() {
+  /**
+   * One region at a time, with time to recover in between. Its sites follow each other in the list,
+   * and each has the same episode.
+   */
+  void regionOutages(int sitesInARegion) {
+    for (long atUs = random.nextLong(DURATION_US / 2); atUs < DURATION_US; ) {
+      int first = sitesInARegion * random.nextInt(sites.size() / sitesInARegion);
+      long seed = random.nextLong();
+      long forUs = random.nextLong(2_000_000, LONGEST_US);
+      long endUs = atUs;
+      for (String site : sites.subList(first, first + sitesInARegion)) {
+        endUs = episode(site, atUs, forUs, new SplittableRandom(seed));
+      }
+      atUs = endUs + RECOVERY_US + random.nextLong(1, 4_000_000);
+    }
+  }
+
+  /** The faults so far, and those of a tame trial's other nodes. */
+  List<Fault> withTameBackend() {
     episodes(backend.origins(), RECOVERY_US, DURATION_US);
     backend.traceStores().forEach(group -> episodes(group, RECOVERY_US, DURATION_US / 2));
     for (List<String> group : backend.registrars()) {
@@ -123,13 +142,18 @@ final class FaultMaker {
   /** Returns when it ends. Lengths are spread evenly over their logarithm. */
   private long episode(String node, long atUs) {
     long forUs = (long) Math.exp(random.nextDouble(Math.log(SHORTEST_US), Math.log(LONGEST_US)));
+    return episode(node, atUs, forUs, random);
+  }
+
+  private long episode(String node, long atUs, long forUs, RandomGenerator kinds) {
     long endUs = atUs + forUs;
     boolean isSite = sites.contains(node);
-    switch (random.nextInt(isSite ? 9 : 8)) {
+    switch (kinds.nextInt(isSite ? 9 : 8)) {
       case 0, 1 -> faults.add(new Fault.Pause(atUs, node, forUs));
       case 2, 3, 4 -> {
-        From from = isSite ? pick(List.of(From.values())) : From.ALL;
-        faults.add(new Fault.Isolate(atUs, node, forUs, from, pick(List.of(Direction.values()))));
+        From from = isSite ? pick(List.of(From.values()), kinds) : From.ALL;
+        faults.add(
+            new Fault.Isolate(atUs, node, forUs, from, pick(List.of(Direction.values()), kinds)));
       }
       case 5, 6, 7 -> {
         faults.add(new Fault.Crash(atUs, node));
@@ -149,6 +173,10 @@ final class FaultMaker {
   }
 
   private <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    return pick(choices, random);
+  }
+
+  private static <T> T pick(List<T> choices, RandomGenerator by) {
+    return choices.get(by.nextInt(choices.size()));
   }
 }

@@ -12,6 +12,7 @@ import com.lumendome.lab.scenario.LinkConditions;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.SimulatedConditions;
 import com.lumendome.lab.sim.ViewerAction;
+import com.lumendome.node.config.SitePlace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class TrialMaker {
   private static final int SHOW_SECONDS = 60;
   private static final int HEADS = 16;
   private static final int HISTORY = 5;
+  private static final int REGION_SITES = 3;
   private static final long DETOUR_US = 10_000;
 
   /** Two clocks then differ by 0.8%, just within the 1% that seats allow. */
@@ -71,6 +73,9 @@ final class TrialMaker {
   /** Whether one site of a wide ring is full and the others nearly empty, so that guests go far. */
   private final boolean lopsided;
 
+  /** Whether the ring has three to five regions, whose sites fail together. */
+  private final boolean regional;
+
   TrialMaker(long seed) {
     this.seed = seed;
     wild = (seed & 1) == 1;
@@ -80,8 +85,16 @@ final class TrialMaker {
     strains = new SplittableRandom(Long.reverse(seed)).split();
     asReleased = seed >= 500_000 && seed < 510_000;
     formerLimits = seed >= 500_000 && seed < 10_000_000;
+    // Tests and the journal name seeds from 71 to 75 million too.
+    boolean named = formerLimits || (seed >= 71_000_000 && seed < 75_000_000);
+    regional = !named && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
     crowded = strained(4);
-    lopsided = !asReleased && !stormy && !crowded && new SplittableRandom(-seed).nextInt(6) == 0;
+    lopsided =
+        !asReleased
+            && !regional
+            && !stormy
+            && !crowded
+            && new SplittableRandom(-seed).nextInt(6) == 0;
   }
 
   Trial make() {
@@ -98,6 +111,9 @@ final class TrialMaker {
       viewers.add(twin);
       faults.contest(first.site(), twin.joinUs());
     }
+    if (regional) {
+      faults.regionOutages(REGION_SITES);
+    }
     MachineMaker machines = new MachineMaker(seed, wild);
     Scenario scenario =
         new Scenario(
@@ -109,7 +125,13 @@ final class TrialMaker {
             sites,
             viewers,
             machines.addSlowDisks(
-                wild ? faults.wild() : stormy ? faults.stormy() : faults.tame(), sites, backend),
+                wild
+                    ? faults.wild()
+                    : stormy
+                        ? faults.stormy()
+                        : regional ? faults.withTameBackend() : faults.tame(),
+                sites,
+                backend),
             machines.equip(backend));
     SimulatedConditions weather =
         wild
@@ -154,7 +176,9 @@ final class TrialMaker {
   private List<Scenario.Site> sites(boolean oneCore) {
     boolean wideRing = strained(4) || lopsided;
     int count = wideRing ? strains.nextInt(5, 7) : random.nextInt(2, 5) + (stormy ? 1 : 0);
-    boolean ring = wideRing || (!stormy && oneIn(2));
+    count = regional ? REGION_SITES * random.nextInt(3, 6) : count;
+    boolean ring = wideRing || regional || (!stormy && oneIn(2));
+    boolean statesRegions = regional && oneIn(2);
     List<Scenario.Site> sites = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       List<String> neighbors = new ArrayList<>();
@@ -171,6 +195,7 @@ final class TrialMaker {
               "s" + (i + 1),
               5 * capacity,
               neighbors,
+              statesRegions ? SitePlace.in("r" + (i / REGION_SITES + 1)) : SitePlace.UNSTATED,
               false,
               oneCore ? OptionalInt.of(1) : OptionalInt.empty(),
               Scenario.Site.USUAL_QUEUE_US,

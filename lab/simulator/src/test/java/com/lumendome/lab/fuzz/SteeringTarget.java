@@ -14,7 +14,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.config.SteeringMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,13 +46,7 @@ final class SteeringTarget {
     SteeringTarget pair = new SteeringTarget();
     pair.play(4);
     List<byte[]> seeds = new ArrayList<>(pair.said);
-    seeds.add(releasedProposal());
     return new Target("steering-message", seeds, SteeringTarget::hear);
-  }
-
-  /** Of one viewer with an empty name, and with every figure 0. */
-  private static byte[] releasedProposal() {
-    return Arrays.copyOf(new byte[] {'G', 3}, 19 + 52);
   }
 
   private static void hear(byte[] input) {

@@ -137,6 +137,8 @@ final class ViewerTargets {
             new SiteMessage.TilePiece(1, 0, 30, 2, 1, 0, INDEX.proof(30, 2), zeros(1)),
             new SiteMessage.CrowdMap(0, map),
             new SiteMessage.Neighbors(List.of(new SiteMessage.Neighbor("wss://s2:7443", 40))),
+            new SiteMessage.Refuges(List.of(new SiteMessage.Neighbor("wss://s9:7443", 40))),
+            new SiteMessage.YourTurn(),
             new SiteMessage.Receipt(Digest.of(CHUNK), SiteMessage.Outcome.SAVED),
             new SiteMessage.ReportTaken(0),
             new SiteMessage.Psnrs(0, new byte[SiteMessage.Psnrs.ENTRIES]),
@@ -192,7 +194,8 @@ final class ViewerTargets {
           public void close() {}
         };
     PlayerConfig config =
-        new PlayerConfig("a.b.c", CATALOG.manifest().id(), List.of("wss://s1:7443"), 5, true, true);
+        new PlayerConfig(
+            "a.b.c", CATALOG.manifest().id(), List.of("wss://s1:7443"), List.of(), 5, true, true);
     try {
       Player player =
           new Player(

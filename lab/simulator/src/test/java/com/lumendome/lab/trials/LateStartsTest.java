@@ -15,13 +15,24 @@ class LateStartsTest {
 
   @ParameterizedTest
   @ValueSource(
-      longs = {7_003_462, 4_008_206, 8_000_638, 8_008_914, 73_000_216, 73_002_880, 73_004_184})
+      longs = {
+        7_003_462,
+        4_008_206,
+        8_000_638,
+        8_008_914,
+        73_000_216,
+        73_002_880,
+        73_004_184,
+        6_008_420,
+        2_006_374,
+        71_002_672
+      })
   void theViewerStartsInTime(long seed) {
     assertPasses(seed);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2, 6_002_920, 6_008_420, 4_009_728, 2_006_374, 71_001_324, 71_002_672})
+  @ValueSource(longs = {2, 6_002_920, 4_009_728, 71_001_324})
   @KnownBug(journal = "fault-in-first-seconds", failsWith = "base_deadline: broken")
   void theViewerShouldStartInTime(long seed) {
     assertPasses(seed);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.fleet.FleetMap;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.origin.OriginClient;
@@ -13,7 +14,6 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Links that open the browser viewer. The ticket is in the fragment, which a browser sends nowhere.
@@ -21,21 +21,35 @@ import java.util.stream.Stream;
  * @param dashboard the dashboard's address, with any path that a proxy serves it under
  * @param home the id of the site to watch from
  */
-public record WatchLink(ClusterFile cluster, URI dashboard, String home) {
+public record WatchLink(ClusterFile cluster, URI dashboard, String home, List<String> refuges) {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final String GUEST = "guest";
 
   /** From the cluster's first site. */
+  public WatchLink(ClusterFile cluster, URI dashboard, String home) {
+    this(cluster, dashboard, home, FleetMap.of(cluster).refugesInALink(home));
+  }
+
   public WatchLink(ClusterFile cluster, URI dashboard) {
     this(cluster, dashboard, cluster.sites().getFirst().id());
   }
 
-  /** Names home's neighbors too, so that the viewer can begin while home is down. */
+  /** Names other sites too, so that the viewer can begin while home or its region is down. */
   public String with(String ticket) {
+    return page()
+        + "#ticket="
+        + ticket
+        + fields("site", List.of(home))
+        + fields("site", cluster.site(home).neighbors())
+        + fields("refuge", refuges);
+  }
+
+  private String fields(String name, List<String> sites) {
     String scheme = cluster.settings().tls() ? "wss://" : "ws://";
-    return Stream.concat(Stream.of(home), cluster.site(home).neighbors().stream())
-        .map(id -> "&site=" + URLEncoder.encode(scheme + cluster.site(id).viewerAddress(), UTF_8))
-        .collect(joining("", page() + "#ticket=" + ticket, ""));
+    return sites.stream()
+        .map(id -> URLEncoder.encode(scheme + cluster.site(id).viewerAddress(), UTF_8))
+        .map(address -> "&" + name + "=" + address)
+        .collect(joining());
   }
 
   private String page() {

@@ -99,7 +99,7 @@ public final class ValidateCommand implements Callable<Integer> {
   /** Takes the site and its neighbors to be equally full. */
   private static String afterItsLoss(SiteSpec site, List<SiteSpec> neighbors) {
     if (neighbors.isEmpty()) {
-      return "NO NEIGHBOR: its loss cuts its viewers off";
+      return "NO NEIGHBOR: its viewers can turn only to refuges, if there are other sites";
     }
     double theirs = neighbors.stream().mapToLong(SiteSpec::viewers).sum();
     double fullest = theirs * (1 + SiteSpec.FAILOVER_RESERVE) / (theirs + site.viewers());

@@ -28,7 +28,6 @@ import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.edge.viewings.ViewingDesk;
 import com.lumendome.edge.viewings.Viewings;
 import com.lumendome.node.EdgeMemory;
@@ -42,8 +41,8 @@ import com.lumendome.node.tickets.SharedAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +94,7 @@ public final class EdgeServer {
             outbox,
             record,
             node.metrics());
-    driver.site().steer(plan.steering());
+    plan.surroundings().accept(driver.site());
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
     EdgeMemory memory = EdgeMemory.ofThisProcess(node.cluster(), node.id());
@@ -168,10 +167,8 @@ public final class EdgeServer {
 
   private void follow(ClusterFile cluster) {
     useSources(cluster);
-    Map<String, String> urls = new SitePlan(cluster, node.id()).neighborUrls();
-    node.loop().execute(_ -> driver.site().neighbors(urls));
-    SteeringConfig steering = new SitePlan(cluster, node.id()).steering();
-    node.loop().execute(_ -> driver.site().steer(steering));
+    Consumer<Site> surroundings = new SitePlan(cluster, node.id()).surroundings();
+    node.loop().execute(_ -> surroundings.accept(driver.site()));
   }
 
   private void useSources(ClusterFile cluster) {

@@ -1,17 +1,23 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.cache.machine.CacheLimits;
+import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.node.fleet.Refuge;
 import com.lumendome.seats.SeatMap;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 
 /** What the cluster file means for one site's edge. */
 record SitePlan(ClusterFile cluster, String id) {
@@ -64,7 +70,21 @@ record SitePlan(ClusterFile cluster, String id) {
     return urls;
   }
 
-  SteeringConfig steering() {
+  /** Tells a site of the others. The work is done here, and not on the site's thread. */
+  Consumer<Site> surroundings() {
+    Map<String, String> urls = new HashMap<>();
+    cluster.sites().forEach(site -> urls.put(site.id(), url(site)));
+    Map<String, String> neighbors = neighborUrls();
+    List<Refuge> refuges = FleetMap.of(cluster).refugesOf(id);
+    SteeringConfig steering = steering();
+    return site -> {
+      site.neighbors(neighbors);
+      site.refuges(refuges, other -> Objects.requireNonNull(urls.get(other)));
+      site.steer(steering);
+    };
+  }
+
+  private SteeringConfig steering() {
     Map<String, Reach.Entry> entries = new HashMap<>();
     cluster
         .sites()

@@ -131,6 +131,8 @@ final class ClusterReader {
         "capacity",
         "max_guests",
         "neighbors",
+        "region",
+        "location",
         "cache_memory_mb",
         "cache_disk_mb");
     Member member = member(entry, Role.EDGE);
@@ -158,6 +160,7 @@ final class ClusterReader {
             .orElse(OptionalInt.empty()),
         entry.find("max_guests").stream().mapToInt(v -> v.integer(0, 200_000)).findAny(),
         neighbors,
+        SitePlace.read(entry),
         entry
             .find("cache_memory_mb")
             .map(v -> v.integer(1, 4_000_000))

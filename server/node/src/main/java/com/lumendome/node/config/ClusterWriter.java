@@ -112,6 +112,8 @@ final class ClusterWriter {
     site.capacity().ifPresent(viewers -> entry.put("capacity", viewers));
     site.maxGuests().ifPresent(guests -> entry.put("max_guests", guests));
     entry.put("neighbors", site.neighbors().stream().toList());
+    site.place().region().ifPresent(region -> entry.put("region", region));
+    site.place().location().ifPresent(location -> entry.put("location", location.asList()));
     entry.put("cache_memory_mb", site.cacheMemoryMb());
     entry.put("cache_disk_mb", site.cacheDiskMb());
     return entry;

@@ -134,6 +134,7 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           keep("capacity", file -> file.site(id).capacity()),
           site.maxGuests(),
           site.neighbors(),
+          site.place(),
           keep("cache_memory_mb", file -> file.site(id).cacheMemoryMb()),
           keep("cache_disk_mb", file -> file.site(id).cacheDiskMb()));
     }

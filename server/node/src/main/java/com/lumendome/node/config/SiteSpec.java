@@ -23,6 +23,7 @@ public record SiteSpec(
     OptionalInt capacity,
     OptionalInt maxGuests,
     List<String> neighbors,
+    SitePlace place,
     int cacheMemoryMb,
     int cacheDiskMb) {
   public static final int DEFAULT_CACHE_MEMORY_MB = 2_048;
@@ -57,6 +58,7 @@ public record SiteSpec(
         OptionalInt.empty(),
         OptionalInt.empty(),
         neighbors,
+        SitePlace.UNSTATED,
         DEFAULT_CACHE_MEMORY_MB,
         DEFAULT_CACHE_DISK_MB);
   }

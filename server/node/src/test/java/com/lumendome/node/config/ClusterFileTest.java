@@ -60,6 +60,7 @@ class ClusterFileTest {
                 OptionalInt.of(400),
                 OptionalInt.empty(),
                 List.of("010"),
+                SitePlace.UNSTATED,
                 2_048,
                 20_000));
     assertThat(cluster.dataFolder("010")).isEqualTo(folder.resolveSibling("cache"));

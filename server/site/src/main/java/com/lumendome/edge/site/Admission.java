@@ -97,13 +97,30 @@ final class Admission {
    */
   @Nullable AdmissionState admit(
       Session session, Need need, double rate, boolean draining, long nowUs) {
-    if (workload.full()
-        || (others() >= capacity + reserve && unserved >= Math.max(MIN_UNSERVED, capacity / 2))) {
+    if (isOverworked()) {
       return null;
     }
     AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
     unserved += place != null && isUnserved(session, place, nowUs) ? 1 : 0;
     return place;
+  }
+
+  /** Whether it takes nobody for now, however many places it has. */
+  boolean isOverworked() {
+    return workload.full()
+        || (others() >= capacity + reserve && unserved >= Math.max(MIN_UNSERVED, capacity / 2));
+  }
+
+  /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
+  boolean hasPlaces(int viewers, double rate) {
+    return !isOverworked()
+        && ((others() + viewers <= capacity && fits(rate))
+            || (fitsBesideReserve(rate)
+                && (!watch.roomForNewcomers() || unconfirmed + viewers <= mostUnconfirmed())));
+  }
+
+  private long mostUnconfirmed() {
+    return Math.max(maxUnconfirmed, watch.unprovenCapacity());
   }
 
   private @Nullable AdmissionState place(
@@ -127,7 +144,7 @@ final class Admission {
           // A crash shows in the reports a little later than its first viewers come.
           case UNCONFIRMED ->
               (lastResort || (inReserve && !lateSites.isEmpty()))
-                  && unconfirmed < Math.max(maxUnconfirmed, watch.unprovenCapacity())
+                  && unconfirmed < mostUnconfirmed()
                   && fitsBesideReserve(rate);
         };
     return admitted ? book(new AdmissionState(ground, lateSites, rate, nowUs)) : null;

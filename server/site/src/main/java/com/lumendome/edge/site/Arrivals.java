@@ -1,6 +1,6 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.ReportNotices;
@@ -13,9 +13,12 @@ import com.lumendome.edge.steering.Steering;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Welcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,11 @@ final class Arrivals {
   private final Site.Ports ports;
   private final Roster roster;
   private final Admission admission;
+  private final WaitingLine line;
   private final BaseRates baseRates;
   private final Steering steering;
   private final Standbys standbys;
-  private final Neighborhood neighborhood;
+  private final SiteLists siteLists;
   private final Paces paces;
   private long refused;
 
@@ -37,19 +41,21 @@ final class Arrivals {
       Site.Ports ports,
       Roster roster,
       Admission admission,
+      WaitingLine line,
       BaseRates baseRates,
       Steering steering,
       Standbys standbys,
-      Neighborhood neighborhood,
+      SiteLists siteLists,
       Paces paces) {
     this.config = config;
     this.ports = ports;
     this.roster = roster;
     this.admission = admission;
+    this.line = line;
     this.baseRates = baseRates;
     this.steering = steering;
     this.standbys = standbys;
-    this.neighborhood = neighborhood;
+    this.siteLists = siteLists;
     this.paces = paces;
   }
 
@@ -86,7 +92,7 @@ final class Arrivals {
       roster.dismiss(session, Roster.unknownShow(session));
     } else {
       ports.library().prepare(session.show, session.playhead().baseFrom());
-      paces.tellNow(session);
+      paces.keepInTouch(session, nowUs);
       ReportNotices.askWhileWaiting(session, nowUs);
     }
   }
@@ -101,13 +107,21 @@ final class Arrivals {
 
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
-    AdmissionState place =
-        session.hello.can(Ability.INVITED)
-            ? admitInvited(session, rate, draining, nowUs)
-            : admission.admit(session, session.hello.need(), rate, draining, nowUs);
+    AdmissionState place = null;
+    if (line.letsPass(session.viewer, rate, nowUs)) {
+      place =
+          session.hello.can(Ability.INVITED)
+              ? admitInvited(session, rate, draining, nowUs)
+              : admission.admit(session, session.hello.need(), rate, draining, nowUs);
+    }
     if (place == null) {
       refuse(session, nowUs);
+      // To call all whom a want of CPU has kept out would bring that back at once.
+      if (session.hello.need() == Need.LAST_RESORT && !draining && !admission.isOverworked()) {
+        line.join(session, rate, nowUs);
+      }
     } else {
+      line.leave(session.viewer);
       session.admit(place);
       roster.add(session);
       ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
@@ -130,11 +144,13 @@ final class Arrivals {
   private void refuse(Session session, long nowUs) {
     refused++;
     Goodbye full = Goodbye.of(Reason.FULL, "site " + config.id() + " has no room");
+    List<SiteMessage> burst = new ArrayList<>(siteLists.messagesFor(session.hello));
     if (session.hedges) {
-      session.outbox.sendNow(neighborhood.message(), full);
+      burst.add(full);
+      session.outbox.sendNow(burst.toArray(SiteMessage[]::new));
       rest(session, nowUs);
     } else {
-      session.outbox.sendNow(neighborhood.message());
+      session.outbox.sendNow(burst.toArray(SiteMessage[]::new));
       roster.dismiss(session, full);
     }
   }

@@ -2,7 +2,7 @@ package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.Session;
@@ -14,7 +14,7 @@ import java.util.List;
 final class Dispatch {
   private final LinkBudget budget;
   private final SiteLog log;
-  private final Neighborhood neighborhood;
+  private final SiteLists siteLists;
   private final TraceDesk traces;
   private final Paces paces;
   private final List<MediaSession> prompted = new ArrayList<>();
@@ -22,12 +22,11 @@ final class Dispatch {
 
   private long loggedGrants;
 
-  Dispatch(
-      LinkBudget budget, SiteLog log, Neighborhood neighborhood, TraceDesk traces, Paces paces) {
+  Dispatch(LinkBudget budget, SiteLog log, SiteLists siteLists, TraceDesk traces, Paces paces) {
     this.paces = paces;
     this.budget = budget;
     this.log = log;
-    this.neighborhood = neighborhood;
+    this.siteLists = siteLists;
     this.traces = traces;
   }
 
@@ -64,7 +63,7 @@ final class Dispatch {
     for (MediaSession stream : streams) {
       Session session = stream.session;
       session.addOwedPass();
-      session.tellOf(neighborhood);
+      session.tellOf(siteLists);
       paces.addTo(session);
       traces.addMaps(stream, nowUs);
       stream.reports.add(nowUs);

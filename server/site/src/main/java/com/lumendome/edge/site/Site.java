@@ -13,7 +13,7 @@ import com.lumendome.edge.site.load.HandshakeWait;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.site.load.Workload;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
-import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.Agenda;
 import com.lumendome.edge.site.session.BaseDemand;
 import com.lumendome.edge.site.session.MediaSession;
@@ -30,6 +30,7 @@ import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
+import com.lumendome.node.fleet.Refuge;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
@@ -45,6 +46,7 @@ import com.lumendome.traces.TraceRelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
@@ -67,7 +69,7 @@ public final class Site implements PeerMachine {
   private final ClaimExchange claims;
   private final TraceRelay relay;
   private final TraceDesk traces;
-  private final Neighborhood neighborhood;
+  private final SiteLists siteLists;
   private final Roster roster;
   private final Clearing clearing;
   private final Dispatch dispatch;
@@ -75,6 +77,7 @@ public final class Site implements PeerMachine {
   private final Paces paces;
   private final Standbys standbys;
   private final Steering steering;
+  private final WaitingLine line;
   private final Arrivals arrivals;
   private final Capacity capacity;
   private final NetworkRate network;
@@ -109,14 +112,14 @@ public final class Site implements PeerMachine {
     traces = new TraceDesk(relay);
     roster = new Roster(budget, seats, ports.allocator());
     watch = new NeighborWatch(ports.peers(), nowUs);
-    neighborhood = new Neighborhood(config.neighbors(), watch);
+    siteLists = new SiteLists(config.neighbors(), watch);
     condition = new OwnCondition(roster);
     admission = new Admission(config, budget, roster, watch, capacity, workload);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     shared = new Session.Shared(budget, seats, agenda, counts, new BaseDemand());
     clearing = new Clearing(budget, ports.allocator(), capacity, shared.baseDemand());
     paces = new Paces(ports.library());
-    dispatch = new Dispatch(budget, ports.log(), neighborhood, traces, paces);
+    dispatch = new Dispatch(budget, ports.log(), siteLists, traces, paces);
     standbys = new Standbys(config.id(), this::room, paces);
     long grantsFromUs = nowUs + config.seats().leaseUs();
     SteeringView view =
@@ -135,9 +138,11 @@ public final class Site implements PeerMachine {
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
     claims = new ClaimExchange(seats, ports.peers(), this::nearbySites, steering::otherSites);
+    line = new WaitingLine(admission, watch);
     arrivals =
         new Arrivals(
-            config, ports, roster, admission, baseRates, steering, standbys, neighborhood, paces);
+            config, ports, roster, admission, line, baseRates, steering, standbys, siteLists,
+            paces);
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
@@ -179,7 +184,7 @@ public final class Site implements PeerMachine {
       case ViewerMessage.Rest _ -> arrivals.rest(session, nowUs);
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
-      case ViewerMessage.Report report -> ReportNotices.confirm(session, report.number());
+      case ViewerMessage.Report report -> ReportNotices.confirm(session, report.number(), nowUs);
       case HeldTiles held -> session.hold(held);
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
@@ -214,7 +219,12 @@ public final class Site implements PeerMachine {
 
   /** Replaces the neighbors' addresses, by site id. */
   public void neighbors(Map<String, String> addresses) {
-    neighborhood.change(addresses);
+    siteLists.changeNeighbors(addresses);
+  }
+
+  /** Replaces the other sites that viewers may turn to; the best first. A site begins with none. */
+  public void refuges(List<Refuge> ranked, UnaryOperator<String> addressOf) {
+    siteLists.changeRefuges(ranked, addressOf);
   }
 
   /** Says how to steer. A site begins with steering off. */
@@ -308,6 +318,7 @@ public final class Site implements PeerMachine {
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
     workload.tick(behindUs, nowUs - clearedAtUs, failover);
+    capacity.ticked(nowUs - clearedAtUs);
     clearedAtUs = nowUs;
     capacity.tick(
         Math.max(behindUs, callers.lateUs(nowUs)),
@@ -346,13 +357,14 @@ public final class Site implements PeerMachine {
     relay.tick(nowUs);
     if (watch.tick(nowUs)) {
       long lateUs = Math.max(behindUs, watch.heldUpUs());
+      siteLists.update(cutOff);
       watch.report(condition.report(admission.offer(), draining, cutOff, lateUs, nowUs), nowUs);
-      neighborhood.update(cutOff);
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / DRAIN_STEP, nowUs);
     network.tick(roster::paths, clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
+    line.tick(nowUs);
     paces.tick(capacity.limit(), counts.seated() > 0 && !cutOff, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);

@@ -47,9 +47,13 @@ record SteeringView(
     return budget.bytesPerSecond();
   }
 
+  /**
+   * Skipped ticks count twice, since they also idle the viewers' own links and hold up the answers
+   * to their turns. journal/grey-site.md has the figures.
+   */
   @Override
   public double capacityShare() {
-    return capacity.share();
+    return capacity.share() * capacity.awakeShare();
   }
 
   @Override

@@ -231,16 +231,10 @@ final class MovePlan {
       Details details = route.quote.details();
       if (route.partner.id.equals(home)) {
         options.add(new Option(route, true, false, detourFactor(-hereMs), 0));
-      } else if (hops != null && census.mode() != SteeringMode.OFF) {
-        boolean direct = own && hops == 1;
-        if (details != null) {
-          Terms terms =
-              details.terms().getOrDefault(home, new Terms((hops - 1) * FAR_DETOUR_MS, 0));
-          double factor = detourFactor(terms.detourMs() - hereMs);
-          options.add(new Option(route, false, !direct, factor, terms.surcharge()));
-        } else if (direct) {
-          options.add(new Option(route, false, false, detourFactor(route.quote.detourMs()), 0));
-        }
+      } else if (hops != null && details != null && census.mode() != SteeringMode.OFF) {
+        Terms terms = details.terms().getOrDefault(home, new Terms((hops - 1) * FAR_DETOUR_MS, 0));
+        double factor = detourFactor(terms.detourMs() - hereMs);
+        options.add(new Option(route, false, !own || hops > 1, factor, terms.surcharge()));
       }
     }
     return options;

@@ -147,9 +147,7 @@ final class OutboundMoves {
     List<Candidate> candidates = route.choices.stream().map(it -> candidate(it, census)).toList();
     route.partner.offered(untilUs);
     offers.put(nextNumber, new Offer(route, census.price().value(), untilUs));
-    boolean detailed = route.quote.details() != null;
-    peers.accept(
-        route.partner.id, new Proposal(nextNumber++, route.returning, detailed, candidates));
+    peers.accept(route.partner.id, new Proposal(nextNumber++, route.returning, candidates));
   }
 
   private Candidate candidate(Choice choice, Census census) {

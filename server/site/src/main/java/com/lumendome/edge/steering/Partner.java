@@ -71,10 +71,7 @@ final class Partner {
 
   void quoted(Quote latest, long nowUs) {
     Details details = latest.details();
-    boolean outOfService =
-        details == null
-            ? latest.returning() + latest.guests() == 0
-            : details.obstacle() == Obstacle.OUT_OF_SERVICE;
+    boolean outOfService = details != null && details.obstacle() == Obstacle.OUT_OF_SERVICE;
     unwellUs = outOfService || quote(nowUs) == null ? nowUs : unwellUs;
     quote = latest;
     quotedUs = nowUs;

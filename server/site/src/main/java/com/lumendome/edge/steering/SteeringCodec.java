@@ -27,15 +27,13 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The wire format of steering. Version 0.3.0 ignores a quote's details, sends none, and is sent no
- * detailed proposal. Version 0.2.0 ignores it all, and so never gets a guest.
+ * The wire format of steering.
  *
  * <pre>
  * inquiry     'G' 1 | by load u8
- * quote       'G' 2 | line | guests u16 | returning u16 | detour u16 | details, or nothing
- * proposal    'G' 3 | number u64 | returning u8 | ceiling f64 | candidate...
+ * quote       'G' 2 | line | guests u16 | returning u16 | detour u16 | details
  * acceptance  'G' 4 | number u64 | a quote without details | position u8...
- * detailed    'G' 5 | number u64 | returning u8 | (candidate | ceiling f64 | past)...
+ * proposal    'G' 5 | number u64 | returning u8 | (candidate | ceiling f64 | past)...
  *
  * line        budgets f64 | supply f64
  * details     obstacle u8 | level f32 | count u8 | line... | count u8 | show's key i32...
@@ -50,9 +48,8 @@ final class SteeringCodec {
 
   private static final byte INQUIRY = 1;
   private static final byte QUOTE = 2;
-  private static final byte PROPOSAL = 3;
   private static final byte ACCEPTANCE = 4;
-  private static final byte DETAILED_PROPOSAL = 5;
+  private static final byte PROPOSAL = 5;
 
   /** More than the fields of fixed size in a message, a candidate or a home's terms. */
   private static final int MAX_FIXED_BYTES = 128;
@@ -87,8 +84,7 @@ final class SteeringCodec {
       return switch (in.get()) {
         case INQUIRY -> new Inquiry(in.get() != 0 ? SteeringMode.LOAD : SteeringMode.PRICE);
         case QUOTE -> withDetails(quote(in), in);
-        case PROPOSAL -> proposal(in, false);
-        case DETAILED_PROPOSAL -> proposal(in, true);
+        case PROPOSAL -> proposal(in);
         case ACCEPTANCE -> new Acceptance(in.getLong(), quote(in), positions(in));
         default -> null;
       };
@@ -140,21 +136,16 @@ final class SteeringCodec {
   }
 
   private static void put(ByteBuffer out, Proposal proposal) {
-    out.put(proposal.detailed() ? DETAILED_PROPOSAL : PROPOSAL).putLong(proposal.number());
+    out.put(PROPOSAL).putLong(proposal.number());
     putFlag(out, proposal.returning());
-    if (!proposal.detailed()) {
-      out.putDouble(proposal.viewers().getLast().ceiling());
-    }
     for (Candidate candidate : proposal.viewers()) {
       candidate.show().write(put(out, candidate.viewer()));
       out.putDouble(candidate.budget()).putDouble(candidate.balance());
       out.putChar((char) candidate.roundTripMs());
-      if (proposal.detailed()) {
-        Past past = candidate.past();
-        put(out.putDouble(candidate.ceiling()), past.home()).putFloat((float) past.level());
-        put(out.putDouble(past.history().moves()), past.history().avoided());
-        out.putInt((int) (past.history().avoidForUs() / 1_000));
-      }
+      Past past = candidate.past();
+      put(out.putDouble(candidate.ceiling()), past.home()).putFloat((float) past.level());
+      put(out.putDouble(past.history().moves()), past.history().avoided());
+      out.putInt((int) (past.history().avoidForUs() / 1_000));
     }
   }
 
@@ -177,9 +168,6 @@ final class SteeringCodec {
   }
 
   private static Quote withDetails(Quote quote, ByteBuffer in) {
-    if (!in.hasRemaining()) {
-      return quote;
-    }
     int position = Byte.toUnsignedInt(in.get());
     // A later version may know of further obstacles.
     Obstacle obstacle = position < OBSTACLES.size() ? OBSTACLES.get(position) : Obstacle.NO_ROOM;
@@ -204,10 +192,9 @@ final class SteeringCodec {
         new Details(obstacle, level, shows, terms));
   }
 
-  private static Proposal proposal(ByteBuffer in, boolean detailed) {
+  private static Proposal proposal(ByteBuffer in) {
     long number = in.getLong();
     boolean returning = in.get() != 0;
-    double sharedCeiling = detailed ? 0 : amount(in);
     List<Candidate> all = new ArrayList<>();
     do {
       all.add(
@@ -217,10 +204,10 @@ final class SteeringCodec {
               amount(in),
               finite(in),
               in.getChar(),
-              detailed ? amount(in) : sharedCeiling,
-              detailed ? past(in) : Past.NONE));
+              amount(in),
+              past(in)));
     } while (in.hasRemaining() && all.size() < Proposal.MAX_VIEWERS);
-    return new Proposal(number, returning, detailed, all);
+    return new Proposal(number, returning, all);
   }
 
   private static Past past(ByteBuffer in) {

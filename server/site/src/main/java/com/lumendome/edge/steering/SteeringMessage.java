@@ -19,7 +19,7 @@ sealed interface SteeringMessage {
    * @param guests how many more guests it takes at present
    * @param returning how many of its own viewers it takes back at present
    * @param detourMs what the asking site's viewers have added to their round trips by coming
-   * @param details null from a site of version 0.3.0, which hosts only its neighbors' viewers
+   * @param details null in an {@link Acceptance}
    */
   record Quote(LinkPrice price, int guests, int returning, int detourMs, @Nullable Details details)
       implements SteeringMessage {}
@@ -54,10 +54,8 @@ sealed interface SteeringMessage {
    * Offers viewers. The other site takes each that leaves its price at or under the ceiling.
    *
    * @param returning they are its own, and guests at the sender
-   * @param detailed false to and from a site of version 0.3.0: candidates then have no past, and
-   *     share the last one's ceiling
    */
-  record Proposal(long number, boolean returning, boolean detailed, List<Candidate> viewers)
+  record Proposal(long number, boolean returning, List<Candidate> viewers)
       implements SteeringMessage {
     static final int MAX_VIEWERS = 128;
   }
@@ -83,9 +81,7 @@ sealed interface SteeringMessage {
    * @param home empty if that is the sender
    * @param level in its view at the sender, or NaN
    */
-  record Past(String home, double level, History history) {
-    static final Past NONE = new Past("", Double.NaN, History.NONE);
-  }
+  record Past(String home, double level, History history) {}
 
   /**
    * Says which of a proposal's viewers have a place waiting, by their positions in it.

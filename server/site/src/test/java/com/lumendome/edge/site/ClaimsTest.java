@@ -237,14 +237,6 @@ class ClaimsTest {
     assertThat(rig.site.status().viewers()).isEqualTo(69);
   }
 
-  @Test
-  void besideASiteOfAnEarlierReleaseClaimsAreBelieved() {
-    admitted("v", 20, NEWCOMER);
-    rig.site.receive("s4", new byte[] {'n', 0, 0, 0, 9}, rig.nowUs);
-
-    assertThat(admitted("unknown", 50, DISPLACED)).hasSize(4);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "false, 199, false",

@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A site for ten viewers on 50 Mbps, with one registrar, a store that saves at once, and viewers
@@ -70,6 +71,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   boolean startsPaused;
   boolean registrarUp = true;
   boolean storesUp = true;
+  boolean hasShow = true;
   int uploadsHeard;
   int playingCalls;
   long nowUs = 2_000_000;
@@ -258,8 +260,8 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   }
 
   @Override
-  public Show show(Digest id) {
-    return this;
+  public @Nullable Show show(Digest id) {
+    return hasShow ? this : null;
   }
 
   @Override

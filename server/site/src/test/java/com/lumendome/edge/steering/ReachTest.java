@@ -62,19 +62,6 @@ class ReachTest {
   }
 
   @Test
-  void aReleasedSiteHostsOnlyItsNeighborsViewersAndSendsThemHome() {
-    ring.get(5).released = true;
-    ring.get(2).released = true;
-    home.join(200);
-    region.run(10);
-    assertThat(ring.get(5).viewers.size()).isBetween(45, 52);
-    assertThat(ring.get(2).viewers).isEmpty();
-    ring.get(5).configure(SteeringMode.PRICE, OptionalInt.of(0));
-    region.run(5);
-    assertThat(ring.get(5).viewers).isEmpty();
-  }
-
-  @Test
   void aSiteDealsWithAtMostSixteenBeyondItsNeighbors() {
     Map<String, Reach.Entry> sites = new HashMap<>();
     sites.put("leaf", new Reach.Entry("", List.of("hub")));

@@ -4,7 +4,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.config.SteeringMode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,9 +23,6 @@ final class Region {
 
   /** For 200 viewers at 5 Mbps. */
   static final double LINK_RATE = 125e6;
-
-  /** A quote of version 0.3.0 ends here. */
-  private static final int RELEASED_QUOTE_BYTES = 24;
 
   static final Digest SHOW = Digest.of(new byte[] {1});
 
@@ -162,9 +158,6 @@ final class Region {
 
     /** What it can deliver, whatever its price says. */
     double mostLevel = Grid.TOP_LEVEL;
-
-    /** It speaks as version 0.3.0 does. */
-    boolean released;
 
     private Place(String id) {
       this.id = id;
@@ -314,14 +307,12 @@ final class Region {
     after(25_000, () -> tick(site));
   }
 
-  private void send(Place from, String to, byte[] whole) {
+  private void send(Place from, String to, byte[] message) {
     messages++;
     Place receiver = Objects.requireNonNull(sites.get(to));
-    boolean released = from.released || receiver.released;
-    if (!from.answers || (released && whole[1] > 4)) {
+    if (!from.answers) {
       return;
     }
-    byte[] message = released && whole[1] == 2 ? Arrays.copyOf(whole, RELEASED_QUOTE_BYTES) : whole;
     Runnable delivery = () -> receiver.steering.receive(from.id, message, nowUs);
     if (random.nextDouble() >= loss) {
       after(5_000, delivery);

@@ -7,9 +7,10 @@ import com.lumendome.edge.site.link.LinkBudget;
  * writes, and what its sources supply. The auction, admission, steering and the status all read
  * this one figure.
  *
- * <p>The writers' queue is the only sign of the CPU. Each tick sells the recent share of the link,
- * less while the queue is long and more while it is short, so the share settles where the writers
- * are just kept busy. Nothing that a viewer says counts. See journal/one-capacity.md.
+ * <p>The signs of the CPU are skipped ticks and the writers' queue. Each tick sells the recent
+ * share of the link, less while the queue is long and more while it is short, so the share settles
+ * where the writers are just kept busy. Nothing that a viewer says counts. See
+ * journal/one-capacity.md.
  */
 public final class Capacity {
   /** Which of them is the least. */
@@ -52,7 +53,17 @@ public final class Capacity {
   /** A network queues about this much, and drops the rest. */
   private static final double MOST_DEBT_S = 0.05;
 
+  /** Skipped ticks are remembered for about this long. */
+  private static final double AWAKE_MEMORY_US = 1_500_000;
+
+  /** One pause, however long, leaves the figure above {@link #NEARLY_ALL}. */
+  private static final double MOST_PAUSE_WEIGHT = 0.09;
+
   private final double linkBytesPerSecond;
+
+  /** The share of the time in which the site's thread has had its ticks. */
+  private double awakeShare = 1;
+
   private double networkShare = 1;
   private double cpuShare = 1;
   private double sourcesShare = 1;
@@ -99,6 +110,13 @@ public final class Capacity {
     shortTicks += byCpu < 1 ? 1 : 0;
   }
 
+  /** Takes the time since the last tick. The link's time in a skipped one is lost for good. */
+  public void ticked(long sinceUs) {
+    long skippedUs = sinceUs > 2 * LinkBudget.TICK_US ? sinceUs - LinkBudget.TICK_US : 0;
+    awakeShare *= 1 - Math.min(MOST_PAUSE_WEIGHT, skippedUs / AWAKE_MEMORY_US);
+    awakeShare += (1 - awakeShare) * (sinceUs - skippedUs) / AWAKE_MEMORY_US;
+  }
+
   /** The figure, in message bytes a second. */
   public double bytesPerSecond() {
     return linkBytesPerSecond * share();
@@ -106,17 +124,21 @@ public final class Capacity {
 
   /** The figure as a share of the link, from 0 to 1. */
   public double share() {
-    return Math.min(networkShare, Math.min(cpuShare, sourcesShare));
+    return Math.min(networkShare, Math.min(byCpu(), sourcesShare));
+  }
+
+  public double awakeShare() {
+    return awakeShare;
   }
 
   public Limit limit() {
     if (share() >= NEARLY_ALL) {
       return Limit.LINK;
     }
-    if (networkShare < Math.min(cpuShare, sourcesShare)) {
+    if (networkShare < Math.min(byCpu(), sourcesShare)) {
       return Limit.NETWORK;
     }
-    return cpuShare <= sourcesShare ? Limit.CPU : Limit.SOURCES;
+    return byCpu() <= sourcesShare ? Limit.CPU : Limit.SOURCES;
   }
 
   /** The part of this tick that earlier bursts leave free on the wire. Nothing may pass it. */
@@ -151,6 +173,10 @@ public final class Capacity {
   /** How many ticks have sold less than the link because CPU was short. */
   public long shortTicks() {
     return shortTicks;
+  }
+
+  private double byCpu() {
+    return Math.min(cpuShare, awakeShare);
   }
 
   private double mostDebtBytes() {

@@ -2,11 +2,10 @@ package com.lumendome.edge.site.neighbors;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
-import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.machine.Peers;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,11 +14,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exchanges {@link SiteReport}s with this site's neighbors and with the sites whose neighbor it is.
- * It alone decides that another site is lost. See journal/one-report.md.
- *
- * <p>A site of release 0.3.0 or earlier takes a report for a question, and answers {@code 'n' |
- * places u32}. It asks with a bare {@code 'N'}, and gets the same answer.
+ * Exchanges {@link SiteReport}s with this site's neighbors and refuges, and with the sites to which
+ * it is either. It alone decides that another site is lost. See journal/one-report.md.
  */
 public final class NeighborWatch {
   private static final long REPORT_EVERY_US = 100_000;
@@ -44,13 +40,15 @@ public final class NeighborWatch {
   /** A site's largest audience is remembered for one to two of these. */
   private static final long AUDIENCE_PERIOD_US = 300_000_000;
 
-  private static final byte OLD_ANSWER = 'n';
-  private static final int OLD_ANSWER_BYTES = 5;
+  /** Names take 4 bytes a viewer, and a refuge is seldom needed and far away. */
+  private static final long NAMES_TO_REFUGES_US = 1_000_000;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Peers peers;
   private final Map<String, Watched> sites = new TreeMap<>();
   private Set<String> neighbors = Set.of();
-  private int ownPlaces;
+  private Set<String> far = Set.of();
   private long reportAtUs;
   private long tickedAtUs;
   private long heldUpUs;
@@ -67,10 +65,11 @@ public final class NeighborWatch {
     final ArrayDeque<Roll> rolls = new ArrayDeque<>();
 
     @Nullable SiteReport last;
-    boolean earlierRelease;
     long heardAtUs = awakeUs;
-    long wellAtUs = Long.MIN_VALUE / 2;
-    long roomSinceUs = Long.MIN_VALUE / 2;
+    long wellAtUs = LONG_AGO;
+    long roomSinceUs = LONG_AGO;
+    long reliedOnAtUs = LONG_AGO;
+    long sentNamesAtUs = LONG_AGO;
 
     /** The most viewers that it has heard, in this period and in the one before. */
     int most;
@@ -120,7 +119,7 @@ public final class NeighborWatch {
   }
 
   public static boolean handles(byte[] message) {
-    return message.length > 0 && (message[0] == SiteReport.TYPE || message[0] == OLD_ANSWER);
+    return message.length > 0 && message[0] == SiteReport.TYPE;
   }
 
   void change(Set<String> latest) {
@@ -128,17 +127,28 @@ public final class NeighborWatch {
     latest.forEach(this::watched);
   }
 
+  /** Takes the sites that are not its neighbors, and whose neighbor it is not. */
+  void changeFarSites(Set<String> latest) {
+    far = latest;
+  }
+
+  /** Call it before each report, for each site that this one's viewers are told is a refuge. */
+  void relyOn(String refuge) {
+    watched(refuge).reliedOnAtUs = awakeUs;
+  }
+
   public void receive(String from, byte[] message) {
-    if (message.length == 1 && message[0] == SiteReport.TYPE) {
-      watched(from).heardAtUs = awakeUs;
-      peers.send(
-          from, ByteBuffer.allocate(OLD_ANSWER_BYTES).put(OLD_ANSWER).putInt(ownPlaces).array());
-    } else if (message.length == OLD_ANSWER_BYTES && message[0] == OLD_ANSWER) {
-      int places = ByteBuffer.wrap(message).getInt(1);
-      Offer offer = new Offer(places > 0 ? Room.DISPLACED : Room.NOBODY, places, 0);
-      take(from, SiteReport.brief(Condition.WELL, offer, 0), true);
-    } else {
-      take(from, SiteReport.decode(message), false);
+    SiteReport report = SiteReport.decode(message);
+    Watched site = watched(from);
+    site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
+    site.last = report;
+    site.count(report.heardViewers);
+    site.heardAtUs = awakeUs;
+    site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;
+    if (report.namesViewers()) {
+      site.rolls.addFirst(new Roll(report, awakeUs));
+      // Counted from its last report, so that a dead site's viewers stay known.
+      site.rolls.removeIf(roll -> awakeUs - roll.atUs > VIEWERS_KEPT_US);
     }
   }
 
@@ -158,14 +168,25 @@ public final class NeighborWatch {
 
   public void report(SiteReport own, long nowUs) {
     reportAtUs = nowUs + REPORT_EVERY_US - LinkBudget.TICK_US / 2;
-    ownPlaces = own.offer.places();
-    sites
-        .entrySet()
-        .removeIf(
-            it ->
-                awakeUs - it.getValue().heardAtUs > FORGET_US && !neighbors.contains(it.getKey()));
-    byte[] message = own.encode();
-    sites.keySet().forEach(site -> peers.send(site, message));
+    sites.entrySet().removeIf(it -> isForgotten(it.getKey(), it.getValue()));
+    byte[] whole = own.encode();
+    byte[] bare = own.withoutViewers().encode();
+    for (Map.Entry<String, Watched> entry : sites.entrySet()) {
+      Watched site = entry.getValue();
+      boolean namesDue =
+          own.namesViewers()
+              && site.reliedOnAtUs == awakeUs
+              && awakeUs - site.sentNamesAtUs >= NAMES_TO_REFUGES_US;
+      site.sentNamesAtUs = namesDue ? awakeUs : site.sentNamesAtUs;
+      peers.send(entry.getKey(), namesDue || !far.contains(entry.getKey()) ? whole : bare);
+    }
+  }
+
+  /** A far site shows by naming its viewers that it still relies on this one. */
+  private boolean isForgotten(String id, Watched site) {
+    Roll roll = site.rolls.peekFirst();
+    long neededAtUs = !far.contains(id) ? site.heardAtUs : roll == null ? LONG_AGO : roll.atUs;
+    return !neighbors.contains(id) && awakeUs - Math.max(neededAtUs, site.reliedOnAtUs) > FORGET_US;
   }
 
   /** Whether any site could lose its viewers to this one. */
@@ -175,18 +196,26 @@ public final class NeighborWatch {
 
   /** Its neighbors, and the sites whose neighbor it is. */
   public List<String> all() {
-    return where(_ -> true);
-  }
-
-  /** The sites that this one hears, and whose viewers can reach them as far as it knows. */
-  public List<String> vouchedFor() {
-    return where(
-        site ->
-            site.last != null && !site.lost() && site.last.condition != Condition.LOST_ITS_CROWD);
+    return sites.keySet().stream().filter(id -> !far.contains(id)).toList();
   }
 
   /**
-   * The room at a neighbor. One that has yet to speak is worth a try.
+   * The sites that this one hears, and whose viewers can reach them as far as it knows. Far ones
+   * come last.
+   */
+  public List<String> vouchedFor() {
+    return where(
+            site ->
+                site.last != null
+                    && !site.lost()
+                    && site.last.condition != Condition.LOST_ITS_CROWD)
+        .stream()
+        .sorted(Comparator.comparing(far::contains))
+        .toList();
+  }
+
+  /**
+   * The room at a neighbor or a refuge. One that has yet to speak is worth a try.
    *
    * @param cutOff this site cannot reach its registrars, so a neighbor's silence says nothing, and
    *     only a player can find out whether its viewer plays there too
@@ -200,16 +229,13 @@ public final class NeighborWatch {
     return places;
   }
 
-  /** The sites that have had this viewer lately. One that names none may have had anybody. */
+  /** The sites that have had this viewer lately. */
   public List<String> lateSitesOf(String viewer) {
-    return where(
-        site -> site.earlierRelease || site.rolls.stream().anyMatch(it -> it.report.lists(viewer)));
+    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(viewer)));
   }
 
   public boolean anyInTrouble(List<String> ids) {
-    return ids.stream()
-        .map(sites::get)
-        .anyMatch(site -> site == null || site.earlierRelease || !site.well());
+    return ids.stream().map(sites::get).anyMatch(site -> site == null || !site.well());
   }
 
   public boolean failoverUnderWay() {
@@ -252,32 +278,22 @@ public final class NeighborWatch {
   }
 
   public boolean servedByDrainingSite(String viewer) {
+    return isServed(viewer, Condition.DRAINING);
+  }
+
+  public boolean servedByWellSite(String viewer) {
+    return isServed(viewer, Condition.WELL);
+  }
+
+  private boolean isServed(String viewer, Condition by) {
     for (Watched site : sites.values()) {
       SiteReport report = site.latest();
       Roll roll = site.rolls.peekFirst();
-      if (report != null
-          && report.condition == Condition.DRAINING
-          && roll != null
-          && roll.report.lists(viewer)) {
+      if (report != null && report.condition == by && roll != null && roll.report.lists(viewer)) {
         return true;
       }
     }
     return false;
-  }
-
-  private void take(String from, SiteReport report, boolean earlierRelease) {
-    Watched site = watched(from);
-    site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
-    site.last = report;
-    site.count(report.heardViewers);
-    site.earlierRelease = earlierRelease;
-    site.heardAtUs = awakeUs;
-    site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;
-    if (report.namesViewers()) {
-      site.rolls.addFirst(new Roll(report, awakeUs));
-      // Counted from its last report, so that a dead site's viewers stay known.
-      site.rolls.removeIf(roll -> awakeUs - roll.atUs > VIEWERS_KEPT_US);
-    }
   }
 
   private boolean anyNeighbor(Predicate<Watched> test) {

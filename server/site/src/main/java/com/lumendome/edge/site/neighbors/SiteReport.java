@@ -9,7 +9,7 @@ import java.util.List;
  * What a site tells nearby sites about itself, so that they need not take a viewer's word for it.
  *
  * <pre>
- * 'N' | condition u8 | room u8 | places i32 | capacity i32 | viewers heard i32
+ * 'N' | condition u8 | room u8 | places i32 | capacity i32 | viewers heard i32, or -1
  *     | in some reports, each heard viewer's name's hash i32, rising
  * </pre>
  */
@@ -67,6 +67,11 @@ public final class SiteReport {
   /** One that only counts its viewers. */
   public static SiteReport brief(Condition condition, Offer offer, int heardViewers) {
     return new SiteReport(condition, offer, heardViewers, new int[0]);
+  }
+
+  /** One that says nothing of its viewers, not even that it has none. */
+  SiteReport withoutViewers() {
+    return brief(condition, offer, -1);
   }
 
   public static SiteReport decode(byte[] message) {

@@ -51,6 +51,16 @@ public final class Paces {
     }
   }
 
+  /** A viewer that waits for its welcome gets no beats, and would dial a silent site again. */
+  public void keepInTouch(Session session, long nowUs) {
+    session.keptWaitingAtUs = nowUs;
+    boolean due = nowUs - session.toldPaceAtUs >= session.pace().beatMs() * 1_000L;
+    if (isNews(session) || (due && session.hedges)) {
+      session.toldPaceAtUs = nowUs;
+      session.outbox.sendNow(session.pace());
+    }
+  }
+
   /** Adds any change to the burst that is about to leave, so that it costs no write. */
   public void addTo(Session session) {
     if (isNews(session)) {

@@ -42,8 +42,9 @@ public final class ReportNotices {
   }
 
   /** A viewer that has not been welcomed gets no bursts. */
-  public static void confirm(Session session, int number) {
+  public static void confirm(Session session, int number, long nowUs) {
     if (session.stream() == null && session.hello.can(Ability.WAIT)) {
+      session.reportedAtUs = nowUs;
       session.outbox.sendNow(new ReportTaken(number));
     } else {
       session.outbox.addNotice(new ReportTaken(number));

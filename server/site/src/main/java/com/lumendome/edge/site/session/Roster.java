@@ -19,6 +19,11 @@ public final class Roster {
   /** Players bid twice a second, even when paused. */
   private static final long IDLE_US = 4_000_000;
 
+  /**
+   * A player need say nothing before its welcome, but one that has died must not keep its place.
+   */
+  private static final long IDLE_WAITING_US = 60_000_000;
+
   /** Viewers whose allowances are remembered after they leave, so reconnecting gains nothing. */
   private static final int MAX_REMEMBERED = 50_000;
 
@@ -84,11 +89,14 @@ public final class Roster {
       return;
     }
     Seat seat = session.seat();
+    long idleUs = session.stream() == null ? IDLE_WAITING_US : IDLE_US;
+    long excusedAtUs = session.stream() == null ? session.reportedAtUs : session.keptWaitingAtUs;
     if (seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session))) {
       handOver(session);
       dismiss(session, displaced(seat.supersededBy(), seat.isOutlasted()));
-    } else if (session.clock.silentUs(nowUs) > IDLE_US) {
-      dismiss(session, Goodbye.of(Reason.IDLE, "nothing was heard for 4 s"));
+    } else if (Math.min(session.clock.silentUs(nowUs), nowUs - excusedAtUs) > idleUs) {
+      dismiss(
+          session, Goodbye.of(Reason.IDLE, "nothing was heard for " + idleUs / 1_000_000 + " s"));
     } else if (session.stream() != null && session.stream().show.gone()) {
       dismiss(session, unknownShow(session));
     } else {

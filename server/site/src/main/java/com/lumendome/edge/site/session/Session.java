@@ -5,7 +5,7 @@ import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;
-import com.lumendome.edge.site.neighbors.Neighborhood;
+import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.UsableRate;
 import com.lumendome.media.Digest;
@@ -56,6 +56,15 @@ public final class Session {
 
   /** When to ask for a report, if it has not been welcomed by then. */
   long reportWantedAtUs;
+
+  /** While it waits for its welcome: when it last heard its pace. */
+  long toldPaceAtUs;
+
+  /** The last tick at which it was kept waiting. It may not bid any sooner. */
+  long keptWaitingAtUs = Long.MIN_VALUE / 2;
+
+  /** When it last reported while it waited. */
+  long reportedAtUs;
 
   private final MissWatch misses;
   public final ViewerClock clock = new ViewerClock();
@@ -130,6 +139,8 @@ public final class Session {
     this.misses = new MissWatch(playhead, nowUs);
     this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
+    this.toldPaceAtUs = nowUs;
+    this.reportedAtUs = nowUs;
     this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
     this.playsUntilUs = playhead.paused() ? nowUs : nowUs + LIVE_US;
     clock.report(playhead, hello.link(), nowUs);
@@ -195,11 +206,11 @@ public final class Session {
     return news;
   }
 
-  /** Adds the list of neighbors to the next burst, if it has changed since the viewer had it. */
-  public void tellOf(Neighborhood neighborhood) {
-    if (neighborsVersion != neighborhood.version()) {
-      neighborsVersion = neighborhood.version();
-      outbox.addNotice(neighborhood.message());
+  /** Adds the lists of other sites to the next burst, if they have changed since the last. */
+  public void tellOf(SiteLists siteLists) {
+    if (neighborsVersion != siteLists.version()) {
+      neighborsVersion = siteLists.version();
+      siteLists.messagesFor(hello).forEach(outbox::addNotice);
     }
   }
 

@@ -22,6 +22,24 @@ class CapacityTest {
   }
 
   @Test
+  void onePauseOfAnyLengthIsNoShortageButSkippedTicksThatGoOnAre() {
+    capacity.ticked(60_000_000);
+    assertThat(capacity.limit()).isEqualTo(Limit.LINK);
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      capacity.ticked(275_000);
+      capacity.ticked(LinkBudget.TICK_US);
+    }
+    assertThat(capacity.limit()).isEqualTo(Limit.CPU);
+    assertThat(capacity.share()).isBetween(0.15, 0.35);
+
+    for (int tick = 0; tick < 160; tick++) {
+      capacity.ticked(LinkBudget.TICK_US);
+    }
+    assertThat(capacity.limit()).isEqualTo(Limit.LINK);
+  }
+
+  @Test
   void aPauseAtAColdSiteIsNotTakenForWhatTheCpuCanWrite() {
     demandShare = 0.1;
     play(80, 0);

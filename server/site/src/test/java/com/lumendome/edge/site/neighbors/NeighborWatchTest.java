@@ -8,10 +8,19 @@ import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.node.fleet.Refuge;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.SiteMessage.Neighbor;
+import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.protocol.SiteMessage.Refuges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,16 +104,46 @@ class NeighborWatchTest {
   }
 
   @Test
-  void aSiteOfAnEarlierReleaseIsAnsweredAndHeard() {
-    watch.report(REPORT, nowUs);
-    watch.receive("old", new byte[] {'N'});
-    assertThat(sent).containsExactly(new byte[] {'n', 0, 0, 0, 7});
+  void aRefugeHearsTheViewersNamesOnceASecondAndSendsNoneBack() {
+    watch.changeFarSites(Set.of("refuge", "far"));
+    watch.receive("far", REPORT.encode());
+    for (int report = 0; report < 20; report++) {
+      watch.relyOn("refuge");
+      watch.report(REPORT, nowUs);
+      run(100);
+    }
 
+    assertThat(sent).hasSize(40).filteredOn(it -> SiteReport.decode(it).namesViewers()).hasSize(2);
+  }
+
+  @Test
+  void aFarSiteThatNoLongerReliesOnThisOneIsNoLongerWrittenTo() {
+    watch.changeFarSites(Set.of("far"));
+    watch.receive("far", REPORT.encode());
+    run(60_100);
+    watch.receive("far", REPORT.withoutViewers().encode());
     watch.report(REPORT, nowUs);
-    assertThat(sent.getLast()).as("which it takes for a question").startsWith('N');
-    watch.receive("old", new byte[] {'n', 0, 0, 0, 9});
-    assertThat(watch.vouchedFor()).containsExactly("old");
-    assertThat(watch.placesAt("old", false)).isEqualTo(9);
+
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void theNextInRankMakesUpForADeadRefugeAndAnEarlierClientFindsThemAmongTheNeighbors() {
+    SiteLists lists = new SiteLists(Map.of("s2", "s2"), watch);
+    List<String> far = IntStream.range(0, 20).mapToObj(n -> "r" + n).toList();
+    lists.changeRefuges(far.stream().map(id -> new Refuge(id, 0.5, false)).toList(), id -> id);
+    lists.update(false);
+    run(400);
+    far.subList(1, 20).forEach(id -> watch.receive(id, REPORT.encode()));
+    hear(1);
+    lists.update(false);
+
+    Hello plain =
+        new Hello(1, 1, Hello.Need.NEWCOMER, 10, new Playhead(0, 0, 0, 0), new LinkReport(0, 0, 0));
+    Refuges refuges = (Refuges) lists.messagesFor(plain.with(Set.of(Ability.REFUGES))).getLast();
+    assertThat(refuges.sites()).map(Neighbor::room).containsExactly(0, 4, 4, 4, 4, 4, 4, 4, 4);
+    Neighbors both = (Neighbors) lists.messagesFor(plain).getFirst();
+    assertThat(both.sites()).map(Neighbor::room).containsExactly(7, 0, 1, 1, 1, 1, 1, 1, 1, 1);
   }
 
   @ParameterizedTest

@@ -1,12 +1,14 @@
 package com.lumendome.player;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves that nothing forces: to where the playing site has steered the player, or back home. If one
  * fails, the player simply stays.
  */
-final class Errands {
+final class VoluntaryMoves {
   /** A host keeps a place for this long. */
   private static final long LASTS_US = 3_000_000;
 
@@ -14,7 +16,14 @@ final class Errands {
   private static final int STEERED_BURST = 6;
   private static final long STEERED_EVERY_US = 60_000_000;
 
-  private final KnownSites book;
+  /** No site can see that the viewer's path to another is congested, which lasts for minutes. */
+  private static final long SHUNNED_US = 300_000_000;
+
+  private final KnownSites sites;
+
+  /** When the player left each site that it still shuns. Each took it 1.5 s of trouble. */
+  private final Map<String, Long> fledAtUs = new HashMap<>();
+
   private final RetryTimer homeTimer;
   private @Nullable String destination;
   private boolean invited;
@@ -28,8 +37,8 @@ final class Errands {
   /** When the whole burst of steered moves is available again. */
   private long restedAtUs = Long.MIN_VALUE / 2;
 
-  Errands(KnownSites book, Randomness random) {
-    this.book = book;
+  VoluntaryMoves(KnownSites sites, Randomness random) {
+    this.sites = sites;
     // Home has just failed the player, and is no choice any sooner.
     homeTimer = new RetryTimer(KnownSites.POOR_US, random);
   }
@@ -43,25 +52,31 @@ final class Errands {
   }
 
   void invite(String address, long nowUs) {
-    boolean allowed =
-        address.equals(book.home()) || restedAtUs <= nowUs + (STEERED_BURST - 1) * STEERED_EVERY_US;
-    if (allowed && book.knows(address)) {
+    fledAtUs.values().removeIf(atUs -> nowUs - atUs >= SHUNNED_US);
+    boolean rested = restedAtUs <= nowUs + (STEERED_BURST - 1) * STEERED_EVERY_US;
+    boolean allowed = address.equals(sites.home()) || (rested && !fledAtUs.containsKey(address));
+    if (allowed && sites.knows(address)) {
       begin(address, true, nowUs);
     }
+  }
+
+  /** The player has left a living site that did not get the base layer to it. */
+  void fled(String address, long nowUs) {
+    fledAtUs.put(address, nowUs);
   }
 
   /** Begins a try for home, if one is due. */
   boolean isUnderWay(long nowUs) {
     if (destination != null && nowUs >= endsAtUs) {
-      book.failed(destination, nowUs);
+      sites.failed(destination, nowUs);
       end();
     }
     if (destination == null && !placed && homeTimer.due(nowUs)) {
-      if (book.isPoor(book.home(), nowUs)) {
+      if (sites.isPoor(sites.home(), nowUs)) {
         homeTimer.putOff(nowUs);
       } else {
         homeTimer.tried(nowUs);
-        begin(book.home(), false, nowUs);
+        begin(sites.home(), false, nowUs);
       }
     }
     return destination != null;
@@ -74,7 +89,7 @@ final class Errands {
 
   /** This address has led to the playing site. */
   void alreadyAt(String address) {
-    placed |= address.equals(book.home());
+    placed |= address.equals(sites.home());
     turnedDown(address);
   }
 
@@ -83,7 +98,7 @@ final class Errands {
   }
 
   void moved(SiteConnection playing, long nowUs) {
-    boolean home = playing.address.equals(book.home());
+    boolean home = playing.address.equals(sites.home());
     if (playing.isInvited() && !home) {
       restedAtUs = Math.max(restedAtUs, nowUs) + STEERED_EVERY_US;
     }

@@ -10,8 +10,11 @@ const LASTS_MS = 3000;
 /** Only the player outlives every site's memory, so it bounds the moves away from home. */
 const [STEERED_BURST, STEERED_EVERY_MS] = [6, 60_000];
 
+/** No site can see that the viewer's path to another is congested, which lasts for minutes. */
+const SHUNNED_MS = 300_000;
+
 /** Moves that nothing forces: to where the playing site has steered the player, or back home. If one fails, the player stays. */
-export class Errands {
+export class VoluntaryMoves {
   /** @type {{address: string, invited: boolean, endsAtMs: number} | undefined} */
   current;
 
@@ -24,6 +27,9 @@ export class Errands {
 
   /** When the whole burst of steered moves is available again. */
   #restedAtMs = -Infinity;
+
+  /** By address. @type {Map<string, number>} */
+  #fledAtMs = new Map();
   #sites;
 
   /** @param {KnownSites} sites */
@@ -33,10 +39,17 @@ export class Errands {
 
   /** @param {string} address @param {number} nowMs */
   invite(address, nowMs) {
-    const allowed = address === this.#sites.home || this.#restedAtMs <= nowMs + (STEERED_BURST - 1) * STEERED_EVERY_MS;
+    const rested = this.#restedAtMs <= nowMs + (STEERED_BURST - 1) * STEERED_EVERY_MS;
+    const shunned = nowMs - (this.#fledAtMs.get(address) ?? -Infinity) < SHUNNED_MS;
+    const allowed = address === this.#sites.home || (rested && !shunned);
     if (allowed && this.#sites.knows(address)) {
       this.current = { address, invited: true, endsAtMs: nowMs + LASTS_MS };
     }
+  }
+
+  /** The player has left a living site that did not get the base layer to it. @param {string} address @param {number} nowMs */
+  fled(address, nowMs) {
+    this.#fledAtMs.set(address, nowMs);
   }
 
   /** Begins a try for home, if one is due. @param {number} nowMs */

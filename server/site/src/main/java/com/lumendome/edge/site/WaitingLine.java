@@ -1,0 +1,114 @@
+package com.lumendome.edge.site;
+
+import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.session.Session;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.SiteMessage.YourTurn;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The viewers that have found no place here or anywhere else. A place that comes free is kept for
+ * the one that has waited longest, which is <em>called</em>. See journal/waiting-line.md.
+ */
+final class WaitingLine {
+  /** As many as the site holds standbys. Any more get a place only when nobody is called. */
+  private static final int MAX = 16_384;
+
+  /** A client that cannot be called asks again within 1.2 s. */
+  private static final long KEPT_US = 1_300_000;
+
+  /** A viewer with no connection has given up after so long. */
+  private static final long GONE_US = 2_000_000;
+
+  private static final long SWEEP_EVERY_US = 1_000_000;
+  private static final long NOT_CALLED = Long.MAX_VALUE;
+
+  private final Admission admission;
+  private final NeighborWatch watch;
+
+  /** By viewer, the longest waiting first. */
+  private final Map<String, Waiter> line = new LinkedHashMap<>();
+
+  private int called;
+  private double calledBaseRate;
+  private long sweepAtUs = Long.MIN_VALUE;
+
+  private static final class Waiter {
+    final Session refused;
+    final double baseRate;
+    final long askedAtUs;
+    long calledAtUs = NOT_CALLED;
+
+    Waiter(Session refused, double baseRate, long askedAtUs) {
+      this.refused = refused;
+      this.baseRate = baseRate;
+      this.askedAtUs = askedAtUs;
+    }
+
+    boolean isGone(long nowUs) {
+      return nowUs - KEPT_US > calledAtUs
+          || (!refused.inUse().open() && nowUs - askedAtUs > GONE_US);
+    }
+  }
+
+  WaitingLine(Admission admission, NeighborWatch watch) {
+    this.admission = admission;
+    this.watch = watch;
+  }
+
+  /** A viewer that is in line already keeps its position. */
+  void join(Session refused, double baseRate, long nowUs) {
+    if (line.size() < MAX || line.containsKey(refused.viewer)) {
+      line.put(refused.viewer, new Waiter(refused, baseRate, nowUs));
+    }
+  }
+
+  void leave(String viewer) {
+    line.remove(viewer);
+  }
+
+  /** Whether this viewer would take no place that is kept for another. A failover never waits. */
+  boolean letsPass(String viewer, double baseRate, long nowUs) {
+    call(nowUs);
+    Waiter own = line.get(viewer);
+    return called == 0
+        || (own != null && own.calledAtUs != NOT_CALLED)
+        || admission.hasPlaces(called + 1, calledBaseRate + baseRate)
+        || watch.anyInTrouble(watch.lateSitesOf(viewer));
+  }
+
+  void tick(long nowUs) {
+    if (nowUs >= sweepAtUs) {
+      sweepAtUs = nowUs + SWEEP_EVERY_US;
+      line.values().removeIf(waiter -> waiter.isGone(nowUs));
+    }
+    call(nowUs);
+  }
+
+  /** Calls as many as there are places for. */
+  private void call(long nowUs) {
+    called = 0;
+    calledBaseRate = 0;
+    for (Iterator<Waiter> waiters = line.values().iterator(); waiters.hasNext(); ) {
+      Waiter next = waiters.next();
+      if (!admission.hasPlaces(called + 1, calledBaseRate + next.baseRate)) {
+        return;
+      }
+      if (next.isGone(nowUs) || watch.servedByWellSite(next.refused.viewer)) {
+        waiters.remove();
+        continue;
+      }
+      called++;
+      calledBaseRate += next.baseRate;
+      Session standby = next.refused.inUse();
+      if (next.calledAtUs == NOT_CALLED
+          && standby.open()
+          && next.refused.hello.can(Ability.QUEUE)) {
+        standby.outbox.sendNow(new YourTurn());
+      }
+      next.calledAtUs = Math.min(next.calledAtUs, nowUs);
+    }
+  }
+}
