@@ -38,20 +38,14 @@ class RunIT {
   @ValueSource(strings = {"loopback", "kernel", "far", "packet"})
   @Tag("alone")
   void viewersOutliveTheirSite(String network) throws Exception {
-    scenario(
-        "- {at_s: 4, do: pause, target: registrar1, for_s: 1}",
-        "- {at_s: 5, do: crash, target: origin1}",
-        "- {at_s: 6, do: crash, target: s1}",
-        "- {at_s: 9, do: rollback, target: traces2, to_s: 1}");
+    write(CrashScenarios.ONE_OF_EACH_ROLE_FAILS);
 
     assertThat(run(network).exitsWith(0)).contains("Every promise held.");
 
     JsonNode report = json("report.json");
     assertThat(report.at("/network").asString()).isEqualTo(network);
     assertThat(report.at("/quality/mean_db").asDouble()).isGreaterThan(33);
-    assertThat(report.at("/failover/moved").asInt())
-        .as("steering had evened out 2 and 4")
-        .isEqualTo(3);
+    assertItsViewersFailedOver("s1");
     assertThat(report.at("/failover/resume_ms/p50").asDouble())
         .as("a reset would have given the crash away at once")
         .isGreaterThan(430 - 200); // The silence that a player allows, less the gap between beats.
@@ -101,16 +95,7 @@ class RunIT {
   @Test
   @Tag("alone")
   void aFullSiteSteersViewersToItsNeighborAndTakesThemBackWhenThatDies() throws Exception {
-    Files.writeString(
-        folder.resolve("scenario.yaml"),
-        """
-        name: test
-        seed: 1
-        duration_s: 11
-        byte_scale: 0.1
-        generate: {site_viewers: [8, 1], site_link_mbps: [40], history: 0, detour_ms: 15}
-        faults: [{at_s: 7, do: crash, target: s2}]
-        """);
+    write(CrashScenarios.A_FULL_SITES_HOST_DIES);
 
     assertThat(run("loopback").exitsWith(0)).contains("moves by steering", "Every promise held.");
 
@@ -118,8 +103,8 @@ class RunIT {
     assertThat(report.at("/sites/s2/guest_quality/viewer_seconds").asInt()).isPositive();
     assertThat(report.at("/steering/never_grantable").asInt()).isZero();
     int guests = report.at("/steering/moves").asInt() - 2 * report.at("/steering/home").asInt();
-    assertThat(guests).as("4 if s2's own viewer is among the last to join").isBetween(3, 4);
-    assertThat(report.at("/failover/moved").asInt()).isEqualTo(guests + 1);
+    assertThat(guests).isPositive();
+    assertItsViewersFailedOver("s2");
     assertThat(report.at("/steering/viewers_at_end/s1").asInt()).isEqualTo(9);
     assertThat(report.at("/steering/quality/worst5_db")).isEqualTo(report.at("/quality/worst5_db"));
   }
@@ -128,16 +113,7 @@ class RunIT {
   @Tag("alone")
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
-    Files.writeString(
-        folder.resolve("scenario.yaml"),
-        """
-        name: test
-        seed: 1
-        duration_s: 8
-        byte_scale: 0.1
-        generate: {site_viewers: [2, 2, 2], real_size_sites: 1, site_link_mbps: [20], history: 5}
-        faults: [{at_s: 4, do: crash, target: s2}]
-        """);
+    write(CrashScenarios.ONE_SITE_AT_REAL_SIZE);
 
     try (Launched runner = run("kernel", "--slowdown=2")) {
       runner.awaitOutput("viewers ready");
@@ -147,7 +123,7 @@ class RunIT {
     }
 
     JsonNode report = json("report.json");
-    assertThat(report.at("/failover/moved").asInt()).isEqualTo(2);
+    assertItsViewersFailedOver("s2");
     assertThat(report.at("/sites/s1/sent_gbps").asDouble()).isBetween(0.005, 0.021);
     assertThat(report.at("/sites/s3/sent_gbps").asDouble()).isBetween(0.0005, 0.0021);
   }
@@ -236,17 +212,16 @@ class RunIT {
   }
 
   private void scenario(String... faults) throws IOException {
-    Files.writeString(
-        folder.resolve("scenario.yaml"),
-        """
-        name: test
-        seed: 1
-        duration_s: 11
-        byte_scale: 0.1
-        generate: {site_viewers: [2, 4], site_link_mbps: [40], history: 5}
-        faults:
-        """
-            + String.join("\n", faults));
+    write(CrashScenarios.TWO_SITES + String.join("\n", faults));
+  }
+
+  private void write(String scenario) throws IOException {
+    Files.writeString(folder.resolve("scenario.yaml"), scenario);
+  }
+
+  private void assertItsViewersFailedOver(String site) throws IOException {
+    CrashedSite.read(folder.resolve("out"), site)
+        .assertItsViewersNumber(json("report.json").at("/failover/moved").asInt());
   }
 
   private Launched run(String network, String option) throws IOException {

@@ -48,18 +48,7 @@ class StagePlayIT {
   @BeforeEach
   void place() throws Exception {
     assumeTrue(OwnNamespace.obstacle().isEmpty(), "Skipped: no network namespaces");
-    Files.writeString(
-        folder.resolve("s.yaml"),
-        """
-        name: apart
-        seed: 1
-        duration_s: 10
-        byte_scale: 0.1
-        generate: {site_viewers: [3, 4], site_link_mbps: [60], history: 5}
-        steering: 'off'
-        faults:
-          - {at_s: 5, do: crash, target: s1}
-        """);
+    Files.writeString(folder.resolve("s.yaml"), CrashScenarios.UNSTEERED);
     assertThat(
             lumen(
                     folder,
@@ -78,10 +67,13 @@ class StagePlayIT {
   @Tag("alone")
   void eachMachinePlaysItsOwnCrowdAndFaultsAndTheFirstJudges() throws Exception {
     assertThat(playAll().exitsWith(0))
-        .contains("apart: 7 viewers", "3 viewers failed over", "Every promise held.", "behind: []")
+        .contains("apart: 7 viewers", "viewers failed over", "Every promise held.", "behind: []")
         .doesNotContain("ended with");
 
-    JsonNode sites = JsonMapper.shared().readTree(folder.resolve("m1/report.json")).path("sites");
+    JsonNode report = JsonMapper.shared().readTree(folder.resolve("m1/report.json"));
+    CrashedSite.read(folder.resolve("m1"), "s1")
+        .assertItsViewersNumber(report.at("/failover/moved").asInt());
+    JsonNode sites = report.path("sites");
     assertThat(sites.path("s1").path("sent_gbps").asDouble()).isPositive();
     assertThat(sites.path("s2").path("peak_viewers").asInt()).isEqualTo(7);
     lumen(folder, "check", "m1", "m1/machines/10.9.0.2").exitsWith(0);

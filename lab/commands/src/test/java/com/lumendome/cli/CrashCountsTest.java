@@ -1,0 +1,74 @@
+package com.lumendome.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.lab.report.ReportJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Who moves in the scenarios that the tests of real processes play, counted in virtual time. */
+class CrashCountsTest {
+  @TempDir Path folder;
+
+  @Test
+  void steeringEvensOutTwoAndFourBeforeTheCrash() throws IOException {
+    JsonNode report = simulate(CrashScenarios.ONE_OF_EACH_ROLE_FAILS);
+
+    assertThat(report.at("/failover/moved").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aFullSitesGuestsFailOverWithTheirHostsOwnViewer() throws IOException {
+    JsonNode report = simulate(CrashScenarios.A_FULL_SITES_HOST_DIES);
+
+    assertThat(report.at("/steering/moves").asInt()).isEqualTo(3);
+    assertThat(report.at("/steering/home").asInt()).isZero();
+    assertThat(report.at("/failover/moved").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  void aSiteAtRealSizeTakesNoGuests() throws IOException {
+    JsonNode report = simulate(CrashScenarios.ONE_SITE_AT_REAL_SIZE);
+
+    assertThat(report.at("/failover/moved").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void withoutSteeringASitesOwnViewersFailOver() throws IOException {
+    assertThat(simulate(CrashScenarios.UNSTEERED).at("/failover/moved").asInt()).isEqualTo(3);
+  }
+
+  /** The last move, from 14 and 16, is not worth steering's margin of 8%. */
+  @Test
+  void theDemosQuietSiteHasNearlyHalfOfTheViewersWhenItCrashes() throws IOException {
+    try (InputStream demo =
+        getClass().getResourceAsStream("/com/lumendome/lab/commands/demo.yaml")) {
+      JsonNode report = simulate(new String(demo.readAllBytes(), UTF_8));
+
+      assertThat(report.at("/failover/moved").asInt()).isEqualTo(14);
+    }
+  }
+
+  @Test
+  void theRecordRefutesACountThatIsOneOff() throws IOException {
+    simulate(CrashScenarios.ONE_OF_EACH_ROLE_FAILS);
+    CrashedSite s1 = CrashedSite.read(folder.resolve("out"), "s1");
+
+    s1.assertItsViewersNumber(3);
+    assertThatThrownBy(() -> s1.assertItsViewersNumber(2)).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> s1.assertItsViewersNumber(4)).isInstanceOf(AssertionError.class);
+  }
+
+  private JsonNode simulate(String scenario) throws IOException {
+    Path file = Files.writeString(folder.resolve("scenario.yaml"), scenario);
+    InProcess.lumen(file, 0, "simulate", "--out=" + folder.resolve("out"));
+    return ReportJson.MAPPER.readTree(folder.resolve("out/report.json"));
+  }
+}
