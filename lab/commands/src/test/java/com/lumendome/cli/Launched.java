@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 record Launched(Process process, Path log) implements AutoCloseable {
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
+  /** As {@code lumen test} gives to the nodes, through {@code LUMEN_JAVA_OPTS}. */
+  private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int LAST_WORDS_S = 15;
 
@@ -27,6 +30,7 @@ record Launched(Process process, Path log) implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 JAVA,
+                QUICK_START,
                 "--sun-misc-unsafe-memory-access=allow",
                 "-jar",
                 System.getProperty("lumen.jar")));

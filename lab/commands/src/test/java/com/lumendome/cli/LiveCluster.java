@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import java.io.IOException;
@@ -26,7 +27,11 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
     Launched.lumen(folder, "init", folder, "--port", port, "--sites", sites, "--byte-scale", "0.05")
         .exitsWith(0);
     Path file = folder.resolve("cluster.yaml");
-    Files.writeString(file, edit.apply(Files.readString(file)));
+    // A site with more memory is a large one, and would rehearse on the test's cores for a minute.
+    String small = "cache_memory_mb: " + NodeLauncher.SMALL_CACHE_MB;
+    Files.writeString(
+        file,
+        edit.apply(Files.readString(file)).replaceAll("(?m)^( +)link_mbps: .*", "$0\n$1" + small));
     Launched.lumen(folder, "publish", "cluster.yaml", "encore", "--seconds", showSeconds)
         .exitsWith(0);
     LiveCluster cluster = new LiveCluster(folder, Launched.lumen(folder, "up", "cluster.yaml"));

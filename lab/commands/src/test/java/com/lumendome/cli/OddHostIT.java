@@ -105,6 +105,7 @@ class OddHostIT {
   private Launched shell(String script) throws IOException {
     ProcessBuilder builder = new ProcessBuilder("sh", "-c", script).directory(folder.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().remove("LUMEN_JAVA_OPTS"); // The JVMs run as they do for a user.
     builder.environment().merge("PATH", installed.toString(), (path, ours) -> ours + ":" + path);
     return Launched.start(builder, folder);
   }

@@ -122,6 +122,7 @@ class ReleaseIT {
   private Launched start(Path in, String... command) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command).directory(in.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().remove("LUMEN_JAVA_OPTS"); // The JVMs run as they do for a user.
     return Launched.start(builder, folder);
   }
 }

@@ -14,13 +14,16 @@ import java.util.stream.Stream;
 /** Turns tests and linters into jobs, and says how many cores each gets. */
 final class Planner {
   /** A longer class is split, so that no lane is still busy when the others have finished. */
-  private static final double LONGEST_PART_S = 60;
+  private static final double LONGEST_PART_S = 90;
 
   /** As on the smallest machine that the tests must pass on. */
   private static final int CORES = 2;
 
   /** For a cluster of ten JVMs and its viewers, with room to keep their deadlines. */
   private static final int ALONE_CORES = 4;
+
+  /** Halves the CPU that a node takes to start, which is most of what a test's node ever does. */
+  private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
   private final Path root;
   private final Path output;
@@ -86,7 +89,11 @@ final class Planner {
     String name = tests.getFirst().type().getSimpleName();
     Path folder = folder(name);
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    command.addAll(
+        tests.getFirst().startsProcesses()
+            ? List.of("env", "LUMEN_JAVA_OPTS=" + QUICK_START, java, QUICK_START)
+            : List.of(java));
     command.addAll(
         List.of(
             "-enableassertions",
