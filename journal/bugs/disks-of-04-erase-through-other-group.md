@@ -14,6 +14,6 @@ A second path showed in the test of the first. An empty disk took any group's li
 
 **Rejected.** Asking the operator for every disk of 0.4.0: a plain upgrade would then not open its data without a new step, though equal lists can erase nothing.
 
-**Limit.** A whole new group cannot tell which of two clashing groups is the cluster's own. Add none while a store says that disks are from before and after a rebuild.
+**A third path.** A whole new group that was added while two groups clashed took both lists, since its disks were blank, and so gave each side the other's claims. In four of five orders of arrival the rebuilt group lost its chunks; in the fifth the new group kept the old delete and never joined. Checking each list against the first that was taken would not do, since two new stores can each take another side and then stream to each other. So a blank disk now holds what it reads until it has read two stores of every other group, and takes it only if no two lists clash. Any two stores of a group overlap, so no two new stores can choose different sides.
 
-**Tests.** `RebuiltClusterTest`: `twoOldDisksOfVersion04EraseNothing` and the three after it, and `aGroupThatMissedADeleteOfItsOwnClusterCarriesItOut` for the adoption.
+**Tests.** `RebuiltClusterTest`: `twoOldDisksOfVersion04EraseNothing` and the three after it, `aNewGroupDoesNotJoinTwoHistoriesThatClash`, and `aGroupThatMissedADeleteOfItsOwnClusterCarriesItOut` for the adoption.

@@ -6,6 +6,7 @@ import com.lumendome.traces.wire.ShowDelete;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -43,6 +44,12 @@ public final class DeleteHistory {
 
   KnownGroups groups() {
     return groups;
+  }
+
+  /** Whether the store whose list this is may have saved chunks, or holds a delete of a show. */
+  public boolean hasBegunAt(String store) {
+    return !generations.isEmpty()
+        || groups.names().stream().anyMatch(name -> List.of(name.split(",")).contains(store));
   }
 
   /**

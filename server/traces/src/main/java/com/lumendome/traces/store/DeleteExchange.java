@@ -1,5 +1,7 @@
 package com.lumendome.traces.store;
 
+import static java.util.Comparator.comparing;
+
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.DeleteHistory;
 import com.lumendome.traces.DiskClaim;
@@ -40,6 +42,12 @@ final class DeleteExchange {
   /** Those that were copied, until the disk takes them. */
   private final Set<Entry> unwritten = new LinkedHashSet<>();
 
+  /**
+   * Other groups' lists that are accepted and not yet taken. A blank disk could not tell which of
+   * two histories is the cluster's own, so it takes none until it has compared all groups.
+   */
+  private final List<HeldList> held = new ArrayList<>();
+
   DeleteExchange(
       Ledger ledger,
       Storage storage,
@@ -71,6 +79,10 @@ final class DeleteExchange {
 
   void receive(String from, TombstoneReply reply, long nowUs) {
     copier.receive(from, reply, nowUs);
+    if (!isBlank() || otherGroups.stream().allMatch(this::isRead)) {
+      held.forEach(HeldList::take);
+      held.clear();
+    }
   }
 
   /** Call before each sync. */
@@ -123,7 +135,11 @@ final class DeleteExchange {
   }
 
   private boolean isCopied(List<String> stores) {
-    return unwritten.isEmpty() && stores.stream().filter(copier::copiedFrom).count() >= 2;
+    return unwritten.isEmpty() && held.isEmpty() && isRead(stores);
+  }
+
+  private boolean isRead(List<String> stores) {
+    return stores.stream().filter(copier::copiedFrom).count() >= 2;
   }
 
   void join(long nowUs) {
@@ -134,11 +150,12 @@ final class DeleteExchange {
   Optional<List<String>> unjoinedGroup() {
     return ledger.joined()
         ? Optional.empty()
-        : otherGroups.stream().filter(stores -> !isCopied(stores)).findFirst();
+        : otherGroups.stream().filter(stores -> !isCopied(stores)).min(comparing(this::isRead));
   }
 
   /** What was copied may have been lost with a failed write. */
   void startOver() {
+    held.clear();
     copier.startOver();
   }
 
@@ -147,11 +164,13 @@ final class DeleteExchange {
     return copier.refused();
   }
 
-  /** A blank disk has nothing to lose and no delete to pass on, and may have no history yet. */
   private TombstoneCopier.Sink sinkFor(String from) {
-    boolean blank =
-        !ledger.joined() && ledger.shows().isEmpty() && ledger.deletes().wholeShows().isEmpty();
-    return outsiders.contains(from) && !blank ? new HeldList(from) : entry -> found(from, entry);
+    return outsiders.contains(from) ? new HeldList(from) : entry -> found(from, entry);
+  }
+
+  /** A blank disk has nothing to lose and no delete to pass on, and may have no history yet. */
+  private boolean isBlank() {
+    return !ledger.joined() && ledger.shows().isEmpty() && ledger.deletes().wholeShows().isEmpty();
   }
 
   /** Takes nothing until it has seen all, since one claim would make two histories pass for one. */
@@ -176,11 +195,30 @@ final class DeleteExchange {
 
     @Override
     public boolean accept() {
-      if (theirs.clashesWith(ledger.deletes().history())) {
+      if (!isBlank() && theirs.clashesWith(ledger.deletes().history())) {
         return false;
       }
-      missing.forEach(tombstone -> found(from, tombstone));
+      if (held.stream().anyMatch(this::clashesWith)) {
+        // Either side may be the one that the operator empties, so both are read again.
+        held.forEach(list -> copier.forget(list.from));
+        held.clear();
+        return false;
+      }
+      held.add(this);
       return true;
+    }
+
+    private boolean clashesWith(HeldList other) {
+      return hasHistory() && other.hasHistory() && theirs.clashesWith(other.theirs);
+    }
+
+    /** A group that is itself still joining has none. */
+    private boolean hasHistory() {
+      return theirs.hasBegunAt(from);
+    }
+
+    void take() {
+      missing.forEach(tombstone -> found(from, tombstone));
     }
   }
 

@@ -135,6 +135,11 @@ final class TombstoneCopier {
     }
   }
 
+  /** Has that store's list copied again. */
+  void forget(String store) {
+    sources.remove(store);
+  }
+
   /** What was copied may have been lost with a failed write. */
   void startOver() {
     sources.clear();

@@ -22,6 +22,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stores begin again from nothing, and disks from before come back in a cluster of groups. */
 class RebuiltClusterTest {
@@ -152,6 +153,31 @@ class RebuiltClusterTest {
     save("d", BOB);
     assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(ANN), Chunks.id(BOB));
     assertThat(ABC).allMatch(store -> group.health(store).obstacle() == null);
+  }
+
+  /** Each row cuts the new group's stores off from some others at first, to vary who hears whom. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "xyz:abc", "xyz:def", "x:abc y:def", "xy:abc z:def"})
+  void aNewGroupDoesNotJoinTwoHistoriesThatClash(String cuts) {
+    deleteShow();
+    rebuildAbcAloneAndAddDef();
+    for (String cut : cuts.split(" ", -1)) {
+      List<String> sides = List.of((cut + ":").split(":", -1));
+      for (char to : sides.get(0).toCharArray()) {
+        sides.get(1).chars().forEach(from -> group.cut.add((char) from + ">" + to));
+      }
+    }
+    List<List<String>> three = List.of(ABC, DEF, XYZ);
+    group.regroup(three);
+    group.run(10);
+    group.cut.clear();
+    group.run(15);
+    assertThat(group.held("a")).as("what was saved since").containsExactly(Chunks.id(ANN));
+    assertThat(group.health("x").obstacle()).contains("before and after");
+
+    rebuild(List.of(DEF), three);
+    save("x", BOB);
+    assertThat(exported(three)).containsExactlyInAnyOrder(Chunks.id(ANN), Chunks.id(BOB));
   }
 
   @Test
