@@ -88,7 +88,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The control log has no leader, so no ticket is sold. 'lumen status' says why."}
       - alert: LumenRevocationMissed
-        expr: lumen_control_index < on (job) group_left max by (job) (lumen_control_index offset 1m)
+        # Nodes are scraped at different moments, so one that follows the log may seem a little behind.
+        expr: >-
+          lumen_control_index < on (job) group_left max by (job) (lumen_control_index offset 1m)
+          or (lumen_control_index < on (job) group_left max by (job) (lumen_control_index)
+            and lumen_control_hears_leader == 0)
         for: 4m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks revocations or shows that other nodes know of."}
