@@ -3,16 +3,21 @@ package com.lumendome.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.media.Digest;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.origin.StoredCopy;
 import com.lumendome.store.OddGateway.S3Refusal;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +87,20 @@ class BucketRemovalIT {
         request -> request.startsWith("DELETE") && request.contains("versionId") ? DENIED : null;
     remove();
     assertThat(minio.count(show)).isZero();
+  }
+
+  @Test
+  void aBucketOfManyShowsIsListedWholeAgainAndAgain() throws IOException {
+    List<String> ids =
+        IntStream.rangeClosed(0, S3Storage.PAGE)
+            .mapToObj(n -> Digest.of(ByteBuffer.allocate(4).putInt(n).array()).toString())
+            .toList();
+    SideBySide.map(ids, 16, id -> minio.storage.put(id + "/manifest", new byte[1]));
+
+    for (int time = 0; time < 2; time++) {
+      assertThat(StoredCopy.among(minio.storage.names("")))
+          .containsExactlyInAnyOrderElementsOf(ids);
+    }
   }
 
   /** As under SSE-KMS. */

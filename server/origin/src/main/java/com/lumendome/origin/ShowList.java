@@ -90,20 +90,16 @@ final class ShowList {
       ShowEntry show = stored.catalogue().listing(StoredCopy.idOf(folder));
       Reading reading = stored.reading(folder).orElse(null);
       boolean heldBack = show.unpublished() && stored.holdsOneOf(folder, show.copies());
-      if (reading != null && (reading.whole() == null || !show.sellable())) {
+      if (reading == null || (reading.whole() != null && show.sellable())) {
+        continue;
+      }
+      StoredCopy copy = new StoredCopy(storage, folder);
+      if (reading.failed() || !ask(folder, () -> copy.isWithdrawn(show)).orElse(false)) {
+        String title = reading.title().isEmpty() ? show.title() : reading.title();
         Instant date = reading.failed() ? null : dateOf(folder).orElse(null);
-        if (date == null || !show.withdrawn().contains(date)) {
-          String title = reading.title().isEmpty() ? show.title() : reading.title();
-          unfinished.add(
-              new UnfinishedShow(
-                  show.id(),
-                  title,
-                  folder,
-                  date,
-                  reading.damage(),
-                  reading.whole() != null,
-                  heldBack));
-        }
+        boolean whole = reading.whole() != null;
+        unfinished.add(
+            new UnfinishedShow(show.id(), title, folder, date, reading.damage(), whole, heldBack));
       }
     }
     return unfinished;
@@ -183,8 +179,12 @@ final class ShowList {
   }
 
   private Optional<Instant> dateOf(String folder) {
+    return ask(folder, new StoredCopy(storage, folder)::date).flatMap(date -> date);
+  }
+
+  private <T> Optional<T> ask(String folder, StorageThreads.Work<T> question) {
     try {
-      return threads.call(StoredCopy.idOf(folder), new StoredCopy(storage, folder)::date);
+      return Optional.of(threads.call(StoredCopy.idOf(folder), question));
     } catch (IOException | HttpError unreadable) {
       return Optional.empty();
     }

@@ -34,7 +34,10 @@ public interface ShowStorage {
   /** A bucket is slow to list, bills for it, and cannot rename a folder. */
   boolean isBucket();
 
-  /** The names in a folder, which is {@code ""} at the top. None if there is no such folder. */
+  /**
+   * The names in a folder, which is {@code ""} at the top. None if there is no such folder. At the
+   * top, those that are no show's may be left out.
+   */
   List<String> names(String folder) throws IOException;
 
   /** The {@link StoredCopy folders} in which there may be something of this show. */

@@ -28,6 +28,9 @@ final class StorageWatch implements AutoCloseable {
   private static final long BUCKET_LISTING_PERIOD_US = 60_000_000;
   private static final int WAIT_MS = StoredShows.LISTING_WAIT_MS;
 
+  private static final Duration STARTING_STEP = Duration.ofMillis(50);
+  private static final int STARTING_STEPS = 60;
+
   private static final String READING = "the reading of shows";
 
   private final ShowStorage storage;
@@ -89,6 +92,12 @@ final class StorageWatch implements AutoCloseable {
 
   private void watch() {
     try {
+      // Without the catalogue, every show in a bucket would be read as a new one.
+      for (int waited = 0;
+          storage.isBucket() && waited < STARTING_STEPS && !stored.isInformed();
+          waited++) {
+        Thread.sleep(STARTING_STEP);
+      }
       while (true) {
         look(MachineLoop.nowUs());
         Thread.sleep(stored.isInformed() ? PERIOD : PERIOD.dividedBy(4));
@@ -106,8 +115,7 @@ final class StorageWatch implements AutoCloseable {
     try {
       if (!storage.isBucket() || hasNews() || nowUs >= listDueUs) {
         listDueUs = nowUs;
-        List<String> names = stored.scan();
-        firstScan.complete(true);
+        List<String> names = stored.scan(() -> firstScan.complete(true));
         failure = null;
         parts.works(storage.name());
         if (followUp(names)) {

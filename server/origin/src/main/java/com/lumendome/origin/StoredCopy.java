@@ -6,6 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -66,6 +67,13 @@ public record StoredCopy(ShowStorage storage, String folder) {
   public Copy describe(Manifest manifest, Instant date) {
     return new Copy(
         idOf(folder), manifest.title(), manifest.segments(), manifest.byteScale(), date, folder);
+  }
+
+  /** Whether an unpublishing of this release or an earlier one has named it. */
+  boolean isWithdrawn(ShowEntry show) throws IOException {
+    return date().filter(show.withdrawn()::contains).isPresent()
+        || (!show.withdrawnStamps().isEmpty()
+            && show.withdrawnStamps().contains(stamp().orElse(-1)));
   }
 
   OptionalLong stamp() throws IOException {

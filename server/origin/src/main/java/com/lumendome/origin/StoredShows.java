@@ -132,12 +132,25 @@ final class StoredShows {
 
   /** Lists the storage and reads what is new, which in a bucket the catalogue tells. */
   List<String> scan() throws IOException {
+    return scan(() -> {});
+  }
+
+  /** {@code titlesKnown} runs once a sale can tell what a title means, before the other reads. */
+  List<String> scan(Runnable titlesKnown) throws IOException {
     List<String> names = threads.call("", LISTING_WAIT_MS, () -> storage.names(""));
     List<String> folders = StoredCopy.among(names);
     listed = folders.stream().collect(Collectors.groupingBy(StoredCopy::idOf));
     Set<String> present = Set.copyOf(folders);
     readings.keySet().stream().filter(folder -> !present.contains(folder)).forEach(this::forget);
-    read(folders.stream().filter(this::mayBeNews).toList());
+    Map<Boolean, List<String>> onSale =
+        folders.stream()
+            .filter(this::mayBeNews)
+            .collect(
+                Collectors.partitioningBy(
+                    folder -> catalogue().listing(StoredCopy.idOf(folder)).sellable()));
+    read(onSale.getOrDefault(false, List.of()));
+    titlesKnown.run();
+    read(onSale.getOrDefault(true, List.of()));
     return names;
   }
 

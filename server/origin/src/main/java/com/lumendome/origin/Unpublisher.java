@@ -7,7 +7,6 @@ import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -248,13 +247,8 @@ final class Unpublisher implements AutoCloseable {
         return false;
       }
       StoredCopy copy = new StoredCopy(storage, folder);
-      Optional<Instant> date = copy.date();
-      if (date.isEmpty()) {
-        return setAside || (ordered && !current);
-      }
-      return show.withdrawn().contains(date.get())
-          || (!show.withdrawnStamps().isEmpty()
-              && show.withdrawnStamps().contains(copy.stamp().orElse(-1)));
+      return copy.isWithdrawn(show)
+          || ((setAside || (ordered && !current)) && copy.date().isEmpty());
     }
   }
 }

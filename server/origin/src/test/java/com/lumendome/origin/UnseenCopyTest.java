@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,8 +83,15 @@ class UnseenCopyTest {
   void oneThatAnEarlierVersionNamedIsDeleted() throws IOException {
     stamp(77);
     importUnpublishing(Map.of("unpublished/" + id + "/77", 77L));
+    Path backup = folder.resolve("backup");
+    PathUtils.copyDirectory(stored(), backup);
     rig.start("origin1");
+    await().atMost(WAIT).until(() -> !Files.exists(stored()));
 
+    Files.move(backup, stored());
+
+    assertThat(rig.origins.unfinished().unfinished())
+        .noneMatch(copy -> Boolean.TRUE.equals(copy.heldBack()));
     await().atMost(WAIT).until(() -> !Files.exists(stored()));
   }
 

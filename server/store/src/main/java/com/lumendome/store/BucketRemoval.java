@@ -3,13 +3,11 @@ package com.lumendome.store;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.store.S3Storage.Stored;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 
 /**
  * Deletes one copy of a show from a bucket, old versions too. It may be paused for any time, since
@@ -18,9 +16,6 @@ import java.util.stream.Gatherers;
 record BucketRemoval(S3Storage store, String folder) {
   /** S3 gives a prefix 3,500 deletes a second. At 25 ms each, these are 2,560. */
   private static final int DELETES_AT_ONCE = 64;
-
-  /** A page of a listing. */
-  private static final int SMALLEST_ROUND = 1_000;
 
   private interface Listing {
     List<Stored> get() throws IOException;
@@ -77,27 +72,18 @@ record BucketRemoval(S3Storage store, String folder) {
     for (boolean last = false; !last; ) {
       List<Stored> left = new ArrayList<>(listing.get());
       Collections.shuffle(left);
-      last = left.size() <= SMALLEST_ROUND;
+      last = left.size() <= S3Storage.PAGE;
       delete(last ? left : left.subList(0, left.size() / 4));
     }
   }
 
   private void delete(List<Stored> files) throws IOException {
-    try {
-      files.stream()
-          .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::deleteOne))
-          .forEach(_ -> {});
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
-  private Stored deleteOne(Stored file) {
-    try {
-      store.delete(file);
-      return file;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    SideBySide.map(
+        files,
+        DELETES_AT_ONCE,
+        file -> {
+          store.delete(file);
+          return file;
+        });
   }
 }

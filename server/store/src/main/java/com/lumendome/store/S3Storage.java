@@ -9,7 +9,6 @@ import com.lumendome.origin.StoredCopy;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
@@ -48,6 +46,11 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   private static final int SPANS_AT_ONCE = 16;
 
+  /** So many names fill a page of a listing. */
+  static final int PAGE = 1_000;
+
+  private static final List<String> FIRST_DIGITS = List.of("0123456789abcdef".split("", 16));
+
   /** An ETag is not the MD5 under SSE-KMS or after a multipart copy, so each file says its own. */
   private static final String MD5_METADATA = "lumen-md5";
 
@@ -61,6 +64,9 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   private final Bucket bucket;
   private final S3Client s3;
+
+  /** Pages come one after another, so the top is then listed by the ids' first digits at once. */
+  private volatile boolean manyShows;
 
   private S3Storage(Bucket bucket, Keys keys, boolean patient) {
     this.bucket = bucket;
@@ -94,7 +100,19 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   @Override
   public List<String> names(String folder) throws IOException {
-    return names(folder.isEmpty() ? "" : folder + "/", "");
+    if (!folder.isEmpty()) {
+      return names(folder + "/", "");
+    }
+    List<String> names =
+        SideBySide.map(
+                manyShows ? FIRST_DIGITS : List.of(""),
+                FIRST_DIGITS.size(),
+                start -> names("", start))
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    manyShows = names.size() > PAGE;
+    return names;
   }
 
   @Override
@@ -163,14 +181,8 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   @Override
   public void read(List<Span> spans, ByteBuffer out) throws IOException {
-    try {
-      spans.stream()
-          .filter(span -> span.length() > 0)
-          .gather(Gatherers.mapConcurrent(SPANS_AT_ONCE, this::readUnchecked))
-          .forEach(out::put);
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    List<Span> wanted = spans.stream().filter(span -> span.length() > 0).toList();
+    SideBySide.map(wanted, SPANS_AT_ONCE, this::read).forEach(out::put);
   }
 
   /** The store refuses bytes that were damaged on the way. */
@@ -295,16 +307,14 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
     s3.close();
   }
 
-  private byte[] readUnchecked(Span span) {
+  private byte[] read(Span span) throws IOException {
     String range = "bytes=" + span.offset() + "-" + (span.offset() + span.length() - 1);
     try (ReadableByteChannel body = open(span.path(), range).bytes()) {
       byte[] bytes = new byte[span.length()];
       new DataInputStream(Channels.newInputStream(body)).readFully(bytes);
       return bytes;
     } catch (HttpError outside) {
-      throw new UncheckedIOException(new EOFException(span.path() + " is too short"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new EOFException(span.path() + " is too short");
     }
   }
 

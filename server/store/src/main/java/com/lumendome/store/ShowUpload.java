@@ -39,7 +39,12 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     try (var counts =
         IntStream.range(0, manifest.segments())
             .boxed()
-            .gather(Gatherers.mapConcurrent(SEGMENTS_AT_ONCE, s -> sendSegment(s, stored)))) {
+            .gather(
+                Gatherers.mapConcurrent(
+                    SEGMENTS_AT_ONCE,
+                    s ->
+                        SideBySide.unchecked(
+                            files -> send(files, stored), StoredCopy.filesOf(s))))) {
       for (var count = counts.iterator(); count.hasNext(); progress.accept(++done)) {
         sent += count.next();
       }
@@ -67,14 +72,6 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     sent += send(List.of("manifest"), Map.of());
     store.delete(title);
     return new Result(copy.describe(manifest, date), sent, files.size() + 1 - sent);
-  }
-
-  private int sendSegment(int segment, Map<String, String> stored) {
-    try {
-      return send(StoredCopy.filesOf(segment), stored);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private int send(List<String> files, Map<String, String> stored) throws IOException {
