@@ -1,5 +1,7 @@
 # Unpublishing, and real buckets
 
+The [catalogue in the control log](catalogue-in-the-log.md) has replaced the stamps and flags below.
+
 **Problem.** A show that was unpublished and published again while the origins were down was deleted when they started: only origins left
 the mark that a publisher looked for. On a bucket, `unpublish` reported success before it had deleted anything, and left old versions.
 

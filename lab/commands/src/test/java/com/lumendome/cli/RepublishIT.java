@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +104,21 @@ class RepublishIT {
     } else {
       lumen(0, "unpublish", id);
       assertThat(stored()).doesNotExist();
+    }
+  }
+
+  @Test
+  void publishEndsOnlyOnceRunningSitesKnowOfAReturn() throws IOException {
+    try (Node site = new Node(file, cluster.sites().getFirst().id(), Role.EDGE)) {
+      NodeAccess access = NodeAccess.install(site);
+      site.start();
+      await().atMost(WAIT).until(access::informed);
+      lumen(0, "unpublish", id);
+      assertThat(access.log().part(ShowCatalogue.KIND).listing(id).unpublished()).isTrue();
+
+      publish();
+
+      assertThat(access.log().part(ShowCatalogue.KIND).listing(id).sellable()).isTrue();
     }
   }
 

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -61,7 +62,10 @@ public final class UnpublishCommand implements Callable<Integer> {
               .filter(_ -> !show.isEmpty())
               .map(
                   copy ->
-                      new Remnant(copy.id(), copy.title(), Stream.ofNullable(copy.date()).toList()))
+                      new Remnant(
+                          copy.id(),
+                          copy.title(),
+                          Optional.ofNullable(copy.date()).stream().toList()))
               .distinct()
               .toList();
       CatalogueClient.Done done =
