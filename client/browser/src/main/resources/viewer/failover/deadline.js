@@ -44,9 +44,9 @@ export class Deadline {
     return Math.min(this.#meter.roundTripMs, 2 * USUAL_ROUND_TRIP_MS) || USUAL_ROUND_TRIP_MS;
   }
 
-  /** Whether a second copy of a segment costs the link less time than asking a site anew would. */
+  /** Whether a second copy of a segment costs the link less time than asking a site anew would. On a thin link, the round trip is mostly the wait behind the first copy. */
   get linkCarriesTwo() {
-    return this.#meter.timedRate > 0 && this.#linkMs(this.#partial.segmentBytes) <= expectedMs('ASKED', this.roundTripMs, 0);
+    return this.#meter.timedRate > 0 && this.#linkMs(this.#partial.segmentBytes) <= PATIENCE_MS;
   }
 
   /** @param {number} inHandMs how long play can go on without more base layer @param {number} nowMs */

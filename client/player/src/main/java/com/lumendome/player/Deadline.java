@@ -84,10 +84,12 @@ final class Deadline {
     return measuredUs == 0 ? USUAL_ROUND_TRIP_US : measuredUs;
   }
 
-  /** Whether a second copy of a segment costs the link less time than asking a site anew would. */
+  /**
+   * Whether a second copy of a segment costs the link less time than asking a site anew would. The
+   * round trip is left out, since on a thin link it is mostly the wait behind the first copy.
+   */
   boolean linkCarriesTwo() {
-    return meter.timedBytesPerSecond() > 0
-        && linkUs(partial.segmentBytes()) <= Hedge.expectedUs(Stage.ASKED, roundTripUs(), 0);
+    return meter.timedBytesPerSecond() > 0 && linkUs(partial.segmentBytes()) <= Hedge.PATIENCE_US;
   }
 
   boolean isSilent(SiteConnection connection) {

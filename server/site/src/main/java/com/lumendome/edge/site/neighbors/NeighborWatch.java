@@ -139,6 +139,9 @@ public final class NeighborWatch {
 
   public void receive(String from, byte[] message) {
     SiteReport report = SiteReport.decode(message);
+    if (far.contains(from) && !sites.containsKey(from) && !report.namesViewers()) {
+      return; // It was once a refuge of this site, and has yet to notice that it no longer is.
+    }
     Watched site = watched(from);
     site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
     site.last = report;

@@ -125,6 +125,9 @@ class NeighborWatchTest {
     watch.report(REPORT, nowUs);
 
     assertThat(sent).isEmpty();
+
+    watch.receive("far", REPORT.withoutViewers().encode());
+    assertThat(watch.vouchedFor()).as("each change of which goes to every standby").isEmpty();
   }
 
   @Test
