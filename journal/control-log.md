@@ -44,6 +44,7 @@ A mark in `/dev/shm` with the file's length would close that gap. It was not bui
 - The first sketch had a member seal its files as soon as it had copied a log. The others would then see two lost disks where there were three, and refuse. It seals once it hears a leader.
 - Three copied disks were at first taken as they were. After a restore from a backup, that gives out indexes which sold tickets already carry. They now begin a new generation.
 - The library ends itself after a failed write, and throws only on some paths. A member that missed this went on calling itself the leader. The simulation found it in its second seed.
+- A member at first fed followers whenever it heard the leader. An independent model tester let one be dialed but not dial. It heard heartbeats and got no entries, and its site missed revocations for the whole cut. A member now sends followers away once it has lagged for 0.4 s, and the simulation has that fault.
 
 ## Measurements
 

@@ -60,14 +60,16 @@ public final class ControlServer extends ThreadHost {
     if (!node.cluster().registrarIds().getFirst().contains(node.id())) {
       return Optional.empty();
     }
+    LogFile file;
     try {
       FirstRegistrars.check(node.cluster());
-    } catch (BadInputException e) {
+      // A disk from before a change of the group has missed what the group between has done.
+      file = open(node, FirstRegistrars.lastChange(node.cluster()).orElse(""));
+    } catch (BadInputException | IllegalStateException e) {
+      // Seats need neither the keys' list nor the folder.
       node.parts().fails(PART, Causes.describe(e));
       return Optional.empty();
     }
-    // A disk from before a change of the group has missed what the group between has done.
-    LogFile file = open(node, FirstRegistrars.lastChange(node.cluster()).orElse(""));
     ControlServer host = node.own(new ControlServer(node));
     return Optional.of(
         host.run(new LogMember(node.id(), host, file, file.load(), ControlParts.all())));

@@ -29,6 +29,11 @@ final class LogMember extends LogReplica {
   /** The library finds a member's last entry by going back one for each round trip. */
   private static final int FAR_BEHIND = 32;
 
+  /**
+   * Followers should leave a member that has not applied a commit this long after hearing of it.
+   */
+  private static final int LAG_MS = 400;
+
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
   private final LogDisk disk;
@@ -45,6 +50,8 @@ final class LogMember extends LogReplica {
   private boolean logExists;
   private @Nullable String diskFailure;
   private long fedIndex;
+  private long owedIndex;
+  private long owedSinceMs;
   private volatile @Nullable String knownLeader;
   private volatile long leaderLostMs;
   private boolean catchingUp;
@@ -95,10 +102,30 @@ final class LogMember extends LogReplica {
     return LogStanding.of(storage.history(), storage.term(), trust, knownLeader);
   }
 
+  private boolean lags() {
+    return index() < owedIndex && host.nowMs() - owedSinceMs > LAG_MS;
+  }
+
+  private void noteCommit(long index) {
+    if (index() >= owedIndex) {
+      owedIndex = index;
+      owedSinceMs = host.nowMs();
+      if (index > index()) {
+        host.after(LAG_MS + 1, this::wakeIfLagging);
+      }
+    }
+  }
+
+  private void wakeIfLagging() {
+    if (lags()) {
+      feed.wake();
+    }
+  }
+
   private FeedPage page(LogCall.Feed asked) {
     LogHistory history = storage.history();
     long end = asked.uncommitted() ? history.last().index() : index();
-    List<String> via = knownLeader == null ? List.of() : List.of(self);
+    List<String> via = knownLeader == null || lags() ? List.of() : List.of(self);
     return FeedPage.of(history, end, asked.after(), via, false);
   }
 
@@ -139,6 +166,7 @@ final class LogMember extends LogReplica {
     if (letter.base().generation() > last.generation() || isFarBehind(letter)) {
       joinAfter(0);
     } else {
+      noteCommit(letter.commit());
       voter.receive(letter);
     }
     return true;
@@ -275,6 +303,7 @@ final class LogMember extends LogReplica {
       throw new LogUnavailableException("it cannot write to its disk: " + diskFailure);
     }
     diskFailure = null;
+    owedIndex = 0;
     if (!state.at().equals(history.snapshot().at())) {
       accept();
       state = new ControlState(kinds, history.snapshot());

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
@@ -79,8 +80,9 @@ class ControlServerTest {
             .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
       }
 
-      assertThatThrownBy(() -> start(cluster, "registrar1", nodes))
-          .hasMessageContaining("already running");
+      try (Node twin = new Node(cluster.path, "registrar1", Role.REGISTRAR)) {
+        assertThat(ControlServer.holdIfInFirstGroup(twin)).as("a second process's share").isEmpty();
+      }
 
       nodes.get(1).close();
       nodes.get(2).close();

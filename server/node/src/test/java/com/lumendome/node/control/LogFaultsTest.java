@@ -96,7 +96,7 @@ class LogFaultsTest {
 
     private void strike(String id) {
       SimulatedDisk disk = world.disks.get(id);
-      switch (random.nextInt(13)) {
+      switch (random.nextInt(14)) {
         case 0 -> world.kill(id);
         case 1 -> world.restartOn(id, disk);
         case 2 -> reboot(id);
@@ -124,6 +124,7 @@ class LogFaultsTest {
             disk.failing = true;
           }
         }
+        case 10 -> world.forbidToDial(id);
         default -> mend();
       }
     }

@@ -44,7 +44,7 @@ class LogStoriesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"killed", "paused", "cut off"})
+  @ValueSource(strings = {"killed", "paused", "cut off", "unable to dial"})
   void nothingStopsForThreeSecondsWhenTheLeaderIs(String fault) {
     for (int seed = 0; seed < 50; seed++) {
       world = LogWorld.founded(seed);
@@ -52,7 +52,8 @@ class LogStoriesTest {
       switch (fault) {
         case "killed" -> world.kill(world.leader());
         case "paused" -> world.pause(world.leader(), 60_000);
-        default -> world.separate(world.leader(), ALL);
+        case "cut off" -> world.separate(world.leader(), ALL);
+        default -> world.forbidToDial(world.leader());
       }
       long faultMs = world.nowMs;
       CompletableFuture<Long> read = world.log("s1").read();
@@ -62,6 +63,18 @@ class LogStoriesTest {
 
       assertThat(world.nowMs - faultMs).as("seed %d", seed).isLessThan(3_000);
       assertThat(world.finish(read)).isPositive();
+    }
+  }
+
+  @Test
+  void followersLeaveAMemberThatHearsTheLeaderButGetsNoEntries() {
+    for (int seed = 0; seed < 20; seed++) {
+      world = LogWorld.founded(seed);
+      world.forbidToDial(world.leader());
+      world.run(5_000);
+      long index = commit(1);
+      world.runUntil(
+          2_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
     }
   }
 

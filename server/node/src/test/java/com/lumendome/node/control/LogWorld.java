@@ -40,6 +40,7 @@ final class LogWorld {
       new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
   private final Map<String, Run> running = new TreeMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
+  private final Set<String> mute = new HashSet<>();
   private long order;
 
   LogWorld(long seed) {
@@ -96,8 +97,14 @@ final class LogWorld {
     others.forEach(other -> cut(other, id));
   }
 
+  /** The node still answers requests, but can make none. */
+  void forbidToDial(String id) {
+    mute.add(id);
+  }
+
   void heal() {
     cuts.clear();
+    mute.clear();
   }
 
   LogReplica log(String id) {
@@ -197,6 +204,9 @@ final class LogWorld {
         String node, LogCall<Q, A> call, Q question, int timeoutMs) {
       CompletableFuture<A> answer = new CompletableFuture<>();
       after(timeoutMs, () -> answer.completeExceptionally(new IOException(node + " is silent")));
+      if (mute.contains(id)) {
+        return answer;
+      }
       BiConsumer<Object, Throwable> reply =
           (value, failure) ->
               carry(
