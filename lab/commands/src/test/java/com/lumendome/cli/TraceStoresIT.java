@@ -14,7 +14,6 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.HttpError;
@@ -23,7 +22,6 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.OriginServer;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -154,10 +152,10 @@ class TraceStoresIT {
       assertThat(lumen("publish", cluster, "encore", "--seconds", seconds))
           .isEqualTo(ExitStatus.OK);
     }
-    try (Node origin = new Node(rig.clusterFile(), "origin1", Role.ORIGIN);
+    try (LogMajority _ = new LogMajority(rig.clusterFile());
+        Node origin = Origins.start(rig.clusterFile(), "origin1");
         OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
-      OriginServer.install(origin);
-      origin.start();
+      Origins.awaitCatalogue(origin);
       for (var holding : new OriginClient(rig.cluster(), operator).shows()) {
         save(new Chunk(Digest.parse(holding.show().id()), "Zoe\u0308", chunk("", 0).bytes()))
             .join();
@@ -171,7 +169,8 @@ class TraceStoresIT {
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë", "--show", "0".repeat(64)))
           .as("the id that stands for every show")
           .isEqualTo(ExitStatus.BAD_INPUT);
-      assertThat(errors.toString()).contains("a show titled 'Encore'", "UTF-8", "no show has");
+      assertThat(errors.toString())
+          .contains("the id or title 'Encore'", "UTF-8", "no show has the id 0");
       assertThat(said("traces", "delete", cluster, "--viewer", "zoë")).contains("Found 0 chunks");
       assertThat(lumen("traces", "delete", cluster, "--viewer", "Zoë"))
           .isEqualTo(ExitStatus.FAILED);
@@ -202,9 +201,9 @@ class TraceStoresIT {
       save(new Chunk(show, viewer, chunk("", 0).bytes())).join();
     }
     save(in(other, "ann")).join();
-    try (Node origin = new Node(rig.clusterFile(), "origin1", Role.ORIGIN)) {
-      OriginServer.install(origin);
-      origin.start();
+    try (LogMajority _ = new LogMajority(rig.clusterFile());
+        Node origin = Origins.start(rig.clusterFile(), "origin1")) {
+      Origins.awaitCatalogue(origin);
       said("unpublish", cluster, title);
       assertThat(lumen("traces", "delete", cluster)).isEqualTo(ExitStatus.BAD_INPUT);
       rig.kill("traces1");

@@ -9,6 +9,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
@@ -119,6 +120,15 @@ final class TracesDeleteCommand implements Callable<Integer> {
         doubtUntitled(stores, held, catalogue);
       }
       return ids;
+    } catch (LogUnavailableException e) {
+      if (!asId.matches("[0-9a-f]{64}")) {
+        throw e;
+      }
+      spec.commandLine()
+          .getErr()
+          .println(
+              "lumen: the catalogue does not answer, so this is taken for an id and not a title");
+      return Set.of(asId);
     }
   }
 
