@@ -130,7 +130,7 @@ export class Connection {
    */
   hasLost(other) {
     const speaks = this.state === 'standby' || (this.helloAtMs > other.heardAtMs && this.hears.length > 0);
-    return speaks && !this.hears.includes(other.site) && (this.lost.includes(other.site) || other.neighbors.includes(this.address));
+    return speaks && !this.hears.includes(other.site) && (this.lost.includes(other.site) || [...other.neighbors, ...other.refuges].includes(this.address));
   }
 
   /** Forgets what came of the last ask. @param {Opening} hello @param {number} nowMs */

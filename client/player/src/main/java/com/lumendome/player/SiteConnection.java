@@ -175,14 +175,14 @@ final class SiteConnection {
   }
 
   /**
-   * Whether this standby would hear from that site if it were well, and does not. One that is no
-   * neighbor of it never does, which says nothing.
+   * Whether this standby would hear from that site if it were well, and does not. One that is
+   * neither its neighbor nor its refuge never does, which says nothing.
    */
   boolean hasLost(SiteConnection other) {
     // Once it has been asked it says no more, so its word holds only for the present silence.
     return (state == State.STANDBY || (helloAtUs > other.heardAtUs && !hears.isEmpty()))
         && !hears.contains(other.site)
-        && (lost.contains(other.site) || other.hasNeighbor(address));
+        && (lost.contains(other.site) || other.hasNeighbor(address) || other.hasRefuge(address));
   }
 
   boolean vouchesFor(SiteConnection other) {
@@ -191,6 +191,10 @@ final class SiteConnection {
 
   boolean hasNeighbor(String other) {
     return neighbors.stream().anyMatch(it -> it.address().equals(other));
+  }
+
+  private boolean hasRefuge(String other) {
+    return refuges.stream().anyMatch(it -> it.address().equals(other));
   }
 
   int nextBid(long nowUs) {

@@ -30,6 +30,16 @@ class ChoiceOfSitesTest {
   }
 
   @Test
+  void aRefugeThatHasLostThePlayingSiteIsBidAtAsSoonAsItDelivers() {
+    PlayerRig rig = PlayerRig.playing(1);
+    rig.last().say(new Refuges(sites("far", 1))).beating = false;
+    rig.runTo(3_400);
+    rig.last().hedging().standBy().welcome().base(10, 11);
+
+    assertThat(rig.player.stats().site()).isEqualTo("far0");
+  }
+
+  @Test
   void aNewcomerTriesOneNeighborAndOneRefuge() {
     PlayerRig rig = new PlayerRig(1, List.of("home", "near0", "near1"), List.of("far"));
     rig.last().unreached = true;
