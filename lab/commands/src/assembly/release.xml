@@ -107,7 +107,8 @@
     <fileSet>
       <directory>${project.basedir}/../../client/sample/src/main/java/com/lumendome/sample</directory>
       <outputDirectory>player</outputDirectory>
-      <includes><include>Watch.java</include></includes>
+      <includes><include>*.java</include></includes>
+      <excludes><exclude>package-info.java</exclude></excludes>
       <fileMode>0644</fileMode>
     </fileSet>
   </fileSets>

@@ -1,6 +1,7 @@
 import { encodeWant } from './encode.js';
 import { SEGMENT_MS } from './playhead.js';
 import { degreesBetween } from './sphere.js';
+import { BidLimit } from './video/plan.js';
 
 /** @import { Connection } from './connection.js' */
 /** @import { LinkMeter } from './meter.js' */
@@ -17,6 +18,7 @@ const LEAST_SHARE = 2e-4;
 
 /** Bids twice a second, when the head does not do as foretold, and at once when something has changed that the site should know. */
 export class Bidder {
+  limit = new BidLimit();
   #last = { atMs: -Infinity, gaze: { yaw: 0, pitch: 0 }, situation: '', rate: 0 };
   #meter;
   #predictor;
@@ -40,7 +42,7 @@ export class Bidder {
     const isStale = () => !playhead.resting && sinceMs >= connection.pace.calmBidMs && this.#predictor.isStale(sinceMs);
     if (sinceMs < LEAST_GAP_MS || !(news || sinceMs >= MOST_GAP_MS || isStale())) return;
 
-    const forecast = playhead.resting ? this.#still(playhead) : this.#predictor.windows(report.positionMs, report.waitMs);
+    const forecast = playhead.resting ? this.#still(playhead) : this.limit.apply(this.#predictor.windows(report.positionMs, report.waitMs));
     const windows = forecast.map(it => ({ ...it, shares: it.shares.map(share => (share < LEAST_SHARE ? 0 : share)) }));
     connection.bid({ urgent, playhead: report, gaze, windows }, this.#meter, nowMs);
     this.#last = { atMs: nowMs, gaze, situation, rate };

@@ -50,6 +50,7 @@ export class Display {
     } else if (receiver.video) {
       this.#opening ??= this.#open(receiver.video);
       this.playback?.follow(playhead, look, nowMs);
+      if (this.playback) player.bidder.limit.mostTiles = this.playback.film.mostTiles;
       player.stop(this.playback?.film.failure);
     } else {
       stadium.levels = buffer.levels(playhead.segment) ?? stadium.levels;

@@ -34,7 +34,7 @@ export class Player {
   partial = new PartialBase(this.buffer);
   meter = new LinkMeter();
   predictor = new Predictor();
-  #bidder = new Bidder(this.meter, this.predictor);
+  bidder = new Bidder(this.meter, this.predictor);
   #dialer = new Dialer();
   #tickedAtMs;
   #skipped = false;
@@ -122,10 +122,10 @@ export class Player {
     for (const connection of failover.connections.all.filter(it => it.media)) {
       connection.delivered ||= complete;
       if (connection === failover.playing) {
-        this.#bidder.bidIfDue(connection, playhead, this.#gaze, nowMs);
+        this.bidder.bidIfDue(connection, playhead, this.#gaze, nowMs);
         trace.upload(connection, nowMs);
       } else if (connection.hedges) {
-        this.#bidder.wantIfDue(connection, playhead, nowMs);
+        this.bidder.wantIfDue(connection, playhead, nowMs);
       }
     }
     this.reporter.tick(this.#gaze, nowMs);

@@ -1,6 +1,8 @@
 import { ViewerError } from '../error.js';
 import { SEGMENT_MS } from '../playhead.js';
 import { TILES } from '../sphere.js';
+import { BASE } from './format.js';
+import { sidesByLevel } from './plan.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Bytes } from '../bytes.js' */
@@ -8,13 +10,6 @@ import { TILES } from '../sphere.js';
 /** @import { VideoFormat } from './format.js' */
 /** @import { Frame, Order, Outcome } from './worker.js' */
 /** @typedef {{base: Frame, tiles: (Frame | undefined)[]}} Picture one instant of the sphere: all its frames have the same number */
-/** @typedef {{frames: Map<number, Frame>, sent: Map<number, Bytes>, usedAtMs: number}} Part what has been decoded, by number, and handed to the worker, by segment */
-
-/** Every other part is a tile. */
-const BASE = -1;
-
-/** A tile's decoder is kept for this long after it was last of use, since the head may turn back. */
-const LINGER_MS = 300;
 
 /** After so many in a row, the browser cannot decode this show. */
 const MOST_ERRORS = 6;
@@ -23,21 +18,27 @@ const MOST_ERRORS = 6;
 export class Film {
   /** @type {ViewerError | undefined} */
   failure;
+
+  /** How many tiles the decoders can play at once. */
+  mostTiles = TILES;
   #worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
 
-  /** @type {Map<number, Part>} */
-  #parts = new Map();
+  /** What has been decoded, by part and number. @type {Map<number, Map<number, Frame>>} */
+  #frames = new Map();
+
+  /** What the worker has, by segment and part. @type {Map<number, Map<number, Bytes>>} */
+  #sent = new Map();
   #due = 0;
   #shown = 0;
   #errors = 0;
   #config;
-  #frameRate;
+  #format;
   #buffer;
 
   /** @param {VideoFormat} format @param {VideoDecoderConfig} config @param {MediaBuffer} buffer */
-  constructor({ frameRate }, config, buffer) {
+  constructor(format, config, buffer) {
     this.#config = config;
-    this.#frameRate = frameRate;
+    this.#format = format;
     this.#buffer = buffer;
     this.#worker.addEventListener('message', ({ data }) => this.#take(data));
     this.#worker.addEventListener('error', () => {
@@ -48,29 +49,24 @@ export class Film {
   /** A tile whose decoder is late is left out, so that it shows the base layer and not another instant. @returns {Picture | undefined} */
   get picture() {
     const base = this.#latestBase;
-    return base && { base, tiles: Array.from({ length: TILES }, (_, tile) => this.#parts.get(tile)?.frames.get(base.number)) };
+    return base && { base, tiles: Array.from({ length: TILES }, (_, tile) => this.#frames.get(tile)?.get(base.number)) };
   }
 
-  /** @param {Playhead} playhead @param {(tile: number) => boolean} isInView or may soon be @param {number} nowMs */
-  follow({ positionMs, durationMs, segment }, isInView, nowMs) {
-    const frameRate = this.#frameRate;
+  /** @param {Playhead} playhead @param {Float64Array} shares of the view, by tile; one with none is not decoded */
+  follow({ positionMs, durationMs, resting }, shares) {
+    const { frameRate } = this.#format;
     const due = Math.floor((Math.min(positionMs, durationMs - 1) * frameRate) / SEGMENT_MS);
     this.#due = due;
     const jumped = due < this.#shown || due > this.#shown + frameRate;
     this.#shown = jumped ? due : Math.max(this.#shown, this.#latestBase?.number ?? 0);
 
-    this.#use(BASE, nowMs);
-    for (let tile = 0; tile < TILES; tile++) {
-      if (isInView(tile) && (this.#bytes(tile, segment) ?? this.#bytes(tile, segment + 1))) this.#use(tile, nowMs);
-    }
+    const news = this.#news(Math.floor(due / frameRate), [...shares.keys()].filter(tile => shares[tile] > 0));
     /** @type {Order} */
-    const order = { config: this.#config, frameRate, due, shown: this.#shown, parts: new Map(), spent: [] };
-    for (const [name, part] of this.#parts) {
-      if (nowMs - part.usedAtMs < LINGER_MS) order.parts.set(name, this.#news(name, part, segment));
-      else this.#parts.delete(name);
-      for (const [number, { planes }] of part.frames) {
-        if (number >= this.#shown && number <= due + frameRate) continue;
-        part.frames.delete(number);
+    const order = { config: this.#config, format: this.#format, due, shown: this.#shown, still: resting, shares, news, spent: [] };
+    for (const frames of this.#frames.values()) {
+      for (const [number, { planes }] of frames) {
+        if (number >= this.#shown && number < due + 2 * frameRate) continue;
+        frames.delete(number);
         order.spent.push(planes);
       }
     }
@@ -79,36 +75,33 @@ export class Film {
 
   /** The last frame that is due and has been decoded. */
   get #latestBase() {
-    const frames = this.#parts.get(BASE)?.frames;
+    const frames = this.#frames.get(BASE);
     return frames?.get(Math.max(...[...frames.keys()].filter(number => number <= this.#due)));
   }
 
-  /** @param {number} name @param {number} nowMs */
-  #use(name, nowMs) {
-    this.#parts.set(name, { frames: new Map(), sent: new Map(), ...this.#parts.get(name), usedAtMs: nowMs });
-  }
-
-  /** @param {number} name @param {number} segment */
-  #bytes(name, segment) {
-    return name === BASE ? this.#buffer.base(segment) : this.#buffer.tile(segment, name);
-  }
-
-  /** What the worker lacks of this segment and the next. @param {number} name @param {Part} part @param {number} first */
-  #news(name, part, first) {
-    const { sent } = part;
-    part.sent = new Map();
-    for (const segment of [first, first + 1]) {
-      const bytes = this.#bytes(name, segment);
-      if (bytes) part.sent.set(segment, bytes);
-    }
-    return [...part.sent].filter(([segment, bytes]) => sent.get(segment) !== bytes);
+  /** What the worker lacks of this segment and the next. @param {number} first @param {number[]} tiles */
+  #news(first, tiles) {
+    const [buffer, sides] = [this.#buffer, sidesByLevel(this.#format)];
+    this.#sent = new Map([first, first + 1].map(segment => [segment, this.#sent.get(segment) ?? new Map()]));
+    return [...this.#sent].flatMap(([segment, sent]) =>
+      [BASE, ...tiles].flatMap(part => {
+        const bytes = part === BASE ? buffer.base(segment) : buffer.tile(segment, part);
+        if (!bytes || sent.get(part) === bytes) return [];
+        sent.set(part, bytes);
+        return [{ segment, part, side: sides[buffer.levels(segment)?.[part] ?? 0], bytes }];
+      }),
+    );
   }
 
   /** @param {Outcome} outcome */
-  #take({ part, frame, error }) {
-    if (frame) this.#parts.get(part)?.frames.set(frame.number, frame);
-    if (part !== BASE) return;
-    this.#errors = frame ? 0 : this.#errors + 1;
-    if (this.#errors >= MOST_ERRORS) this.failure = new ViewerError('no-codec', `The base layer cannot be decoded. ${error}`);
+  #take(outcome) {
+    if ('error' in outcome) {
+      if (++this.#errors >= MOST_ERRORS) this.failure = new ViewerError('no-codec', `The base layer cannot be decoded. ${outcome.error}`);
+      return;
+    }
+    const { part, frame, mostTiles } = outcome;
+    this.#frames.set(part, (this.#frames.get(part) ?? new Map()).set(frame.number, frame));
+    this.mostTiles = mostTiles;
+    if (part === BASE) this.#errors = 0;
   }
 }

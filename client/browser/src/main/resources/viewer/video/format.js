@@ -10,6 +10,9 @@ export const PICTURE_CODEC = 'avc1.64002a';
 export const SOUND_CONFIG = { codec: 'opus', sampleRate: 48_000, numberOfChannels: 2 };
 export const SOUND_PACKETS = 50;
 
+/** The part of the picture that is no tile. */
+export const BASE = -1;
+
 /** @param {string} line the last of a manifest @returns {VideoFormat} */
 export function readFormat(line) {
   const [version, frameRate, sound, widths] = line.split(' ');
@@ -24,7 +27,7 @@ export function chunks(bytes, count) {
 }
 
 /**
- * How to decode the show's pictures. A device has far fewer hardware decoders than a view has tiles, so software is preferred.
+ * How to decode the show's pictures. Each is copied to memory, which is quickest from software.
  * @param {VideoFormat} format @returns {Promise<VideoDecoderConfig>} rejects if the browser lacks a codec
  */
 export async function decoderConfig({ sound }) {

@@ -1,56 +1,86 @@
 // The decoders' own thread. A decoder waits for its thread after every frame, so on the page's, which is busy drawing,
 // a tile that arrived in mid-segment took half a second to catch up. See journal/browser-video.md.
 
+import { TILES } from '../sphere.js';
+import { sidesByDecoder, tilesAtOnce } from './plan.js';
 import { copyPlanes } from './planes.js';
-import { Track } from './track.js';
+import { Schedule } from './schedule.js';
+import { SpeedGauge } from './speed.js';
+import { DecoderStream } from './stream.js';
+import { SLOTS } from './turns.js';
 
 /** @import { Bytes } from '../bytes.js' */
+/** @import { VideoFormat } from './format.js' */
+/** @import { News } from './schedule.js' */
+/** @import { Place } from './stream.js' */
 /** @typedef {{number: number, width: number, height: number, planes: Bytes}} Frame numbered from the show's start; its planes are Y, U and V, end to end */
-/** @typedef {{part: number, frame?: Frame, error?: string}} Outcome what the worker sends */
+/** @typedef {{part: number, frame: Frame, mostTiles: number} | {error: string}} Outcome what the worker sends: a frame with how many tiles can play at once, or an error of the base layer */
 
 /**
  * @typedef {object} Order what the page sends
  * @property {VideoDecoderConfig} config
- * @property {number} frameRate
+ * @property {VideoFormat} format
  * @property {number} due the playhead's frame
  * @property {number} shown earlier frames are of no more use
- * @property {Map<number, [number, Bytes][]>} parts all that are to be decoded, each with what is new of it, by segment
+ * @property {boolean} still whether the picture is held, so that there is time for any number of tiles
+ * @property {Float64Array} shares of the view, by tile; one with none is not decoded
+ * @property {News[]} news what the worker lacks of this segment and the next
  * @property {Bytes[]} spent the planes of past frames
  */
 
 /** More than a view's tiles use in one frame. Fresh memory costs more than the copy into it. */
 const MOST_SPARE = 100;
 
-/** @type {Map<number, Track>} */
-const tracks = new Map();
+const gauge = new SpeedGauge();
+
+/** @type {Schedule | undefined} */
+let schedule;
+
+/** The first has the base layer. @type {DecoderStream[]} */
+let streams = [];
 
 /** @type {Bytes[]} */
 let spare = [];
 let firstUseful = 0;
+let mostTiles = TILES;
 
-addEventListener('message', (/** @type {MessageEvent<Order>} */ { data: { config, frameRate, due, shown, parts, spent } }) => {
+addEventListener('message', (/** @type {MessageEvent<Order>} */ { data: { config, format, due, shown, still, shares, news, spent } }) => {
   firstUseful = shown;
   spare = [...spent, ...spare].slice(0, MOST_SPARE);
-  for (const [part, track] of tracks) {
-    if (parts.has(part)) continue;
-    track.close();
-    tracks.delete(part);
-  }
-  for (const [part, news] of parts) {
-    const track = tracks.get(part) ?? new Track(config, frameRate, { take: picture => send(part, picture), failed: error => postMessage({ part, error: String(error) }) });
-    tracks.set(part, track);
-    track.advance(due, news);
-  }
+  mostTiles = tilesAtOnce(gauge.framesPerSecond, format.frameRate);
+  schedule ??= open(config, format);
+  schedule.follow(due, news, shares, still ? TILES : mostTiles);
+  feed();
 });
 
-/** @param {number} part @param {VideoFrame} picture */
-async function send(part, picture) {
-  const { timestamp: number, visibleRect } = picture;
+/** @param {VideoDecoderConfig} config @param {VideoFormat} format */
+function open(config, format) {
+  const [sides, { frameRate }] = [sidesByDecoder(format), format];
+  const made = new Schedule(sides, SLOTS, frameRate);
+  streams = sides.map((side, index) => {
+    // A tile that fails is only left out.
+    const failed = (/** @type {unknown} */ error) => index === 0 && postMessage({ error: String(error) });
+    return new DecoderStream({ index, side, inTurns: index > 0, frameRate, config }, made, { take: send, failed, hasRoom: feed });
+  });
+  return made;
+}
+
+/** The tiles' decoders take a frame each by turns, so that they share the work. */
+function feed() {
+  const [base, ...others] = streams;
+  while (base.feedOne());
+  let frames = 0;
+  for (let fed = 1; fed > 0; frames += fed) fed = others.filter(stream => stream.feedOne()).length;
+  gauge.note(frames, others.some(stream => stream.queued > 0), performance.now());
+}
+
+/** @param {Place} place @param {VideoFrame} picture */
+async function send({ part, number }, picture) {
   if (number < firstUseful) return;
-  const { width, height } = /** @type {DOMRectReadOnly} */ (visibleRect);
+  const { width, height } = /** @type {DOMRectReadOnly} */ (picture.visibleRect);
   const size = 1.5 * width * height;
   const fitting = spare.findIndex(({ length }) => length === size);
   const [planes] = fitting < 0 ? [new Uint8Array(size)] : spare.splice(fitting, 1);
   await copyPlanes(picture, planes);
-  postMessage({ part, frame: { number, width, height, planes } }, { transfer: [planes.buffer] });
+  postMessage({ part, frame: { number, width, height, planes }, mostTiles }, { transfer: [planes.buffer] });
 }

@@ -3,7 +3,10 @@ package com.lumendome.player;
 import static java.util.stream.Collectors.toList;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
+import com.lumendome.player.decode.BidLimit;
+import com.lumendome.player.decode.DecodePlan;
 import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -27,8 +30,10 @@ final class Bidding {
   private final PlayClock clock;
   private final TileBuffer buffer;
   private final LinkMeter meter;
-  private final int maxLevel;
+  private final PlayerConfig config;
+  private final BidLimit limit = new BidLimit();
 
+  private DecodePlan plan;
   private Pose pose = Pose.FRONT;
   private Pose bidPose = Pose.FRONT;
   private boolean posed;
@@ -38,12 +43,22 @@ final class Bidding {
   private boolean sharp = true;
   private int epoch;
 
-  Bidding(Predictor predictor, PlayClock clock, TileBuffer buffer, LinkMeter meter, int maxLevel) {
+  Bidding(
+      Predictor predictor,
+      PlayClock clock,
+      TileBuffer buffer,
+      LinkMeter meter,
+      PlayerConfig config) {
     this.predictor = predictor;
     this.clock = clock;
     this.buffer = buffer;
     this.meter = meter;
-    this.maxLevel = maxLevel;
+    this.config = config;
+    plan = new DecodePlan(config.decoders(), null);
+  }
+
+  void welcomed(Manifest manifest) {
+    plan = new DecodePlan(config.decoders(), manifest.video());
   }
 
   void observe(Pose latest, long nowUs) {
@@ -103,7 +118,9 @@ final class Bidding {
     predictor.roundTrip(meter.roundTripUs());
     List<Window> windows =
         watching
-            ? predictor.predict(nowUs, clock.positionUs(), clock.waitUs(nowUs))
+            ? limit.apply(
+                predictor.predict(nowUs, clock.positionUs(), clock.waitUs(nowUs)),
+                plan.tilesAtOnce())
             : still ? stillView(nowUs) : List.of();
     connection.socket.send(
         new Bid(
@@ -111,7 +128,7 @@ final class Bidding {
             departed,
             playhead(nowUs),
             meter.report(connection.receivedBytes),
-            maxLevel,
+            Math.min(config.maxLevel(), plan.maxLevel()),
             pose,
             windows));
     bidAtUs = nowUs;

@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * BadInputException}, except that media which is no longer wanted is just dropped.
  */
 final class MediaChecker {
-  /** Chromium's median for a 4K tile that comes in mid-segment; see journal/real-video.md. */
+  /**
+   * Through Chromium's three decoders, 95% of 4K tiles that come in mid-segment are drawn by then.
+   * See journal/three-decoders.md.
+   */
   private static final long VIDEO_DECODE_US = 40_000;
 
   private final Manifest manifest;

@@ -67,7 +67,7 @@ public final class Player {
     this.listener = listener;
     this.random = random;
     this.clock = new PlayClock(buffer, checkedPosition(positionUs), startAtUs);
-    this.bidding = new Bidding(predictor, clock, buffer, meter, config.maxLevel());
+    this.bidding = new Bidding(predictor, clock, buffer, meter, config);
     this.failover = new Failover(config, new Opener(), deadline, random);
     this.uploader = new TraceUploader(random);
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);

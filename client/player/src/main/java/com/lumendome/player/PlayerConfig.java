@@ -3,6 +3,7 @@ package com.lumendome.player;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.player.decode.DecoderLimits;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  * @param maxLevel the sharpest level to ask for
  * @param keepBytes false for a viewer with no renderer, whose tiles then hold only their digests
  * @param uploadTrace whether the viewer's head trace is saved
+ * @param decoders the player bids for no tile that these could not show
  */
 public record PlayerConfig(
     String ticket,
@@ -22,7 +24,8 @@ public record PlayerConfig(
     List<String> refuges,
     int maxLevel,
     boolean keepBytes,
-    boolean uploadTrace) {
+    boolean uploadTrace,
+    DecoderLimits decoders) {
   public PlayerConfig {
     if (sites.isEmpty()) {
       throw new BadInputException("a player needs the address of at least one site");
@@ -32,5 +35,16 @@ public record PlayerConfig(
     }
     sites = List.copyOf(sites);
     refuges = List.copyOf(refuges);
+  }
+
+  /** With no refuges, and decoders that keep up with any view. */
+  public PlayerConfig(
+      String ticket,
+      Digest show,
+      List<String> sites,
+      int maxLevel,
+      boolean keepBytes,
+      boolean uploadTrace) {
+    this(ticket, show, sites, List.of(), maxLevel, keepBytes, uploadTrace, DecoderLimits.DEFAULT);
   }
 }

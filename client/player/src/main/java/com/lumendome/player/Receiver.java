@@ -188,6 +188,7 @@ final class Receiver {
     }
     if (failover.welcomed(connection, nowUs)) {
       buffer.showLasts(welcome.manifest().segments());
+      bidding.welcomed(welcome.manifest());
       listener.welcomed(welcome.manifest());
       connection.media =
           new MediaChecker(welcome.manifest(), buffer, partial, listener, config.keepBytes());

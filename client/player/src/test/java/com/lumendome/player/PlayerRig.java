@@ -2,6 +2,7 @@ package com.lumendome.player;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -143,7 +144,8 @@ final class PlayerRig implements Dialer, PlayerListener {
   }
 
   PlayerRig(long seed, List<String> sites, List<String> refuges) {
-    PlayerConfig config = new PlayerConfig("ticket", SHOW.id(), sites, refuges, 5, true, true);
+    PlayerConfig config =
+        new PlayerConfig("ticket", SHOW.id(), sites, refuges, 5, true, true, DecoderLimits.DEFAULT);
     player =
         new Player(
             config,

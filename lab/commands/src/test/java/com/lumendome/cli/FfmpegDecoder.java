@@ -24,6 +24,14 @@ record FfmpegDecoder(Path folder) {
     return run("-xerror -i clip.h264 -vf extractplanes=y -f rawvideo");
   }
 
+  /** Y, U and V of every frame, end to end. */
+  byte[] planes(List<ByteBuffer> frames) throws IOException, InterruptedException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    frames.forEach(frame -> stream.writeBytes(bytes(frame.duplicate())));
+    Files.write(folder.resolve("clip.h264"), stream.toByteArray());
+    return run("-xerror -threads 1 -i clip.h264 -fps_mode passthrough -f rawvideo");
+  }
+
   /** One channel, at 48 kHz. */
   ShortBuffer decode(List<MediaSample> packets) throws IOException, InterruptedException {
     ByteArrayOutputStream ogg = new ByteArrayOutputStream();

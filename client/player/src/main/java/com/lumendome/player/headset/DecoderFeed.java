@@ -1,10 +1,17 @@
 package com.lumendome.player.headset;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
+import com.lumendome.media.Pose;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.player.Tile;
+import com.lumendome.player.decode.DecodePlan;
+import com.lumendome.player.decode.DecodeSchedule;
+import com.lumendome.player.decode.DecoderLimits;
+import com.lumendome.player.predict.NearbyTiles;
 import com.lumendome.protocol.Hello;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,36 +26,82 @@ final class DecoderFeed {
   private static final int MAX_AHEAD = Hello.MAX_BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS;
 
   private final Map<Integer, SegmentMedia> segments = new ConcurrentHashMap<>();
-  private @Nullable VideoFormat format;
+  private final DecoderLimits limits;
+  private final NearbyTiles nearby = new NearbyTiles();
+  private float[] view = new float[Grid.TILES];
+  private volatile @Nullable Decoding decoding;
 
-  /** Null for a synthetic show, of which nothing is held. */
-  void format(@Nullable VideoFormat known) {
-    format = known;
+  /** The streams' threads share the schedule, and hold its lock. */
+  private record Decoding(
+      VideoFormat format, DecodeSchedule<VideoClip> schedule, List<DecoderStream> streams) {
+    void add(int segment, VideoClip clip) {
+      synchronized (schedule) {
+        schedule.add(segment, clip.position(), clip.level(), clip);
+      }
+    }
+  }
+
+  DecoderFeed(DecoderLimits limits) {
+    this.limits = limits;
+  }
+
+  /** Null for a synthetic show, of which nothing is held. Each site names the same. */
+  void format(@Nullable VideoFormat format) {
+    if (format != null && decoding == null) {
+      DecodePlan plan = new DecodePlan(limits, format);
+      DecodeSchedule<VideoClip> schedule = new DecodeSchedule<>(plan);
+      List<DecoderStream> streams = new ArrayList<>();
+      while (streams.size() < plan.decoders()) {
+        streams.add(new DecoderStream(schedule, plan, format, streams.size()));
+      }
+      decoding = new Decoding(format, schedule, List.copyOf(streams));
+    }
   }
 
   void addBase(List<Tile> cuts) {
-    if (format != null) {
+    Decoding real = decoding;
+    if (real != null) {
       int segment = cuts.get(0).segment();
       ByteBuffer joined =
           ByteBuffer.allocate(cuts.stream().mapToInt(cut -> cut.bytes().remaining()).sum());
       cuts.forEach(cut -> joined.put(cut.bytes()));
       VideoClip base =
-          new VideoClip(format, segment, 0, Grid.BASE_LEVEL, ByteBuffer.wrap(joined.array()));
+          new VideoClip(
+              real.format(), segment, 0, Grid.BASE_LEVEL, ByteBuffer.wrap(joined.array()));
       segments.put(segment, new SegmentMedia(base, List.of()));
+      real.add(segment, base);
     }
   }
 
   void addSharp(Tile tile) {
-    if (format != null) {
+    Decoding real = decoding;
+    if (real != null) {
       VideoClip clip =
-          new VideoClip(format, tile.segment(), tile.position(), tile.level(), tile.bytes());
+          new VideoClip(real.format(), tile.segment(), tile.position(), tile.level(), tile.bytes());
       segments.computeIfPresent(tile.segment(), (number, held) -> held.with(clip));
+      real.add(tile.segment(), clip);
     }
   }
 
+  void look(Pose pose, Lens lens) {
+    view = nearby.shares(pose, lens);
+  }
+
   /** The segment before is kept too, for a renderer that has just read a frame of it. */
-  void moveTo(int playing) {
+  void moveTo(long positionUs, boolean still) {
+    int playing = (int) (positionUs / Grid.SEGMENT_US);
     segments.keySet().removeIf(segment -> segment < playing - 1 || segment > playing + MAX_AHEAD);
+    Decoding real = decoding;
+    if (real != null) {
+      synchronized (real.schedule()) {
+        real.schedule().follow(positionUs, view, still);
+      }
+    }
+  }
+
+  List<DecoderStream> streams() {
+    Decoding real = decoding;
+    return real == null ? List.of() : real.streams();
   }
 
   Optional<SegmentMedia> get(int segment) {

@@ -4,7 +4,6 @@ import static com.lumendome.media.Numbers.clamp;
 import static com.lumendome.player.headset.Arguments.given;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
@@ -55,7 +54,7 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final AtomicReference<@Nullable Look> newLook = new AtomicReference<>();
   private final CountDownLatch saved = new CountDownLatch(1);
   private final AtomicLong seeksAsked = new AtomicLong();
-  private final DecoderFeed feed = new DecoderFeed();
+  private final DecoderFeed feed;
   private final Transport transport;
   private final boolean plainAllowed;
   private final HeadsetListener listener;
@@ -76,6 +75,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   HeadsetPlayer(Viewing viewing, Transport transport) {
     this.transport = transport;
+    feed = new DecoderFeed(viewing.decoders);
     lens = viewing.lens;
     listener = viewing.listener;
     listenerThread = offThread(viewing.listenerThread);
@@ -87,7 +87,8 @@ public final class HeadsetPlayer implements AutoCloseable {
             viewing.refuges,
             viewing.maxLevel,
             true,
-            viewing.uploadTrace);
+            viewing.uploadTrace,
+            viewing.decoders);
     Wiring wiring = new Wiring();
     long startAtUs = nowUs() + Math.max(0, micros(viewing.delay));
     player =
@@ -158,6 +159,15 @@ public final class HeadsetPlayer implements AutoCloseable {
       throw new BadInputException("the new ticket is for another viewer or show");
     }
     post(nowUs -> player.replaceTicket(trimmed, nowUs));
+  }
+
+  /**
+   * One stream for each video decoder, of which there are no more than {@link Viewing#decoders}
+   * allows. The first has the base layer. Empty until the {@link #show} is known, and always for a
+   * synthetic one.
+   */
+  public List<DecoderStream> streams() {
+    return feed.streams();
   }
 
   /**
@@ -246,6 +256,7 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.tick(nowUs);
     } else {
       predictor.lens(look.lens());
+      feed.look(look.pose(), look.lens());
       player.pose(look.pose(), nowUs);
     }
     publish(nowUs);
@@ -258,7 +269,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     Snapshot before = snapshot;
     Snapshot now = snapshot(nowUs);
     snapshot = now;
-    feed.moveTo((int) (now.stats().positionUs() / Grid.SEGMENT_US));
+    feed.moveTo(now.stats().positionUs(), now.state() == PlaybackState.PAUSED);
     now.tellChanges(before, listener, listenerThread);
   }
 

@@ -5,6 +5,7 @@ import static com.lumendome.player.headset.Arguments.given;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
+import com.lumendome.player.decode.DecoderLimits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -36,6 +37,7 @@ public final class Viewing {
   Duration position = Duration.ZERO;
   Duration delay = Duration.ofSeconds(1);
   int maxLevel = Grid.TOP_LEVEL;
+  DecoderLimits decoders = DecoderLimits.DEFAULT;
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   HeadsetListener listener = new HeadsetListener() {};
@@ -104,6 +106,16 @@ public final class Viewing {
   /** The sharpest level that the decoder can use; 5 by default. */
   public Viewing maxLevel(int level) {
     maxLevel = level;
+    return this;
+  }
+
+  /**
+   * How many video decoders the player may use, the base layer's included, and how many frames a
+   * second they decode between them. It buys no tile that these could not show. By default three,
+   * which keep up with any view.
+   */
+  public Viewing decoders(int count, int framesPerSecond) {
+    decoders = new DecoderLimits(count, framesPerSecond);
     return this;
   }
 

@@ -3,7 +3,9 @@ package com.lumendome.lab.scenario;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Viewport;
 import com.lumendome.node.config.YamlValue;
+import com.lumendome.player.decode.DecoderLimits;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,8 +14,9 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * @param lens at its greatest roll
  * @param swayUs how long a head takes to roll to the other side and back; 0 if it keeps its roll
+ * @param decoders if given, a tile is scored only once these have got through it
  */
-public record Headset(Lens lens, long swayUs) {
+public record Headset(Lens lens, long swayUs, Optional<DecoderLimits> decoders) {
   public static final Headset STANDARD = new Headset(Lens.STANDARD, 0);
 
   /** A swaying head rolls in steps, since the viewport of each takes 1.6 MB. */
@@ -35,14 +38,25 @@ public record Headset(Lens lens, long swayUs) {
     }
   }
 
+  public Headset(Lens lens, long swayUs) {
+    this(lens, swayUs, Optional.empty());
+  }
+
   static Headset read(YamlValue block) {
-    block.only("width_deg", "height_deg", "roll_deg", "sway_s");
+    block.only("width_deg", "height_deg", "roll_deg", "sway_s", "decoders");
     return new Headset(
         new Lens(
             block.find("width_deg").map(w -> w.number(10, 170)).orElse(Lens.STANDARD.widthDeg()),
             block.find("height_deg").map(h -> h.number(10, 170)).orElse(Lens.STANDARD.heightDeg()),
             block.find("roll_deg").map(roll -> roll.number(-90, 90)).orElse(0.0)),
-        block.find("sway_s").map(s -> Math.round(s.number(1, 3_600) * 1e6)).orElse(0L));
+        block.find("sway_s").map(s -> Math.round(s.number(1, 3_600) * 1e6)).orElse(0L),
+        block.find("decoders").map(Headset::readDecoders));
+  }
+
+  private static DecoderLimits readDecoders(YamlValue block) {
+    block.only("count", "frames_per_second");
+    return new DecoderLimits(
+        block.get("count").integer(1, 100), block.get("frames_per_second").integer(1, 100_000));
   }
 
   public Worn wornBy(Scenario.Viewer viewer) {

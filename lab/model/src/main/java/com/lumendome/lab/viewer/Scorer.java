@@ -36,6 +36,10 @@ final class Scorer implements PlayerObserver {
   private final byte[] levels = new byte[TILES];
   private final float[] mses = new float[TILES];
   private final int[] unseenBytes = new int[TILES];
+
+  /** A tile whose decoder falls behind may come and go, and counts as seen only once. */
+  private final byte[] seenLevels = new byte[TILES];
+
   private List<Tile> onScreen = List.of();
   private int segment = -1;
   private int framesOfSecond;
@@ -111,7 +115,8 @@ final class Scorer implements PlayerObserver {
         int level = shown.level();
         levels[tile] = (byte) level;
         mses[tile] = index.mse(tile, level);
-        unseenBytes[tile] = level == BASE_LEVEL ? 0 : index.size(tile, level);
+        seenLevels[tile] = before == null ? BASE_LEVEL : seenLevels[tile];
+        unseenBytes[tile] = level <= seenLevels[tile] ? 0 : index.size(tile, level);
       }
     }
   }
@@ -121,6 +126,7 @@ final class Scorer implements PlayerObserver {
       if (unseenBytes[tile] > 0 && shares[tile] > 0) {
         tally.sharpSeen(unseenBytes[tile]);
         unseenBytes[tile] = 0;
+        seenLevels[tile] = levels[tile];
       }
     }
   }

@@ -6,14 +6,17 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.Trace;
+import com.lumendome.player.Frame;
 import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
 import com.lumendome.player.PlayerException;
 import com.lumendome.player.PlayerListener;
 import com.lumendome.player.Randomness;
 import com.lumendome.player.Tile;
+import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.Predictor;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -62,6 +65,9 @@ public final class SimulatedViewer {
 
   /** Frames with a negative number come before the start, and are not scored. */
   private long frame = -Scenario.STARTUP_US * Scorer.FRAMES_PER_SECOND / Grid.SEGMENT_US;
+
+  /** Null unless the scenario limits them, and until the show is known. */
+  private @Nullable SimulatedDecoders decoders;
 
   private Phase phase = Phase.WAITING;
   private boolean paused;
@@ -112,7 +118,15 @@ public final class SimulatedViewer {
     List<String> refuges =
         stage.fleet().refugesInALink(viewer.site()).stream().map(stage.addressOf()).toList();
     PlayerConfig config =
-        new PlayerConfig(role.ticket(), role.show(), sites, refuges, Grid.TOP_LEVEL, false, true);
+        new PlayerConfig(
+            role.ticket(),
+            role.show(),
+            sites,
+            refuges,
+            Grid.TOP_LEVEL,
+            false,
+            true,
+            headset.headset().decoders().orElse(DecoderLimits.DEFAULT));
     player =
         new Player(
             config,
@@ -260,10 +274,14 @@ public final class SimulatedViewer {
     if (!skipped) {
       player.pose(pose, nowUs);
     }
+    if (decoders != null) {
+      decoders.follow(positionUs, pose, lens, paused, nowUs);
+    }
     if (frame >= 0 && !paused) {
+      Frame held = player.frame(nowUs);
       boolean turning = pose.distanceDeg(trace.poseAt(positionUs - TURN_SPAN_US)) >= TURN_DEG;
       witness.displayed(
-          player.frame(nowUs),
+          held == null || decoders == null ? held : decoders.shown(held, nowUs),
           new PlayerObserver.Gaze(pose, Headset.viewport(lens), turning),
           nowUs);
     }
@@ -271,8 +289,30 @@ public final class SimulatedViewer {
 
   private final class Listener implements PlayerListener {
     @Override
+    public void welcomed(Manifest manifest) {
+      if (decoders == null) {
+        decoders =
+            headset
+                .headset()
+                .decoders()
+                .map(it -> new SimulatedDecoders(it, manifest.video()))
+                .orElse(null);
+      }
+    }
+
+    @Override
+    public void tileReady(Tile tile, long nowUs) {
+      if (decoders != null) {
+        decoders.add(tile, nowUs);
+      }
+    }
+
+    @Override
     public void baseReady(List<Tile> tiles, long nowUs) {
       witness.baseReady(tiles, nowUs);
+      if (decoders != null) {
+        decoders.addBase(tiles, nowUs);
+      }
     }
 
     @Override

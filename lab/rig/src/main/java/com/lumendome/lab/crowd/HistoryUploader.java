@@ -101,7 +101,7 @@ public final class HistoryUploader {
     for (int i = 0; i < names.size(); i++) {
       String ticket = tickets.of(names.get(i));
       PlayerConfig config =
-          new PlayerConfig(ticket, tickets.show(), sites, List.of(), Grid.BASE_LEVEL, false, false);
+          new PlayerConfig(ticket, tickets.show(), sites, Grid.BASE_LEVEL, false, false);
       waiting.add(new Earlier(names.get(i), config, show.seconds(), show.history().get(i)));
     }
   }

@@ -194,8 +194,7 @@ final class ViewerTargets {
           public void close() {}
         };
     PlayerConfig config =
-        new PlayerConfig(
-            "a.b.c", CATALOG.manifest().id(), List.of("wss://s1:7443"), List.of(), 5, true, true);
+        new PlayerConfig("a.b.c", CATALOG.manifest().id(), List.of("wss://s1:7443"), 5, true, true);
     try {
       Player player =
           new Player(

@@ -1,0 +1,91 @@
+package com.lumendome.player.decode;
+
+import static java.util.stream.Collectors.toList;
+
+import com.lumendome.media.Grid;
+import com.lumendome.media.VideoFormat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a device's decoders share one show, and so what is worth buying. Decoder 0 has the base
+ * layer. Each other keeps one size of tile, since few decoders can change size without a pause.
+ */
+public final class DecodePlan {
+  /** The part of the frames that a resting view may take. The rest is for tiles that catch up. */
+  private static final double RESTING_PART = 0.8;
+
+  /** Enough for the tiles of any view to have a slot each. More would stand idle. */
+  private static final int MOST_SLOTS = 32;
+
+  /** A synthetic show stands for a 4K film. */
+  private static final VideoFormat SYNTHETIC =
+      new VideoFormat(
+          30,
+          false,
+          List.of(1_920, 3_840, 3_840, 3_840, 3_840, 3_840),
+          Collections.nCopies(Grid.LEVELS, 1),
+          1);
+
+  private final VideoFormat format;
+  private final int framesPerSecond;
+  private final List<Integer> sides = new ArrayList<>();
+
+  /** {@code video} is null for a synthetic show. */
+  public DecodePlan(DecoderLimits limits, @Nullable VideoFormat video) {
+    format = video == null ? SYNTHETIC : video;
+    framesPerSecond = limits.framesPerSecond();
+    List<Integer> sizes =
+        IntStream.range(1, Grid.LEVELS).mapToObj(format::tileSide).distinct().collect(toList());
+    int decoders = Math.min(limits.count() - 1, sizes.size() * MOST_SLOTS / slots());
+    for (int decoder = 0; decoder < decoders && tilesAtOnce() > 0; decoder++) {
+      sides.add(sizes.get(decoder % sizes.size()));
+    }
+  }
+
+  public int decoders() {
+    return 1 + sides.size();
+  }
+
+  /** Of the tiles that a decoder other than 0 takes, in pixels. */
+  public int tileSide(int decoder) {
+    return sides.get(decoder - 1);
+  }
+
+  /** The levels up to this one all have a decoder. */
+  public int maxLevel() {
+    int level = Grid.BASE_LEVEL;
+    while (level < Grid.TOP_LEVEL && sides.contains(format.tileSide(level + 1))) {
+      level++;
+    }
+    return level;
+  }
+
+  /** How many tiles can play at once. */
+  public int tilesAtOnce() {
+    double clips = RESTING_PART * framesPerSecond / format.frameRate();
+    return (int) Math.max(0, Math.min(Grid.TILES, clips - 1));
+  }
+
+  public int frameRate() {
+    return format.frameRate();
+  }
+
+  int framesPerSecond() {
+    return framesPerSecond;
+  }
+
+  /** How many tiles one decoder can be in the middle of. */
+  int slots() {
+    return H264Turns.SLOTS;
+  }
+
+  boolean suits(int decoder, int level) {
+    return level == Grid.BASE_LEVEL
+        ? decoder == 0
+        : decoder > 0 && tileSide(decoder) == format.tileSide(level);
+  }
+}

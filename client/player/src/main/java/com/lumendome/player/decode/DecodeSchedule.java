@@ -1,0 +1,272 @@
+package com.lumendome.player.decode;
+
+import com.lumendome.media.Grid;
+import com.lumendome.protocol.Hello;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the frame that each decoder gets next. A clip is one second of a tile or of the base
+ * layer, and must be decoded in order, so it holds one of a decoder's slots from its first frame to
+ * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. The
+ * browser's schedule.js is its twin. See journal/three-decoders.md.
+ *
+ * @param <T> what the caller keeps of a clip
+ */
+public final class DecodeSchedule<T> {
+  /** Every tile gets these frames before any gets later ones, the worthiest first. */
+  private static final double URGENT_S = 0.06;
+
+  /** These frames stay on screen while a sharper tile is decoded from its start. */
+  private static final double AHEAD_S = 0.15;
+
+  private static final int SEGMENTS_HELD = Hello.MAX_BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS;
+
+  /** Where a segment's base layer is kept, after its tiles. */
+  private static final int BASE = Grid.TILES;
+
+  private final DecodePlan plan;
+  private final int frameRate;
+  private final FrameBudget budget;
+  private final List<List<Slot>> decoders = new ArrayList<>();
+
+  /** By segment, and then by position. */
+  private final Map<Integer, Map<Integer, Clip>> segments = new HashMap<>();
+
+  /** The clips to decode, the worthiest first. */
+  private final List<Clip> wanted = new ArrayList<>();
+
+  private final Comparator<Clip> byWorth = Comparator.comparingDouble(clip -> -clip.worth());
+
+  private float[] shares = new float[Grid.TILES];
+  private int mostTiles;
+  private int due;
+  private long turns;
+
+  /**
+   * One frame for a decoder.
+   *
+   * @param frame counted from the clip's first
+   * @param slot of the decoder; the same for all of the clip's frames from frame 0 on
+   * @param late whether its time has passed, so that only later frames need it
+   */
+  public record Turn<T>(T clip, int frame, int slot, boolean late) {}
+
+  private final class Clip {
+    final T media;
+    final int segment;
+    final int part;
+    final int level;
+    int fed;
+    @Nullable Slot slot;
+
+    Clip(T media, int segment, int part, int level) {
+      this.media = media;
+      this.segment = segment;
+      this.part = part;
+      this.level = level;
+    }
+
+    int nextNumber() {
+      return segment * frameRate + fed;
+    }
+
+    /** What each of its remaining frames gains. Those whose time has passed gain nothing. */
+    double worth() {
+      double shown = Math.min(1, ((segment + 1.0) * frameRate - due) / (frameRate - fed));
+      return part == BASE ? 2 : shares[part] * shown;
+    }
+
+    void leaveSlot() {
+      if (slot != null) {
+        slot.clip = null;
+        slot = null;
+      }
+    }
+
+    void rewind() {
+      leaveSlot();
+      fed = 0;
+    }
+  }
+
+  private final class Slot {
+    final int decoder;
+    final int index;
+    @Nullable Clip clip;
+    long lastTurn;
+
+    Slot(int decoder, int index) {
+      this.decoder = decoder;
+      this.index = index;
+    }
+  }
+
+  public DecodeSchedule(DecodePlan plan) {
+    this.plan = plan;
+    frameRate = plan.frameRate();
+    budget = new FrameBudget(plan.framesPerSecond());
+    for (int decoder = 0; decoder < plan.decoders(); decoder++) {
+      List<Slot> slots = new ArrayList<>();
+      while (slots.size() < (decoder == 0 ? 1 : plan.slots())) {
+        slots.add(new Slot(decoder, slots.size()));
+      }
+      decoders.add(slots);
+    }
+  }
+
+  /** Takes a tile, or at level 0 the whole base layer, unless it has one as sharp. */
+  public void add(int segment, int position, int level, T media) {
+    Map<Integer, Clip> clips = segments.computeIfAbsent(segment, number -> new HashMap<>());
+    int part = level == Grid.BASE_LEVEL ? BASE : position;
+    Clip before = clips.get(part);
+    if (before == null || before.level < level) {
+      if (before != null) {
+        before.leaveSlot();
+      }
+      clips.put(part, new Clip(media, segment, part, level));
+      choose();
+    }
+  }
+
+  /**
+   * Moves the playhead and the view.
+   *
+   * @param view each tile's share of it; one with none is not decoded
+   * @param still whether the picture is held, so that there is time for any number of tiles
+   */
+  public void follow(long positionUs, float[] view, boolean still) {
+    int before = due;
+    due = (int) (positionUs * frameRate / Grid.SEGMENT_US);
+    shares = view;
+    mostTiles = still ? Grid.TILES : plan.tilesAtOnce();
+    int playing = due / frameRate;
+    for (Map.Entry<Integer, Map<Integer, Clip>> held : segments.entrySet()) {
+      if (due < before || held.getKey() < playing) {
+        held.getValue().values().forEach(Clip::rewind);
+      }
+    }
+    // The one before is kept, since a player that steps back may not be sent its tiles again.
+    segments.keySet().removeIf(held -> held < playing - 1 || held > playing + SEGMENTS_HELD);
+    choose();
+  }
+
+  /** The decoder has lost what it had, so its clips begin again. */
+  public void restart(int decoder) {
+    for (Map<Integer, Clip> clips : segments.values()) {
+      for (Clip clip : clips.values()) {
+        if (clip.slot == null ? plan.suits(decoder, clip.level) : clip.slot.decoder == decoder) {
+          clip.rewind();
+        }
+      }
+    }
+  }
+
+  /** Gives up a clip that cannot be decoded, until the playhead goes back. */
+  public void skip(int decoder, Turn<T> turn) {
+    Clip clip = decoders.get(decoder).get(turn.slot()).clip;
+    if (clip != null) {
+      clip.leaveSlot();
+      clip.fed = frameRate;
+    }
+  }
+
+  /** Null if the decoder has nothing to do now, or the device has had its frames. */
+  public @Nullable Turn<T> next(int decoder, long nowUs) {
+    if (!budget.hasFrame(nowUs) && decoder > 0) {
+      return null;
+    }
+    Clip clip = firstWithin(URGENT_S, decoder);
+    if (clip == null) {
+      // A decoder that takes one tile at a time needs most of a second to get through a view.
+      clip = firstWithin(decoder > 0 && plan.slots() == 1 ? 1 : AHEAD_S, decoder);
+    }
+    if (clip == null || clip.slot == null) {
+      return null;
+    }
+    Turn<T> turn = new Turn<>(clip.media, clip.fed, clip.slot.index, clip.nextNumber() < due);
+    budget.spend();
+    clip.slot.lastTurn = ++turns;
+    if (++clip.fed == frameRate) {
+      clip.leaveSlot();
+    }
+    return turn;
+  }
+
+  private void choose() {
+    wanted.clear();
+    int playing = due / frameRate;
+    for (int segment = playing; segment <= playing + 1; segment++) {
+      segments.getOrDefault(segment, Map.of()).values().stream()
+          .filter(clip -> clip.part == BASE || shares[clip.part] > 0)
+          .sorted(byWorth)
+          .limit(1L + mostTiles)
+          .forEachOrdered(wanted::add);
+    }
+    wanted.sort(byWorth);
+  }
+
+  /** The clip in one of this decoder's slots that should go on, for frames up to so far ahead. */
+  private @Nullable Clip firstWithin(double aheadS, int decoder) {
+    int last = due + (int) Math.ceil(aheadS * frameRate);
+    for (Clip clip : wanted) {
+      if (clip.fed < frameRate && clip.nextNumber() <= last && plan.suits(decoder, clip.level)) {
+        if (clip.slot == null && !seat(clip, decoder) && !hasRoomAnywhere(clip.level)) {
+          return nearestItsEnd(decoder);
+        }
+        if (clip.slot != null && clip.slot.decoder == decoder) {
+          return clip;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean seat(Clip clip, int decoder) {
+    Slot slot = freeSlot(decoder);
+    if (slot != null) {
+      if (slot.clip != null) {
+        slot.clip.rewind();
+      }
+      slot.clip = clip;
+      clip.slot = slot;
+    }
+    return slot != null;
+  }
+
+  /**
+   * An empty slot, or else that of a tile which has left the view. Of those, the one that has been
+   * idle longest, since the head may turn back and a stream cannot name a very old picture.
+   */
+  private @Nullable Slot freeSlot(int decoder) {
+    return decoders.get(decoder).stream()
+        .filter(slot -> slot.clip == null || !wanted.contains(slot.clip))
+        .min(
+            Comparator.<Slot, Boolean>comparing(slot -> slot.clip != null)
+                .thenComparingLong(slot -> slot.lastTurn))
+        .orElse(null);
+  }
+
+  private boolean hasRoomAnywhere(int level) {
+    for (int decoder = 0; decoder < decoders.size(); decoder++) {
+      if (plan.suits(decoder, level) && freeSlot(decoder) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Clip nearestItsEnd(int decoder) {
+    Clip nearest = null;
+    for (Slot slot : decoders.get(decoder)) {
+      if (slot.clip != null && (nearest == null || slot.clip.fed > nearest.fed)) {
+        nearest = slot.clip;
+      }
+    }
+    return nearest;
+  }
+}

@@ -1,0 +1,24 @@
+package com.lumendome.player.decode;
+
+import com.lumendome.media.BadInputException;
+
+/**
+ * What a device can decode.
+ *
+ * @param count of the video decoders that may be open at once, the base layer's included
+ * @param framesPerSecond of all of them together
+ */
+public record DecoderLimits(int count, int framesPerSecond) {
+  /** For an application that says nothing: three decoders, which keep up with any view. */
+  public static final DecoderLimits DEFAULT = new DecoderLimits(3, Integer.MAX_VALUE);
+
+  public DecoderLimits {
+    if (count < 1 || framesPerSecond < 1) {
+      throw new BadInputException(
+          "a player needs at least one decoder and one frame a second, not "
+              + count
+              + " and "
+              + framesPerSecond);
+    }
+  }
+}

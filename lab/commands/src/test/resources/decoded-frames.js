@@ -1,0 +1,60 @@
+// Runs before the viewer's page. It counts the worker's open decoders, and keeps the clips that go to it and the pictures that come back.
+
+window.decoders = { most: 0, opened: 0 };
+new BroadcastChannel('decoders').onmessage = ({ data: open }) => {
+  decoders.most = Math.max(decoders.most, open);
+  decoders.opened++;
+};
+
+const COUNTING = `
+  const [all, channel] = [[], new BroadcastChannel('decoders')];
+  self.VideoDecoder = class extends VideoDecoder {
+    constructor(init) {
+      super(init);
+      all.push(this);
+      channel.postMessage(all.filter(it => it.state !== 'closed').length);
+    }
+  };`;
+
+const hash = planes => planes.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0);
+const [sentClips, tilePictures] = [[], []];
+let setup;
+
+window.Worker = class extends Worker {
+  constructor(url, options) {
+    const counted = String(url).endsWith('/worker.js');
+    super(counted ? URL.createObjectURL(new Blob([`import '${url}';${COUNTING}`], { type: 'text/javascript' })) : url, options);
+    if (!counted) return;
+    this.addEventListener('message', ({ data: { part, frame } }) => part >= 0 && tilePictures.push(`${part} ${frame.number} ${hash(frame.planes)}`));
+  }
+
+  postMessage(order, transfer) {
+    if (order.news) {
+      setup = order;
+      sentClips.push(...order.news.filter(({ part }) => part >= 0));
+    }
+    super.postMessage(order, transfer);
+  }
+};
+
+/** How many pictures of tiles the page was given, and those that differ from every clip of their tile, each decoded alone. */
+window.checkTilePictures = async () => {
+  const [{ chunks }, { copyPlanes }] = await Promise.all(['format', 'planes'].map(name => import(new URL(`video/${name}.js`, location))));
+  const [given, own, rate] = [[...tilePictures], new Set(), setup.format.frameRate];
+  for (const { segment, part, bytes } of [...sentClips]) {
+    const copies = [];
+    const take = async picture => {
+      const planes = new Uint8Array(1.5 * picture.visibleRect.width * picture.visibleRect.height);
+      await copyPlanes(picture, planes);
+      own.add(`${part} ${picture.timestamp} ${hash(planes)}`);
+      picture.close();
+    };
+    const decoder = new VideoDecoder({ output: picture => copies.push(take(picture)), error: reportError });
+    decoder.configure(setup.config);
+    chunks(bytes, rate).forEach((data, frame) => decoder.decode(new EncodedVideoChunk({ type: frame ? 'delta' : 'key', timestamp: segment * rate + frame, data })));
+    await decoder.flush();
+    await Promise.all(copies);
+    decoder.close();
+  }
+  return { given: given.length, wrong: given.filter(it => !own.has(it)) };
+};
