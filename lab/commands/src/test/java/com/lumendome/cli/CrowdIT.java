@@ -37,7 +37,8 @@ class CrowdIT {
                 Lumen.class, "crowd", "s.yaml", "--cluster", file, "--out=out", "--start-at=-"));
     builder.command().add(1, "-Xlog:class+load:file=classes.log");
 
-    try (Node origin = new Node(file, "origin1", Role.ORIGIN)) {
+    try (LogMajority _ = new LogMajority(file);
+        Node origin = new Node(file, "origin1", Role.ORIGIN)) {
       OriginServer.install(origin);
       origin.start();
       try (Launched crowd = Launched.start(builder.directory(folder.toFile()), folder)) {
