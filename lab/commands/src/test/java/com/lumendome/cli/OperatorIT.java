@@ -183,13 +183,19 @@ class OperatorIT {
 
   @Test
   @Order(6)
-  void aSecondUpFindsItsPortsTakenAndEnds() throws Exception {
-    Process second = spawn("second", "up", file, "registrar1");
+  void aSecondUpFindsItsFolderOrItsPortsTakenAndEnds() throws Exception {
+    assertSecondUpEnds(file, "registrar1 is already running");
+
+    Path twin = folder.resolve("twin.yaml");
+    Files.writeString(twin, Files.readString(file).replace("data: data", "data: other-data"));
+    assertSecondUpEnds(twin, "cannot listen on");
+  }
+
+  private static void assertSecondUpEnds(Path clusterFile, String cause) throws Exception {
+    Process second = spawn("second", "up", clusterFile, "registrar1");
     assertThat(second.waitFor(40, TimeUnit.SECONDS)).isTrue();
     assertThat(second.exitValue()).isEqualTo(ExitStatus.FAILED);
-    assertThat(log("second"))
-        .contains("cannot listen on", "registrar1 did not start")
-        .doesNotContain("\tat ");
+    assertThat(log("second")).contains(cause, "registrar1 did not start").doesNotContain("\tat ");
   }
 
   /** The systemd unit restarts on any other status. */
