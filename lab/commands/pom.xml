@@ -187,39 +187,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <!-- Tests named *IT run the packaged jar as real processes. -->
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
-        <configuration>
-          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
-          <!-- A test's cluster, crowd and browser may keep ten cores busy. -->
-          <forkCount>0.1C</forkCount>
-          <systemPropertyVariables>
-            <lumen.root>${maven.multiModuleProjectDirectory}</lumen.root>
-            <lumen.jar>${project.build.directory}/lumen.jar</lumen.jar>
-            <lumen.archive>${project.build.directory}/lumen-dome-${project.version}.tar.gz</lumen.archive>
-          </systemPropertyVariables>
-        </configuration>
-        <executions>
-          <execution>
-            <id>side-by-side</id>
-            <goals><goal>integration-test</goal></goals>
-            <configuration><excludedGroups>alone</excludedGroups></configuration>
-          </execution>
-          <execution>
-            <!-- Tests that judge deadlines with no excuse for a busy machine. -->
-            <id>alone</id>
-            <goals><goal>integration-test</goal><goal>verify</goal></goals>
-            <configuration>
-              <groups>alone</groups>
-              <forkCount>1</forkCount>
-              <!-- A class that runs in both executions would overwrite its first report. -->
-              <reportsDirectory>${project.build.directory}/alone-reports</reportsDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,14 +1,12 @@
 package com.lumendome.suite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 
 import com.lumendome.suite.TestResult.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** What became of a job. It passed only if it ended well and accounted for each of its tests. */
 record Outcome(Job job, double seconds, List<TestResult> results) {
@@ -34,11 +32,7 @@ record Outcome(Job job, double seconds, List<TestResult> results) {
     return anyFailed(results);
   }
 
-  Map<TestMethod, Double> methodSeconds() {
-    return job.tests().stream().collect(toMap(test -> test, this::secondsOf));
-  }
-
-  private double secondsOf(TestMethod test) {
+  double secondsOf(TestMethod test) {
     return results.stream().filter(one -> one.isOf(test)).mapToDouble(TestResult::seconds).sum();
   }
 

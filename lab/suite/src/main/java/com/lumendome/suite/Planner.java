@@ -38,9 +38,13 @@ final class Planner {
     this.javaOptions = javaOptions;
   }
 
-  /** The formatter, Error Prone and NullAway. They compile into a folder of their own. */
+  /** The formatter, Error Prone and NullAway. The launcher says why no download is resumed. */
   Job javaLinter() {
-    return linter("lint-java", 4, 150, "mvn -B -ntp -q --fail-at-end -T1C -Plint test-compile");
+    return linter(
+        "lint-java",
+        4,
+        180,
+        "mvn -B -q -Daether.connector.resumeDownloads=false --fail-at-end -T1C -Plint test-compile");
   }
 
   List<Job> scriptLinters() {
@@ -113,7 +117,8 @@ final class Planner {
     TestModule.JUNIT_SETTINGS.forEach((key, value) -> command.add("--config=" + key + "=" + value));
     tests.forEach(test -> command.add("--select-unique-id=" + test.id()));
     int cores = tests.stream().anyMatch(TestMethod::alone) ? ALONE_CORES : CORES;
-    return new Job(name, module.folder(), command, folder, cores, seconds(tests), tests);
+    double seconds = timings.setUpSeconds(tests.getFirst()) + seconds(tests);
+    return new Job(name, module.folder(), command, folder, cores, seconds, tests);
   }
 
   private static String withJunitConsole(List<String> classPath) {

@@ -12,12 +12,13 @@ final class Timings {
   /** Quicker methods are not listed, unless they start processes. */
   private static final double LISTED_FROM_S = 2;
 
+  private static final double SET_UP_LISTED_FROM_S = 5;
   private static final double UNLISTED_S = 0.2;
   private static final double UNLISTED_WITH_PROCESSES_S = 20;
 
   private final Map<String, Long> seconds = new TreeMap<>();
 
-  /** Each line is a method's name, a space and its seconds. */
+  /** Each line names a method, or a class for its set-up, and then gives the seconds. */
   Timings(List<String> lines) {
     for (String line : lines) {
       String[] words = line.split(" ", 2);
@@ -33,14 +34,27 @@ final class Timings {
     return test.startsProcesses() ? UNLISTED_WITH_PROCESSES_S : UNLISTED_S;
   }
 
+  /** What each part of the test's class takes besides its methods. */
+  double setUpSeconds(TestMethod test) {
+    return seconds.getOrDefault(test.type().getSimpleName(), 0L);
+  }
+
   static void write(List<Outcome> outcomes, Path file) throws IOException {
-    List<String> lines =
-        outcomes.stream()
-            .flatMap(outcome -> outcome.methodSeconds().entrySet().stream())
-            .filter(time -> time.getKey().startsProcesses() || time.getValue() >= LISTED_FROM_S)
-            .map(time -> time.getKey().name() + " " + Math.round(time.getValue()))
-            .sorted()
-            .toList();
-    Files.write(file, lines);
+    Map<String, Long> measured = new TreeMap<>();
+    for (Outcome outcome : outcomes) {
+      double restS = outcome.seconds();
+      for (TestMethod test : outcome.job().tests()) {
+        double methodS = outcome.secondsOf(test);
+        restS -= methodS;
+        if (test.startsProcesses() || methodS >= LISTED_FROM_S) {
+          measured.merge(test.name(), Math.round(methodS), Math::max);
+        }
+      }
+      if (!outcome.job().isLinter() && restS >= SET_UP_LISTED_FROM_S) {
+        measured.merge(outcome.job().name(), Math.round(restS), Math::max);
+      }
+    }
+    Files.write(
+        file, measured.entrySet().stream().map(it -> it.getKey() + " " + it.getValue()).toList());
   }
 }
