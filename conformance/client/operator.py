@@ -30,11 +30,11 @@ class Operator:
         return Setting(self.tls, recorder, show, rate)
 
     def request(
-        self, node: str, path: str, bearer: str | None, body: object = None
+        self, node: str, path: str, bearer: str | None, body: object = None, patience_s: float = 20
     ) -> tuple[int, bytes]:
         """A GET, or a POST of the body as JSON."""
         address = self.cluster.addresses[node]
-        connection = http.client.HTTPSConnection(address, timeout=20, context=self.tls)
+        connection = http.client.HTTPSConnection(address, timeout=patience_s, context=self.tls)
         try:
             connection.request(
                 "GET" if body is None else "POST", path,

@@ -44,6 +44,15 @@ def for_viewings(case: Case) -> list[Judge]:
     return [service.viewings] * read
 
 
+def print_verdict(name: str, verdict: Verdict) -> None:
+    word = "held" if verdict.held else "FAILED" if verdict.checked else "UNTRIED"
+    figures = " ".join(f"{key}={value}" for key, value in verdict.figures.items())
+    counts = f"{verdict.checked:9}{verdict.violations:8}{verdict.undecided:10}"
+    print(f"{name:14}{word:8}{counts}  {figures}".rstrip())
+    for example in verdict.examples:
+        print("    " + example)
+
+
 def print_verdicts(case: Case, judges: list[Judge], must_fail: Collection[str] = ()) -> bool:
     """Returns whether every promise held, except those that a control must be seen to break."""
     all_held, unbroken = True, set(must_fail)
@@ -53,12 +62,7 @@ def print_verdicts(case: Case, judges: list[Judge], must_fail: Collection[str] =
         all_held &= verdict.held or judge.__name__ in must_fail
         if verdict.violations:
             unbroken.discard(judge.__name__)
-        word = "held" if verdict.held else "FAILED" if verdict.checked else "UNTRIED"
-        figures = " ".join(f"{name}={value}" for name, value in verdict.figures.items())
-        counts = f"{verdict.checked:9}{verdict.violations:8}{verdict.undecided:10}"
-        print(f"{judge.__name__:14}{word:8}{counts}  {figures}".rstrip())
-        for example in verdict.examples:
-            print("    " + example)
+        print_verdict(judge.__name__, verdict)
     lags = [e.late for events in case.record.values() for e in events if isinstance(e, Lagged)]
     if lags:
         print(f"The client itself ran late {len(lags)} times, by up to {max(lags) // 1000} ms.")

@@ -1,0 +1,135 @@
+"""The storefront, the operator's commands and ticket holders. Each call adds to the history."""
+
+import asyncio
+import http.client
+import itertools
+import json
+import random
+import re
+import ssl
+from contextlib import suppress
+from typing import Any
+
+from conformance.client import wire
+from conformance.client.websocket import WebSocket
+from conformance.history.events import (
+    ADMITTED, NO_ANSWER, NO_VERDICT, REFUSED, Command, History, Listing, Sale, Showing,
+)
+from conformance.history.testbed import Testbed
+from conformance.record import now
+
+TICKET_LIFE_S = 604_800  # longer than any clock is wrong
+PATIENCE_S = 6
+WELCOME, GOODBYE = 1, 12
+
+
+class Clients:
+    def __init__(self, bed: Testbed, history: History) -> None:
+        self.sold: list[Sale] = []
+        self._bed = bed
+        self._history = history
+        self._token = (bed.folder / "keys/operator/tickets-token").read_text().strip()
+        self._numbers = itertools.count(1)
+        self._tickets: dict[int, str] = {}
+
+    def sell(self, origin: str, viewer: str, title: str, **terms: str) -> Sale:
+        order = {"show": title, "viewers": [viewer], "life_s": TICKET_LIFE_S, **terms}
+        since, number = now(), next(self._numbers)
+        status, answer = self._ask(origin, "/v1/tickets", self._token, order)
+        show = answer["show"] if status == 200 else answer
+        sale = Sale(since, now(), origin, viewer, title, number, status, show)
+        self._history.add(sale)
+        if status == 200:
+            self._tickets[number] = answer["tickets"][0]
+            self.sold += [sale] * (not terms)
+        return sale
+
+    def list_at(self, origin: str) -> None:
+        since = now()
+        status, answer = self._ask(origin, "/v1/shows", self._bed.operator.credential)
+        if status == 200:
+            self._listed(since, origin, [(show["title"], show["id"]) for show in answer])
+
+    def list_by_command(self) -> None:
+        """A list that says that it is old, or lacks something, claims nothing."""
+        since = now()
+        status, said = self._bed.command("shows")
+        if status == 0 and "last knew" not in said and "lacks the shows" not in said:
+            rows = re.findall(r"^(\w+) +\d+ .* (\w{64})$", said, re.MULTILINE)
+            self._listed(since, "command", rows)
+
+    def show(self, site: str, sale: Sale) -> Showing:
+        since = now()
+        address = self._bed.operator.cluster.sites[site].url.removeprefix("wss://")
+        dial = _dial(address, self._tickets[sale.ticket], self._bed.operator.tls)
+        verdict, said = asyncio.run(dial)
+        showing = Showing(since, now(), site, sale.ticket, verdict, said)
+        self._history.add(showing)
+        return showing
+
+    def revoke(self, viewer: str, title: str = "") -> Command:
+        scope = ["--show", title] if title else []
+        return self._run("revoke", viewer, title, "--viewer", viewer, *scope)
+
+    def publish(self, title: str, seed: int, show: str = "", seconds: int = 1) -> Command:
+        """`show` is the version's id. Without it the command must succeed, and print that."""
+        words = title, "--seed", str(seed), "--seconds", str(seconds)
+        return self._run("publish", "", title, *words, show=show)
+
+    def unpublish(self, title: str) -> Command:
+        return self._run("unpublish", "", title, title)
+
+    def _run(self, verb: str, viewer: str, title: str, *words: str, show: str = "") -> Command:
+        since = now()
+        status, said = self._bed.command(verb, *words)
+        if verb == "publish" and not show:
+            show = printed_id(said)
+        command = Command(since, now(), verb, viewer, title, show, status, said)
+        self._history.add(command)
+        return command
+
+    def _listed(self, since: int, source: str, rows: list[tuple[str, str]]) -> None:
+        shows = {title: [show for name, show in rows if name == title] for title, _ in rows}
+        self._history.add(Listing(since, now(), source, shows))
+
+    def _ask(self, node: str, path: str, token: str, body: object = None) -> tuple[int, Any]:
+        try:
+            status, answer = self._bed.operator.request(node, path, token, body, PATIENCE_S)
+        except (OSError, http.client.HTTPException) as error:
+            return NO_ANSWER, str(error)
+        return status, json.loads(answer) if status == 200 else answer.decode().strip()
+
+
+def printed_id(said: str) -> str:
+    if not (found := re.search(r"^\w{64}$", said, re.MULTILINE)):
+        raise OSError(f"publish printed no id: {said}")
+    return found[0]
+
+
+async def _dial(address: str, ticket: str, tls: ssl.SSLContext) -> tuple[str, str]:
+    answers: asyncio.Queue[tuple[str, str]] = asyncio.Queue()
+
+    def take(message: bytes) -> None:
+        if message[0] == WELCOME:
+            answers.put_nowait((ADMITTED, ""))
+        elif message[0] == GOODBYE:
+            final = message[1] in (wire.BAD_TICKET, wire.UNKNOWN_SHOW)
+            answers.put_nowait((REFUSED if final else NO_VERDICT, message[12:].decode()))
+
+    paused, link = wire.Playhead(1, 0, -1, 0), wire.Link(10_000, 1, 0)
+    hello = wire.hello(now(), random.getrandbits(64), wire.NEWCOMER, paused, link, buffer=5)
+    socket = WebSocket(
+        address, f"/v1/play?ticket={ticket}&hello={hello}", take,
+        lambda: answers.put_nowait((NO_VERDICT, "closed")),
+    )
+    host, port = address.split(":")
+    with suppress(OSError):
+        async with asyncio.timeout(PATIENCE_S):
+            try:
+                loop = asyncio.get_running_loop()
+                await loop.create_connection(lambda: socket, host, int(port), ssl=tls)
+                return await answers.get()
+            finally:
+                socket.abort()
+                await asyncio.sleep(0.001)
+    return NO_VERDICT, "no answer"
