@@ -44,6 +44,10 @@ def _judge(story: str, folder: Path) -> bool:
         verdicts |= {judge.__name__: judge(seen) for judge in watchers}
     for name, verdict in verdicts.items():
         report.print_verdict(name, verdict)
+    if story == "amnesia":
+        caught = verdicts.pop("revocations").violations > 0
+        print(f"A control: revocations must fail, and {'did' if caught else 'DID NOT'}.")
+        return caught
     return all(verdict.held for verdict in verdicts.values())
 
 

@@ -1,6 +1,8 @@
 """The storefront, the operator's commands and ticket holders. Each call adds to the history."""
 
 import asyncio
+import base64
+import hashlib
 import http.client
 import itertools
 import json
@@ -15,12 +17,13 @@ from conformance.client.websocket import WebSocket
 from conformance.history.events import (
     ADMITTED, NO_ANSWER, NO_VERDICT, REFUSED, Command, History, Listing, Sale, Showing,
 )
-from conformance.history.testbed import Testbed
+from conformance.history.testbed import SITES, Testbed
 from conformance.record import now
 
 TICKET_LIFE_S = 604_800  # longer than any clock is wrong
 PATIENCE_S = 6
 WELCOME, GOODBYE = 1, 12
+READ, PROPOSE, CONFIRM = "/v1/control/read", "/v1/control/propose", "/v1/access/confirm"
 
 
 class Clients:
@@ -31,6 +34,7 @@ class Clients:
         self._token = (bed.folder / "keys/operator/tickets-token").read_text().strip()
         self._numbers = itertools.count(1)
         self._tickets: dict[int, str] = {}
+        self._committed = 0
 
     def sell(self, origin: str, viewer: str, title: str, **terms: str) -> Sale:
         order = {"show": title, "viewers": [viewer], "life_s": TICKET_LIFE_S, **terms}
@@ -70,6 +74,29 @@ class Clients:
     def revoke(self, viewer: str, title: str = "") -> Command:
         scope = ["--show", title] if title else []
         return self._run("revoke", viewer, title, "--viewer", viewer, *scope)
+
+    def propose(self, member: str, viewer: str) -> None:
+        """Revokes by the command's own calls, which need no JVM, but tries only one member.
+
+        That member is sent the change even if it is cut off, so many outcomes are unknown.
+        """
+        token, key = self._bed.operator.credential, hashlib.sha256(viewer.encode()).hexdigest()
+        revocation = json.dumps({"is": "revocation", "keys": [key]}).encode()
+        change = {
+            "id": random.getrandbits(63), "after": self._committed, "part": "access",
+            "bytes": base64.b64encode(revocation).decode(),
+        }
+        since = now()
+        status, answer = self._ask(member, PROPOSE, token, {"change": change, "hops": 1})
+        if status == 200 and answer["index"] and not answer["refused"]:
+            self._committed = max(self._committed, answer["index"])
+            commit = {"index": answer["index"], "shows": []}
+            late = [site for site in SITES if self._ask(site, CONFIRM, token, commit)[0] != 200]
+            answer = "\n".join([f"Revoked {viewer}", *(f"not confirmed by {s}" for s in late)])
+        elif status == 200:  # too old to be applied, as after a rebuild
+            found, position = self._ask(member, READ, token, {"hops": 1})
+            self._committed = position["index"] if found == 200 else self._committed
+        self._history.add(Command(since, now(), "propose", viewer, "", "", status, str(answer)))
 
     def publish(self, title: str, seed: int, show: str = "", seconds: int = 1) -> Command:
         """`show` is the version's id. Without it the command must succeed, and print that."""

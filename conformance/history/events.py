@@ -43,7 +43,10 @@ class Showing(NamedTuple):
 
 
 class Command(NamedTuple):
-    """A revoke, publish or unpublish. `title` is empty if a revocation is for every show."""
+    """A revoke, publish or unpublish, or a revocation that was proposed over HTTP.
+
+    `title` is empty if a revocation is for every show. `show` is the id that a publish writes.
+    """
 
     since: int
     until: int

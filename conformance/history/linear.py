@@ -25,7 +25,7 @@ OnSale = tuple[tuple[str, float], ...]  # oldest first: a version, and when its 
 
 def revocations(history: list[Event]) -> Verdict:
     verdict, showings = Verdict(), _Showings(history)
-    commands = [command for command in only(Command, history) if command.verb == "revoke"]
+    commands = [command for command in only(Command, history) if command.viewer]
     sales = [sale for sale in only(Sale, history) if sale.title in LASTING and showings.of(sale)]
     for viewer in sorted({sale.viewer for sale in sales}):
         changes = {
@@ -43,7 +43,7 @@ def revocations(history: list[Event]) -> Verdict:
 
 def catalogue(history: list[Event]) -> Verdict:
     verdict, showings = Verdict(), _Showings(history)
-    commands = [command for command in only(Command, history) if command.verb != "revoke"]
+    commands = [command for command in only(Command, history) if not command.viewer]
     sales = [sale for sale in only(Sale, history) if sale.status in (200, 404)]
     for title in sorted({command.title for command in commands} | {sale.title for sale in sales}):
         changes = {
@@ -62,7 +62,9 @@ def catalogue(history: list[Event]) -> Verdict:
 
 class _Showings:
     def __init__(self, history: list[Event]) -> None:
-        self._withdrawals = [c for c in only(Command, history) if c.verb != "publish"]
+        withdrawals = [c for c in only(Command, history) if c.verb != "publish"]
+        sites = {showing.site for showing in only(Showing, history)}
+        self._confirmed = {site: [c for c in withdrawals if binds(c, site)] for site in sites}
         self._by_ticket: dict[int, list[Showing]] = defaultdict(list)
         for showing in only(Showing, history):
             if showing.verdict != NO_VERDICT:
@@ -76,12 +78,13 @@ class _Showings:
         works: Callable[[State], bool],
     ) -> Iterator[Operation[State]]:
         for showing in self.of(sale):
-            since = max([sale.since] + [c.since for c in self._withdrawals if _obeys(showing, c)])
+            confirmed = [c.since for c in self._confirmed[showing.site] if c.until < showing.since]
             after = [sold] + [
                 change for command, change in changes.items()
                 if _obeys(showing, command) and command.show in ("", sale.show)
             ]
             fits = works if showing.verdict == ADMITTED else lambda state: not works(state)
+            since = max([sale.since, *confirmed])
             yield reading((showing, sale), since, showing.until, fits, after)
 
 

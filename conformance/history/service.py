@@ -68,7 +68,7 @@ def _within(outage: Outage, event: Event) -> bool:
 
 
 def _commands_in(history: list[Event], outage: Outage) -> list[Command]:
-    return [command for command in only(Command, history) if _within(outage, command)]
+    return [c for c in only(Command, history) if c.verb != "propose" and _within(outage, c)]
 
 
 def _joins(history: list[Event], site: str) -> list[Showing]:

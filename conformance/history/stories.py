@@ -160,6 +160,18 @@ def waits(trial: Trial) -> None:
     trial.settle()
 
 
+def amnesia(trial: Trial) -> None:
+    """A control: every disk goes back at once. No system survives that, so a judge must fail."""
+    trial.found(NODES, 1)
+    for node in NODES:
+        trial.bed.back_up(node)
+    trial.workload.revoke()
+    trial.workload.stop()
+    trial.harm("roll back", *NODES)
+    trial.recover()
+    trial.settle()
+
+
 def upgrade(trial: Trial, new: Path) -> None:
     """The trial begins on the former release, whose own commands run one at a time."""
     bed, clients = trial.bed, trial.clients
@@ -203,5 +215,5 @@ def upgrade(trial: Trial, new: Path) -> None:
 
 STORIES = {
     story.__name__.replace("_", "-"): story
-    for story in (one_down, two_down, chaos, lost_disks, foreign, waits)
+    for story in (one_down, two_down, chaos, lost_disks, foreign, waits, amnesia)
 }

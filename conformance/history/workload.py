@@ -3,11 +3,12 @@
 import itertools
 import random
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
-from conformance.cluster import ORIGINS
+from conformance.cluster import ORIGINS, REGISTRARS
 from conformance.history.clients import Clients
 from conformance.history.events import Sale
 from conformance.history.linear import LASTING
@@ -26,6 +27,7 @@ class Workload:
         self._random = random.Random(seed)
         self._ids = ids
         self._turns = itertools.count()
+        self._briefs = itertools.count()
         self._viewer = "viewer0"
         self._telling: list[Sale] = []
         self._stopped = threading.Event()
@@ -42,8 +44,10 @@ class Workload:
             self._repeat(0.25, partial(self._join, site))
 
     def start_operators(self) -> None:
-        for change in self.revoke, self.revoke, self.revoke, self.change_title, self.change_title:
+        for change in self.revoke, self.revoke, self.change_title, self.change_title:
             self._repeat(2, change)
+        for member in REGISTRARS:
+            self._repeat(1, partial(self._propose, member))
         self._repeat(12, self._clients.list_by_command)
 
     def stop(self) -> None:
@@ -73,7 +77,15 @@ class Workload:
         versions = {sale.show: sale for sale in self._clients.sold if sale.title in PASSING}
         sales = [sale for sale in self._telling if sale.title in LASTING] + [*versions.values()]
         with ThreadPoolExecutor(4) as threads:
-            list(threads.map(lambda sale: [self._clients.show(s, sale) for s in SITES], sales))
+            sites = self._random.choices(SITES, k=len(sales))
+            list(threads.map(self._clients.show, sites, sales))
+
+    def _propose(self, member: str) -> None:
+        viewer = f"brief{next(self._briefs)}"
+        self._later(self._buy_telling, self._random.choice(ORIGINS), viewer, LASTING[0])
+        time.sleep(self._random.uniform(0, 0.2))
+        self._clients.propose(member, viewer)
+        self._later(self._buy_telling, self._random.choice(ORIGINS), viewer, LASTING[0])
 
     def _probe(self, viewer: str, title: str) -> None:
         earlier = [s for s in self._clients.sold if (s.viewer, s.title) == (viewer, title)]
