@@ -9,7 +9,7 @@ from conformance.history.outcomes import (
 from conformance.judge.verdict import Verdict
 from conformance.record import SECOND
 
-REGULAR = "regular"  # a viewer that is never revoked, who buys and joins all the time
+REGULAR = "regular"  # viewers that are never revoked, and buy and join all the time
 LONGEST_STOP = 3 * SECOND
 
 
@@ -72,5 +72,5 @@ def _commands_in(history: list[Event], outage: Outage) -> list[Command]:
 
 
 def _joins(history: list[Event], site: str) -> list[Showing]:
-    tickets = {sale.ticket for sale in only(Sale, history) if sale.viewer == REGULAR}
+    tickets = {sale.ticket for sale in only(Sale, history) if REGULAR in sale.viewer}
     return [s for s in only(Showing, history) if s.site == site and s.ticket in tickets]

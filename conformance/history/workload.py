@@ -35,11 +35,11 @@ class Workload:
         self._tasks: list[Future[object]] = []
 
     def start_customers(self) -> None:
-        regular = self._clients.sell(ORIGINS[0], REGULAR, LASTING[0])
         for origin in ORIGINS:
             self._repeat(0.2, partial(self._clients.sell, origin, REGULAR, LASTING[0]))
             self._repeat(0.3, partial(self._buy, origin))
-        for site in SITES:
+        for site in SITES:  # a name for each, since one viewer's connections displace each other
+            regular = self._clients.sell(ORIGINS[0], f"{REGULAR} at {site}", LASTING[0])
             self._repeat(0.5, partial(self._clients.show, site, regular))
             self._repeat(0.25, partial(self._join, site))
 
@@ -107,7 +107,7 @@ class Workload:
             self._clients.sell(origin, self._viewer if title in LASTING else BUYER, title)
 
     def _join(self, site: str) -> None:
-        sales = [sale for sale in self._clients.sold if sale.viewer != REGULAR]
+        sales = [sale for sale in self._clients.sold if REGULAR not in sale.viewer]
         if sales:
             reach = self._random.choice([10, 50, len(sales)])
             self._clients.show(site, self._random.choice(sales[-reach:]))
