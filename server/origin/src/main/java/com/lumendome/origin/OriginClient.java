@@ -15,7 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,14 +172,8 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
 
   /** So that a silent origin costs no timeout while another answers. */
   private List<Member> answeringFirst() {
-    CompletableFuture<Member> first = new CompletableFuture<>();
-    Thread.startVirtualThread(
-        () -> {
-          NodePoll.ask(
-              cluster.origins(), id -> client.isReady(id) && first.complete(cluster.member(id)));
-          first.complete(cluster.origins().getFirst());
-        });
-    return Stream.concat(Stream.of(first.join()), cluster.origins().stream()).distinct().toList();
+    Optional<Member> first = NodePoll.first(cluster.origins(), client::isReady);
+    return Stream.concat(first.stream(), cluster.origins().stream()).distinct().toList();
   }
 
   public static BadInputException unknown(String idOrTitle) {

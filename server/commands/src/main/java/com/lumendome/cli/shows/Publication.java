@@ -202,11 +202,12 @@ final class Publication implements VersionOrder, AutoCloseable {
     return clients
         .filter(_ -> logFailure == null)
         .filter(
-            both ->
-                NodePoll.ask(
-                        nodes, id -> both.origins.client().call(id, "GET", "/health", new byte[0]))
-                    .stream()
-                    .anyMatch(answer -> answer.value() != null));
+            both -> NodePoll.first(nodes, id -> isRunning(both.origins.client(), id)).isPresent());
+  }
+
+  private static boolean isRunning(OperatorClient client, String node) throws IOException {
+    client.call(node, "GET", "/health", new byte[0]);
+    return true;
   }
 
   private static Optional<Clients> connect(ClusterFile cluster) {

@@ -4,6 +4,8 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -36,5 +38,15 @@ public final class NodePoll {
       Thread.currentThread().interrupt();
       return new Answer<>(node, null, "interrupted");
     }
+  }
+
+  /** The first node whose answer is true. It waits for a silent one only if there is none. */
+  public static Optional<Member> first(List<Member> nodes, Question<Boolean> question) {
+    CompletableFuture<Optional<String>> first = new CompletableFuture<>();
+    CompletableFuture.runAsync(
+            () -> ask(nodes, id -> question.ask(id) && first.complete(Optional.of(id))),
+            Thread::startVirtualThread)
+        .whenComplete((_, _) -> first.complete(Optional.empty()));
+    return first.join().flatMap(id -> nodes.stream().filter(it -> it.id().equals(id)).findFirst());
   }
 }
