@@ -50,4 +50,18 @@ A revocation matters until the last ticket before it has ended: up to 366 days t
 
 ## Measured
 
-MEASURED
+One origin, three registrars and a site ran as processes on four cores of a shared, loaded machine. One client committed revocations one after another, 1,000 for each row, and in batches of 100 between the rows.
+
+| Revocations held | Median | 99th percentile |
+|---|---|---|
+| 1,000 | 18.7 ms | 37.7 ms |
+| 3,000 | 16.2 ms | 28.8 ms |
+| 1,001,000 | 15.8 ms | 27.0 ms |
+
+Each quarter of the million took 39 to 44 s. Snapshots make the slowest commit grow, from 57 ms in the first quarter to 298 ms in the last. Each node then had 30 MB on disk, and a site with an empty disk was ready in 4.0 s.
+At 1,493,000, near the limit, the median was 10 to 15 ms, and an origin ran in its usual heap of 512 MB. `RevocationBenchmark` measures the state alone.
+
+With four orders of 5,000 tickets at an origin of two cores, `/health` took under 0.1 s.
+
+A playing cluster of 0.5.0 was restarted node by node, and after each step both sites were shown up to 24 tickets and passes: in advance, revoked, revoked for one show, sold again, and sold between the steps. All got the right answer, and the viewer did not stall.
+In the earlier order, with origins first, the answers were right too, but sales got 503 until the second registrar had restarted.
