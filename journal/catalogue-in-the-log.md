@@ -35,6 +35,7 @@ Sites take the prefix from their copy of the log. A folder keeps the name `<id>`
 
 The first plan was that only origins propose, and the command nudges them. Then a publish with all origins down would end before it took effect. The second was that the command always commits. Then a show that is made in a studio would stop the sales of its title until it was copied in.
 So the command commits unless every origin answers and none has the show. If an origin has found the copy first, the command's commit changes nothing, so that a publish does not take effect twice.
+To learn whether a cluster runs, the command first waited for every node's health. An independent tester found that one silent registrar then cost 8 s, so the first answer now decides.
 
 ## Figures
 
@@ -42,16 +43,16 @@ The bucket is a stand-in in one Python process, which takes 25 ms a request and 
 
 | With 5,000 shows and 1,000 unpublished | Seconds |
 |---|---|
-| From an origin's start to its first sale by title, slowest of 6 | 3.6 |
-| The same with an empty disk, slowest of 2 | 3.0 |
-| The very first start, when the log knows none of the 6,000 shows, first run | 9.0 |
-| The same, second run | 14.9 |
+| From an origin's start to its first sale by title, slowest of 9 | 3.6 |
+| The same with an empty disk, slowest of 3 | 3.2 |
+| The very first start, when the log knows none of the 6,000 shows, fastest of 3 | 9.0 |
+| The same, slowest of 3 | 14.9 |
 | `shows`, with the five pages listed in turn, slowest of 3 | 2.5 |
-| `shows`, listed by the ids' 16 first digits at once, slowest of 3 | 1.8 |
+| `shows`, listed by the ids' 16 first digits at once, slowest of 6 | 1.9 |
 
 The very first start reads two files of each show, and the stand-in answers about 1,000 requests a second. `lumen --version` alone takes 0.5 s there. 51 sales made no listing, and read each show's two small files once.
 
-With 250 unpublished shows, a publish cost 1,000 listings and now costs 9. While a show is uploaded again, a sale of another took 2 s and now takes under 0.1 s.
+With 250 unpublished shows, a publish cost 1,000 listings and now costs 9 to 13. While a show is uploaded again, a sale of another took 2 s and now takes at most 0.11 s.
 
 A bucket that takes 300 deletes a second is emptied of 8,404 files in 48 s, where 28 s is the limit. Each delete now sits out throttling, and each origin takes a random quarter of what is left before it lists again. Two origins sent 9,929 deletes that were accepted, where they used to send two for each file.
 
