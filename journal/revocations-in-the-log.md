@@ -38,6 +38,8 @@ A revocation matters until the last ticket before it has ended: up to 366 days t
 | Keep each for 375 counted days | Safe, but holds 200 times what tickets of an hour need |
 | **The floor, raised only when the counted hours and the origins' slowest clock both allow it** | A sale that outlasts all earlier ones commits that first. The count stands still while the cluster is down, which only keeps a revocation longer |
 
+A log that was rebuilt may have lost its last sales, so it keeps revocations for the longest time. One that was lost altogether cannot know of them, and ends the old log's tickets when it first drops a revocation.
+
 `AccessStateTest` plays random sales, revocations, snapshots and clocks that are off by up to eleven years. A ticket can still end early if its origin's clock was far ahead at the sale, was set right, and all origins' clocks were far ahead again later.
 
 ## The rest

@@ -1,5 +1,7 @@
 # Tickets
 
+Passes and the origins' clocks are still as below. The gossip, and renewal, have given way to [the control log](revocations-in-the-log.md).
+
 **Problem.** A site had each ticket renewed at an origin, and judged it by its own wall clock. With origins down for longer than a
 ticket's life, a viewer on a fully warmed site was thrown out. So was one whose origin hung on another show's files, and one whose site's
 clock was ahead or lacked the newest key. Nothing could be revoked.

@@ -39,10 +39,14 @@ public final class AccessState implements ControlPart {
    */
   private static final long FIRST_SERIAL = 1L << 50;
 
+  /** Only a log that was rebuilt or restored skips so many, and it may have lost its last sales. */
+  private static final long REBUILT_GAP = 1L << 32;
+
   private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
 
   /** All that is small, as a snapshot holds it. */
   private record Head(
+      long latestIndex,
       long latestSerial,
       TicketHorizon horizon,
       Map<String, KeyUse> uses,
@@ -56,6 +60,7 @@ public final class AccessState implements ControlPart {
   private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
   private RevocationTable revocations = new RevocationTable();
   private TicketHorizon horizon = TicketHorizon.START;
+  private long latestIndex;
   private long latestSerial;
 
   /** Of a revocation that is committed at this index, or of a sale that has read up to it. */
@@ -83,6 +88,10 @@ public final class AccessState implements ControlPart {
       }
       case RegistrarMerged(String registrar) -> mergedRegistrars.add(registrar);
     }
+    if (index - latestIndex > REBUILT_GAP) {
+      horizon = horizon.covering(TicketHorizon.MOST_HOURS, 0);
+    }
+    latestIndex = index;
     return new byte[0];
   }
 
@@ -181,7 +190,14 @@ public final class AccessState implements ControlPart {
   public void save(DataOutput out) throws IOException {
     byte[] head =
         Json.write(
-            new Head(latestSerial, horizon, uses, usedSites, mergedRegistrars, oldRunStartsMs));
+            new Head(
+                latestIndex,
+                latestSerial,
+                horizon,
+                uses,
+                usedSites,
+                mergedRegistrars,
+                oldRunStartsMs));
     out.writeInt(head.length);
     out.write(head);
     revocations.writeTo(out);
@@ -192,6 +208,7 @@ public final class AccessState implements ControlPart {
     byte[] json = new byte[in.readInt()];
     in.readFully(json);
     Head head = Json.read(json, Head.class);
+    latestIndex = head.latestIndex;
     latestSerial = head.latestSerial;
     horizon = head.horizon;
     uses.putAll(head.uses);

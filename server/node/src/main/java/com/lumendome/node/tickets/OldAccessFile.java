@@ -8,7 +8,6 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.tickets.AccessChange.OldRevocations;
 import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessChange.SiteDisk;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +33,6 @@ record OldAccessFile(
     @Nullable String checksum) {
   /** So many make a change of at most 150 kB. */
   private static final int BATCH = 1_000;
-
-  /** The file does not say when its tickets were sold. They open within 366 days, and last 7. */
-  private static final long HOURS = TicketHorizon.hoursFor(Duration.ofDays(366 + 7));
 
   /** What the checksum covers, beside {@code partial}. */
   private record Rules(
@@ -69,10 +65,11 @@ record OldAccessFile(
 
   List<AccessChange> accessChanges() {
     // The keys first, so that the log knows whose file this is if the rest must be sent again.
-    List<AccessChange> changes = new ArrayList<>(List.of(new Sales(ticketKeys(), HOURS)));
+    List<AccessChange> changes =
+        new ArrayList<>(List.of(new Sales(ticketKeys(), TicketHorizon.MOST_HOURS)));
     Map<String, KeyUse> ofShows = new TreeMap<>(keys);
     ofShows.keySet().retainAll(shows.keySet());
-    batches(ofShows).forEach(uses -> changes.add(new Sales(uses, HOURS)));
+    batches(ofShows).forEach(uses -> changes.add(new Sales(uses, TicketHorizon.MOST_HOURS)));
     batches(runStartsMs()).forEach(runs -> changes.add(new OldRevocations(Map.of(), runs)));
     batches(viewers).forEach(serials -> changes.add(new OldRevocations(serials, Map.of())));
     Map<String, Long> erased = numbers("site-erased/");

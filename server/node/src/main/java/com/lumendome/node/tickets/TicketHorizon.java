@@ -19,6 +19,9 @@ import java.util.List;
  * @param earlier each covers the tickets up to its serial; the oldest first
  */
 record TicketHorizon(long hour, long floor, End sold, List<Mark> earlier) {
+  /** For tickets of which nothing is known. They open within 366 days, and last 7. */
+  static final long MOST_HOURS = hoursFor(Duration.ofDays(366 + 7));
+
   /** Version 0.2 kept no record of its tickets, which last up to a week. */
   static final TicketHorizon START =
       new TicketHorizon(0, 0, new End(hoursFor(Duration.ofDays(7)), 0), List.of());

@@ -81,6 +81,17 @@ class AccessStateTest {
   }
 
   @Test
+  void aRebuiltLogEndsNoAdvanceTicketWhoseSaleItHasLost() {
+    long serial = AccessState.serialAt(index + 5);
+    index = 1L << 40;
+    revoke("ann");
+
+    passHours(A_YEAR_AHEAD.plus(Ticket.VIEWING).toHours(), 0);
+
+    assertThat(state.horizon().floor()).isLessThan(serial);
+  }
+
+  @Test
   void anHourThatTwoOriginsMeasuredCountsOnce() {
     commit(new HourPassed(0, nowS));
     commit(new HourPassed(0, nowS));
