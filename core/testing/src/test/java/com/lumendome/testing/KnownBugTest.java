@@ -3,12 +3,14 @@ package com.lumendome.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectMethod;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.testkit.engine.EngineTestKit;
 import org.junit.platform.testkit.engine.Events;
 
 class KnownBugTest {
-  /** Surefire leaves nested classes out, so only the tests below run these. */
+  /** Only the tests below run these. */
+  @Tag("specimen")
   static class Marked {
     @Test
     @KnownBug(journal = "example", failsWith = "stalled")

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.platform.engine.TestTag;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.ClassSource;
+import org.junit.platform.launcher.TagFilter;
 import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.TestPlan;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
@@ -32,7 +33,7 @@ record TestModule(Path folder) {
     return entries;
   }
 
-  /** Asks JUnit for every test in the module, whatever its class is called. */
+  /** Every test in the module, whatever its name, but the specimens that other tests run. */
   List<TestMethod> discover() throws IOException {
     List<URL> urls = new ArrayList<>();
     for (String entry : classPath()) {
@@ -47,6 +48,7 @@ record TestModule(Path folder) {
               .discover(
                   LauncherDiscoveryRequestBuilder.request()
                       .selectors(DiscoverySelectors.selectClasspathRoots(Set.of(testClasses())))
+                      .filters(TagFilter.excludeTags("specimen"))
                       .configurationParameters(JUNIT_SETTINGS)
                       .build());
       List<TestMethod> found = new ArrayList<>();
