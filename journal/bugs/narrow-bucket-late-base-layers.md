@@ -1,6 +1,6 @@
 # Cold sites behind a narrow bucket get base layers late
 
-**Open.** **Found by** the project's own runs; see [a narrow bucket](../narrow-bucket.md#120-sites-and-the-whole-product).
+**Fixed** in 0.6.0. **Found by** the project's own runs; see [a narrow bucket](../narrow-bucket.md#120-sites-and-the-whole-product).
 
 **How it shows.** In the model, 120 cold sites with a crowd each play 30 s through 16 caches. A rate is in copies of the show as it plays, and the base layers of the four groups need 0.034.
 
@@ -25,8 +25,9 @@ Once they are late, every site also asks an origin, which could take one whole c
 | Always begin at level 1, and rise by one every 3 s | 0 | 19 | Behind a wide bucket, every cold showing takes 15 s to reach the top level |
 | The first and the third | 0 | 0 | The same |
 
-**Not tried.** A crowd could fetch the lowest levels first, and the rest once those have come promptly. That would delay every cold crowd's sharp tiles by one fetch.
+**Fix.** Behind stores a show now begins at level 1, and rises by one as soon as a tile of the present level has come promptly (`StoreLevel`). So the first packs are small, and no timer holds back a wide bucket.
+Sharp tiles also wait behind base layers [at the site](../narrow-origins.md). The price is that a cold crowd's first four segments have level 1, and the next three rise to the top.
 
 **A wrong guess.** The model first collapsed at rate 0.5. Its origins went on reading for a site that had hung up, which real ones do not.
 
-**Test.** `NarrowBucketTest.soItHasBehindAQuarterOfOneCopy` is marked as a known bug.
+**Test.** `NarrowBucketTest.soItHasBehindAQuarterOfOneCopy` passes.

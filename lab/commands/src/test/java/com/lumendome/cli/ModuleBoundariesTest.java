@@ -31,7 +31,7 @@ class ModuleBoundariesTest {
     "com.lumendome.player",
     "com.lumendome.player.predict",
     "com.lumendome.auction",
-    "com.lumendome.edge.cache.machine",
+    "com.lumendome.edge.cache.machine..",
     "com.lumendome.edge.site.."
   };
 
@@ -145,7 +145,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|TraceServer|Warmer)")
+              ".*\\.(CacheFolder|NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|TraceServer|Warmer)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()

@@ -55,6 +55,7 @@ final class Appraiser {
     curve.draw(lot.wants, ladder);
     lot.boost = boost + (total > 0 ? hardship.steps(curve, price, distortion / total, total) : 0);
     post(lot, ladder, fromUs);
+    lot.wishes.renew(lot, seconds, price);
   }
 
   /** Puts what is left of a lot back on the market, after part of it has been sent. */
@@ -70,8 +71,11 @@ final class Appraiser {
     int count = lot.choose(price, choices);
     Bidder bidder = lot.book.bidder;
     for (int i = 0; i < count; i++) {
-      bidder.expect(
-          lot.segment, lot.wants.tile(LotDemand.want(choices[i])), LotDemand.level(choices[i]));
+      int tile = lot.wants.tile(LotDemand.want(choices[i]));
+      int level = bidder.obtain(lot.segment, tile, LotDemand.level(choices[i]));
+      if (level > bidder.level(lot.segment, tile)) {
+        bidder.expect(lot.segment, tile, level);
+      }
     }
   }
 

@@ -10,6 +10,9 @@ public interface Bidder {
   /** A bid may ask for this many segments, counting the one that a tile sent now would reach. */
   int SEGMENTS_AHEAD = 4;
 
+  /** From {@link #obtain}: it is too early to say. */
+  int UNDECIDED = -1;
+
   /** Hears of a bidder between clearings, so that a clearing need not look at everybody. */
   interface Listener {
     /**
@@ -57,6 +60,24 @@ public interface Bidder {
   /** The highest level of a segment that the site's cache can bring in time. */
   default int maxLevel(int segment) {
     return Grid.TOP_LEVEL;
+  }
+
+  /** Whether the site's sources are so narrow that a segment's missing tiles have a price. */
+  default boolean isPriced(int segment) {
+    return false;
+  }
+
+  /**
+   * Adds to the time for which viewers who would buy this level expect to see the tile. The cache
+   * fetches the levels that are worth their price to all of them together.
+   *
+   * @param seconds negative to take a wish back
+   */
+  default void wish(int segment, int tile, int level, float seconds) {}
+
+  /** The best level up to a wished one that the cache has or will fetch, or {@link #UNDECIDED}. */
+  default int obtain(int segment, int tile, int level) {
+    return level;
   }
 
   /** The best level of a tile that has been sent or is under way. */

@@ -54,6 +54,7 @@ final class Lot {
   int boost;
 
   final LotDemand wants = new LotDemand();
+  final LotWishes wishes = new LotWishes();
 
   /** What stands in the demand table: step (8 bits), and the bytes whose highest price it is. */
   final int[] curve = new int[Price.STEPS];

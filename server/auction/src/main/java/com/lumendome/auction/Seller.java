@@ -38,16 +38,19 @@ final class Seller {
     }
     int bytes = 0;
     int sent = 0;
+    int forgone = 0;
     for (int i = 0; i < count && bidder.hasRoom(); i++) {
       int tile = lot.wants.tile(LotDemand.want(orders[i]));
-      int level = LotDemand.level(orders[i]);
-      if (bidder.send(lot.segment, tile, level)) {
+      int level = bidder.obtain(lot.segment, tile, LotDemand.level(orders[i]));
+      if (level <= bidder.level(lot.segment, tile)) {
+        forgone += level == Bidder.UNDECIDED ? 0 : 1;
+      } else if (bidder.send(lot.segment, tile, level)) {
         bytes += ladder.index().size(tile, level);
         sent++;
       }
     }
     boolean reopened = lot.served; // its place in the lineup and the table depend on this
-    lot.served = sent == count;
+    lot.served = sent + forgone == count;
     if (sent > 0) {
       lot.book.account.pay(bytes, price);
       lot.bought = true;
@@ -57,7 +60,7 @@ final class Seller {
     } else if (sent > 0 || reopened) {
       appraiser.redraw(lot, ladder, fromUs);
     }
-    return sent > 0 || count == 0;
+    return sent > 0 || count == forgone;
   }
 
   private void sortByValue(LotDemand wants, SegmentIndex index, int count) {

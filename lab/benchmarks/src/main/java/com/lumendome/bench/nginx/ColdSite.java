@@ -2,8 +2,8 @@ package com.lumendome.bench.nginx;
 
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
-import com.lumendome.edge.cache.machine.CacheLimits;
-import com.lumendome.edge.cache.machine.HealthPort;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

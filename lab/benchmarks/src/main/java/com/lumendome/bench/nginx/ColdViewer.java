@@ -29,7 +29,11 @@ final class ColdViewer {
   }
 
   /** The tiles that the viewer looks at in one segment. */
-  private record View(int segment, int firstTile, int wantedLevel, int[] levels) {}
+  private record View(int segment, int firstTile, int wantedLevel, int[] levels) {
+    int tile(int i) {
+      return (firstTile + i % 5 + i / 5 * 12) % Grid.TILES;
+    }
+  }
 
   private final Random random;
   private final Shown shown;
@@ -38,6 +42,7 @@ final class ColdViewer {
   private View view;
   private int playing = -1;
   private int started = -1;
+  private int wished = -1;
 
   /** To the cache's count of playheads, it is {@code standsFor} viewers. */
   ColdViewer(Random random, long joinsAtMs, int standsFor, Shown shown) {
@@ -59,7 +64,7 @@ final class ColdViewer {
     }
     int segment = Math.clamp(mediaMs / Grid.SEGMENT_MS, 0, segments - 1);
     for (int next = segment; next < Math.min(segments, segment + BUFFER_SEGMENTS); next++) {
-      if (show.index(next) == null || show.base(next) == null) {
+      if (!show.hasBase(next, ((long) next * Grid.SEGMENT_MS - mediaMs) * 1_000)) {
         break;
       }
     }
@@ -80,9 +85,16 @@ final class ColdViewer {
   }
 
   private void buy(TileSource.Show show, long leadMs) {
-    int level = Math.min(view.wantedLevel(), show.maxLevel(view.segment(), leadMs * 1_000));
+    int wanted = Math.min(view.wantedLevel(), show.maxLevel(view.segment(), leadMs * 1_000));
+    if (wished < view.segment() && show.hasBase(view.segment(), leadMs * 1_000)) {
+      wished = view.segment();
+      for (int i = 0; i < TILES_IN_VIEW; i++) {
+        show.wish(wished, view.tile(i), view.wantedLevel(), (float) standsFor / TILES_IN_VIEW);
+      }
+    }
     for (int i = 0; i < TILES_IN_VIEW; i++) {
-      int tile = (view.firstTile() + i % 5 + i / 5 * 12) % Grid.TILES;
+      int tile = view.tile(i);
+      int level = show.obtain(view.segment(), tile, wanted, leadMs * 1_000);
       if (view.levels()[i] >= level) {
         continue;
       }

@@ -1,9 +1,9 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.SourcePort;
-import com.lumendome.edge.cache.machine.Stripes;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.SourcePort;
+import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.sim.ConnectionPool.Connection;
 import com.lumendome.lab.sim.Outages.Way;
 import java.util.ArrayList;
@@ -29,6 +29,7 @@ final class OriginPath implements SourcePort {
   private final Host site;
   private final Consumer<Runnable> machine;
   private final Map<String, ConnectionPool> pools = new HashMap<>();
+  private final Map<String, ConnectionPool> probePools = new HashMap<>();
 
   /** Takes what hands a reply to the site's cache. */
   OriginPath(World world, Host site, Consumer<Runnable> machine) {
@@ -43,7 +44,8 @@ final class OriginPath implements SourcePort {
     boolean neighbor = world.edges().containsKey(source);
     boolean sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
     Request request =
-        new Request(host, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, sharp, reply);
+        new Request(
+            host, false, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, sharp, reply);
     request.send(
         neighbor
             ? back -> world.edge(source).serve(wanted, back)
@@ -51,12 +53,13 @@ final class OriginPath implements SourcePort {
   }
 
   @Override
-  public void ping(String source, Consumer<Optional<String>> reply) {
+  public void ping(String source, boolean apart, Consumer<Optional<String>> reply) {
     Host host = world.host(source);
     Consumer<Answer> pong =
         answer -> reply.accept(answer.equals(PONG) ? Optional.empty() : Optional.of("no answer"));
     boolean neighbor = world.edges().containsKey(source);
-    Request request = new Request(host, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, pong);
+    Request request =
+        new Request(host, apart, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, pong);
     request.send(
         neighbor
             ? back -> back.accept(PONG)
@@ -83,6 +86,7 @@ final class OriginPath implements SourcePort {
 
     Request(
         Host source,
+        boolean apart,
         long rttUs,
         int requests,
         Stripes stripes,
@@ -92,7 +96,9 @@ final class OriginPath implements SourcePort {
       this.rttUs = rttUs;
       this.stripes = stripes;
       this.reply = reply;
-      pool = pools.computeIfAbsent(source.name(), _ -> new ConnectionPool(rttUs));
+      pool =
+          (apart ? probePools : pools)
+              .computeIfAbsent(source.name(), _ -> new ConnectionPool(rttUs));
       for (int i = 0; i < requests; i++) {
         connections.add(pool.take(bulk, site.lane().nowUs()));
       }

@@ -1,9 +1,9 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.StoredFile;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;

@@ -32,11 +32,13 @@ final class OriginUplink {
   private final Host host;
   private final Line line;
   private final double turnBytes;
+  private final double mbps;
   private long sentBytes;
   private boolean asleep;
 
   OriginUplink(Host host, double mbps) {
     this.host = host;
+    this.mbps = mbps;
     line = new Line(mbps);
     turnBytes = Math.max(LEAST_TURN_BYTES, mbps * 1e3 / 8);
   }
@@ -76,8 +78,11 @@ final class OriginUplink {
     if (transfer.to().hasHungUp()) {
       return;
     }
-    long bytes =
-        (long) Math.min((double) transfer.leftBytes(), turnBytes * transfer.to().connections());
+    // Several connections get several turns, as far as the queue has room.
+    double roomBytes = (QUEUE_US - line.backlogUs(host.lane().nowUs())) * mbps / 8;
+    double mostBytes =
+        Math.max(turnBytes, Math.min(roomBytes, turnBytes * transfer.to().connections()));
+    long bytes = (long) Math.min((double) transfer.leftBytes(), mostBytes);
     long leftAtUs = carry(bytes);
     if (bytes == transfer.leftBytes()) {
       host.runAt(leftAtUs, transfer.left());

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Pieces;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;

@@ -1,11 +1,11 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.DiskPort;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.StoredFile;
-import com.lumendome.edge.cache.machine.StoredFile.Name;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.StoredFile.Name;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The files of a site's cache, with no bytes. They outlast its process. */
@@ -94,6 +95,16 @@ final class PhantomDisk {
       queue(
           where.which().bytes(where.index()),
           () -> reply.accept(new Answer.Written(append(where))));
+    }
+
+    @Override
+    public void touch(Name name, Runnable done) {
+      queue(
+          0,
+          () -> {
+            Optional.ofNullable(files.remove(name)).ifPresent(PhantomDisk.this::put);
+            done.run();
+          });
     }
 
     @Override

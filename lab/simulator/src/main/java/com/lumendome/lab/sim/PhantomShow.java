@@ -1,8 +1,8 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.run.ShowCache;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.SlabPort;
+import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import java.util.function.Consumer;

@@ -1,12 +1,13 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.cache.machine.CacheMachine;
-import com.lumendome.edge.cache.machine.HealthPort;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.Waiter;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
@@ -39,7 +40,7 @@ final class SimulatedCache {
     machine =
         new CacheMachine(
             limits(world, site),
-            new CacheMachine.Ports(
+            new CachePorts(
                 new OriginPath(world, host, deliver),
                 disk.open(host, deliver),
                 new PhantomSlabs(inbox::add, this::read),

@@ -1,7 +1,7 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;

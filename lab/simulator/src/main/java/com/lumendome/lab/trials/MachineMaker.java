@@ -12,23 +12,36 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 
 /**
- * Gives a trial far origins, slow disks and warmed caches. It has random numbers of its own, so
- * that the rest of a seed's trial does not depend on it.
+ * Gives a trial far or narrow origins, slow disks and warmed caches. It has random numbers of its
+ * own, so that the rest of a seed's trial does not depend on it.
  */
 final class MachineMaker {
   private static final List<Integer> IOPS = List.of(0, 0, 5, 20, 100);
 
+  /** A base layer and its index, once a second. */
+  private static final double BASE_MBPS = 1.33;
+
+  /** Even a lone viewer needs its first two base layers within a second, and not two. */
+  private static final double LEAST_MBPS = 2 * BASE_MBPS;
+
   private final SplittableRandom random;
+  private final SplittableRandom rates;
   private final boolean wild;
 
   MachineMaker(long seed, boolean wild) {
     this.random = new SplittableRandom(~seed).split();
+    rates = new SplittableRandom(31 * seed).split();
     this.wild = wild;
   }
 
-  Scenario.Backend equip(Scenario.Backend backend) {
+  /** A tame trial's origins are narrow only if it has {@code narrowFor} viewers, and not 0. */
+  Scenario.Backend equip(Scenario.Backend backend, int narrowFor) {
     long rttUs = random.nextInt(3) == 0 ? random.nextLong(wild ? 400_000 : 150_001) : 0;
     double mbps = wild && random.nextInt(4) == 0 ? random.nextInt(5, 200) : OriginLink.NEAR.mbps();
+    if (!wild && narrowFor > 0 && rates.nextInt(3) == 0) {
+      // Either origin may fail, so each carries the base layers alone.
+      mbps = LEAST_MBPS + narrowFor * BASE_MBPS * 1.3 * Math.pow(2, rates.nextDouble(3));
+    }
     return new Scenario.Backend(
         backend.registrarGroups(),
         backend.traceGroups(),

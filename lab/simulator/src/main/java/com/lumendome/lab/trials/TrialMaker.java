@@ -132,7 +132,7 @@ final class TrialMaker {
                         : regional ? faults.withTameBackend() : faults.tame(),
                 sites,
                 backend),
-            machines.equip(backend));
+            machines.equip(backend, formerLimits ? 0 : viewers.size()));
     SimulatedConditions weather =
         wild
             ? new SimulatedConditions(

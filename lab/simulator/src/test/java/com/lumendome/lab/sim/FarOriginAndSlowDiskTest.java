@@ -45,7 +45,7 @@ class FarOriginAndSlowDiskTest {
 
     assertThat(report.quality().stallS()).isZero();
     assertThat(report.quality().view().meanDb())
-        .isBetween(32.0, play("").quality().view().meanDb() - 1);
+        .isBetween(36.0, play("").quality().view().meanDb() - 0.1);
   }
 
   @ParameterizedTest

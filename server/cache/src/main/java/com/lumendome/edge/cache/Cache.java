@@ -1,11 +1,12 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.CacheLimits;
 import com.lumendome.edge.cache.machine.CacheMachine;
-import com.lumendome.edge.cache.machine.HealthPort;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.Waiter;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -57,7 +58,7 @@ public final class Cache implements TileSource, AutoCloseable {
     machine =
         new CacheMachine(
             limits,
-            new CacheMachine.Ports(sources, disk, slabs, thread::gather, health, meters),
+            new CachePorts(sources, disk, slabs, thread::gather, health, meters),
             MachineLoop.nowUs());
     thread.start(machine);
   }
@@ -104,6 +105,11 @@ public final class Cache implements TileSource, AutoCloseable {
   @Override
   public boolean lacksSource(Digest id) {
     return machine.lacksSource(id);
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return machine.isCrowded();
   }
 
   @Override

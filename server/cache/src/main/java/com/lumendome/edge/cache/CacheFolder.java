@@ -2,10 +2,10 @@ package com.lumendome.edge.cache;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.StoredFile;
-import com.lumendome.edge.cache.machine.StoredFile.Name;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.StoredFile.Name;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
@@ -80,6 +80,13 @@ record CacheFolder(Path root) {
     } catch (NoSuchFileException e) {
       Files.createDirectories(folder(where.show()));
       return SegmentFile.write(file, where, pieces);
+    }
+  }
+
+  /** A failure only lets the file go a little early. */
+  void touch(Name name) {
+    if (attributes(segment(name)) != null) {
+      segment(name).toFile().setLastModified(System.currentTimeMillis());
     }
   }
 

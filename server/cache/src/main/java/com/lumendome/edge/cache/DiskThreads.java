@@ -1,10 +1,10 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Answer.Reason;
-import com.lumendome.edge.cache.machine.DiskPort;
-import com.lumendome.edge.cache.machine.StoredFile;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -85,6 +85,12 @@ final class DiskThreads implements DiskPort, AutoCloseable {
       folder.delete(StoredFile.Name.of(where)); // what is left of it would not be counted
       return new Answer.Failed(reason, e.toString());
     }
+  }
+
+  @Override
+  public void touch(StoredFile.Name name, Runnable done) {
+    CompletableFuture.runAsync(() -> folder.touch(name), writer)
+        .thenRun(() -> machine.execute(done));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.SlabPort;
+import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.StoredFile;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;

@@ -21,10 +21,18 @@ public interface Source {
   }
 
   /**
-   * The cheapest request that there is, by which the cache measures the round trip and keeps
-   * connections open. A {@link Refusal} is as good an answer as any.
+   * The cheapest request that there is, by which the cache keeps connections open. A {@link
+   * Refusal} is as good an answer as any.
    */
   default CompletableFuture<?> ping() {
     return get(Part.whole(Digest.ZERO, Part.MANIFEST));
+  }
+
+  /**
+   * A ping that measures the path. It must wait neither behind a fetch nor for a handshake, or the
+   * cache takes that for a queue.
+   */
+  default CompletableFuture<?> probe() {
+    return ping();
   }
 }

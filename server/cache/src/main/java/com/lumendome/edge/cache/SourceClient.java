@@ -1,10 +1,10 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Answer.Reason;
-import com.lumendome.edge.cache.machine.SourcePort;
-import com.lumendome.edge.cache.machine.Stripes;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.SourcePort;
+import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -53,9 +53,8 @@ final class SourceClient implements SourcePort, AutoCloseable {
   }
 
   @Override
-  public void ping(String name, Consumer<Optional<String>> reply) {
-    source(name)
-        .ping()
+  public void ping(String name, boolean apart, Consumer<Optional<String>> reply) {
+    (apart ? source(name).probe() : source(name).ping())
         .handle(
             (_, failure) ->
                 Optional.ofNullable(failure)

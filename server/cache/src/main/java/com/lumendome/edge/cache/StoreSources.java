@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Makes a site's sources for static HTTP servers. They share their clients. */
 public final class StoreSources implements AutoCloseable {
@@ -18,7 +19,8 @@ public final class StoreSources implements AutoCloseable {
   private static final Duration STALL = Duration.ofSeconds(5);
 
   /**
-   * Made for the first store, since they load the JDK's certificate authorities. Guarded by this.
+   * For base layers, sharp tiles and probes. Made for the first store, since they load the JDK's
+   * certificate authorities. Guarded by this.
    */
   private List<StoreClient> clients = List.of();
 
@@ -49,13 +51,17 @@ public final class StoreSources implements AutoCloseable {
 
   public synchronized Source source(URI url) {
     if (clients.isEmpty()) {
-      clients = List.of(new StoreClient(names, STALL), new StoreClient(names, STALL));
+      clients = Stream.generate(() -> new StoreClient(names, STALL)).limit(3).toList();
     }
-    return new StoreSource(clients.getFirst(), clients.getLast(), url, id -> folderOf.apply(id));
+    UnaryOperator<String> folder = id -> folderOf.apply(id);
+    return new ProbedSource(
+        new StoreSource(clients.get(0), clients.get(1), url, folder),
+        new StoreSource(clients.get(2), clients.get(2), url, folder));
   }
 
   @Override
   public synchronized void close() {
+
     clients.forEach(StoreClient::close);
   }
 }

@@ -2,9 +2,9 @@ package com.lumendome.edge.cache;
 
 import static com.lumendome.media.Grid.TILES;
 
-import com.lumendome.edge.cache.machine.Answer;
-import com.lumendome.edge.cache.machine.Pieces;
-import com.lumendome.edge.cache.machine.Wanted;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;

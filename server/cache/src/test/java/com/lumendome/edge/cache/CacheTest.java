@@ -7,8 +7,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.FakeSource.Manner;
-import com.lumendome.edge.cache.machine.CacheLimits;
-import com.lumendome.edge.cache.machine.HealthPort;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
@@ -19,6 +19,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -169,6 +170,24 @@ class CacheTest {
     }
     assertThat(stranger).exists();
     assertThat(folder.resolve(SHOW.id + "/manifest")).exists();
+  }
+
+  @Test
+  void whatWasPlayedLastIsTheNewestAfterARestart() throws IOException {
+    Show show = start(1_000_000, 10_000_000);
+    warm(0, 4);
+    FileTime longAgo = FileTime.fromMillis(1_000);
+    Files.setLastModifiedTime(file("1.segment"), longAgo);
+    Files.setLastModifiedTime(file("0.segment"), FileTime.fromMillis(2_000));
+
+    show.playing(1);
+
+    await().until(() -> Files.getLastModifiedTime(file("1.segment")).compareTo(longAgo) > 0);
+    assertThat(new CacheFolder(folder).list())
+        .filteredOn(it -> it.name().isSegment())
+        .first()
+        .extracting(it -> it.name().segment())
+        .isEqualTo(0);
   }
 
   @Test

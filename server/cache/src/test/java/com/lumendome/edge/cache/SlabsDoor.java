@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.SlabPort;
+import com.lumendome.edge.cache.machine.port.SlabPort;
 import java.util.concurrent.Executor;
 
 /** Lets the machine's tests use the real memory. */

@@ -3,8 +3,8 @@ package com.lumendome.edge.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.edge.cache.machine.CacheLimits;
-import com.lumendome.edge.cache.machine.HealthPort;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server;
 
-import com.lumendome.edge.cache.machine.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.steering.Reach;

@@ -38,6 +38,11 @@ public final class NodeClient {
     this.network = network;
   }
 
+  /** A client that shares no connection with this one. */
+  public NodeClient apart() {
+    return new NodeClient(network);
+  }
+
   public CompletableFuture<byte[]> get(String node, String path, int stallMs) {
     return send(node, request(HttpMethod.GET, path, new byte[0]), false, stallMs);
   }

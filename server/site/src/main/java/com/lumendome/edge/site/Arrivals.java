@@ -91,7 +91,9 @@ final class Arrivals {
     } else if (ports.library().unknown(session.show)) {
       roster.dismiss(session, Roster.unknownShow(session));
     } else {
-      ports.library().prepare(session.show, session.playhead().baseFrom());
+      if (session.mayCauseFetch(nowUs)) {
+        ports.library().prepare(session.show, session.playhead().baseFrom());
+      }
       paces.keepInTouch(session, nowUs);
       ReportNotices.askWhileWaiting(session, nowUs);
     }

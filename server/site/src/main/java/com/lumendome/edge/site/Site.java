@@ -20,6 +20,7 @@ import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.ReportNotices;
 import com.lumendome.edge.site.session.Roster;
+import com.lumendome.edge.site.session.SecondSourceGate;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.SessionCounts;
 import com.lumendome.edge.site.session.Standbys;
@@ -30,6 +31,7 @@ import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.node.fleet.Refuge;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -116,7 +118,8 @@ public final class Site implements PeerMachine {
     condition = new OwnCondition(roster);
     admission = new Admission(config, budget, roster, watch, capacity, workload);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
-    shared = new Session.Shared(budget, seats, agenda, counts, new BaseDemand());
+    shared =
+        new Session.Shared(budget, seats, agenda, counts, new BaseDemand(), new SecondSourceGate());
     clearing = new Clearing(budget, ports.allocator(), capacity, shared.baseDemand());
     paces = new Paces(ports.library());
     dispatch = new Dispatch(budget, ports.log(), siteLists, traces, paces);
@@ -154,8 +157,13 @@ public final class Site implements PeerMachine {
       arrivals.start(session, draining, nowUs);
     } else {
       standbys.add(session, nowUs);
-      if (session.open() && hello.counter() > 0) {
-        // It is about to ask, so the fetch need not wait for that round trip.
+
+      if (session.open()
+          && hello.counter() > 0
+          && SecondSourceGate.bufferedMs(hello) <= 2 * Grid.SEGMENT_MS
+          && !ports.library().isCrowded()) {
+        // With so little in hand it is about to ask, so the fetch need not wait for that round
+        // trip.
         ports.library().prepare(show, hello.playhead().baseFrom());
       }
     }
@@ -317,6 +325,7 @@ public final class Site implements PeerMachine {
     }
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
+    shared.secondSources().close(ports.library().isCrowded() && !watch.anyInTrouble(watch.all()));
     workload.tick(behindUs, nowUs - clearedAtUs, failover);
     capacity.ticked(nowUs - clearedAtUs);
     clearedAtUs = nowUs;

@@ -1,11 +1,29 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.disk.DiskTier;
+import com.lumendome.edge.cache.machine.fetch.Fetcher;
+import com.lumendome.edge.cache.machine.fetch.Need;
+import com.lumendome.edge.cache.machine.memory.CachedSegment;
+import com.lumendome.edge.cache.machine.memory.Memory;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.show.BaseBackfill;
+import com.lumendome.edge.cache.machine.show.CachedShow;
+import com.lumendome.edge.cache.machine.show.MissRelay;
+import com.lumendome.edge.cache.machine.show.PieceLoader;
+import com.lumendome.edge.cache.machine.show.SegmentWarming;
+import com.lumendome.edge.cache.machine.show.ShowLoader;
+import com.lumendome.edge.cache.machine.show.ShowTable;
+import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -22,18 +40,6 @@ import org.jspecify.annotations.Nullable;
  * call to a port.
  */
 public final class CacheMachine implements TileSource {
-  /**
-   * What a cache works with.
-   *
-   * @param inbox takes a task from the site's thread to the machine's
-   */
-  public record Ports(
-      SourcePort sources,
-      DiskPort disk,
-      SlabPort slabs,
-      Consumer<Runnable> inbox,
-      HealthPort health,
-      MeterRegistry meters) {}
 
   private record Wish(Digest show, int segment) {}
 
@@ -54,7 +60,7 @@ public final class CacheMachine implements TileSource {
   private final Set<Wish> wishes = new HashSet<>();
   private long wishesSinceMs;
 
-  public CacheMachine(CacheLimits limits, Ports ports, long nowUs) {
+  public CacheMachine(CacheLimits limits, CachePorts ports, long nowUs) {
     inbox = ports.inbox();
     time = new CacheTime(nowUs);
     remotes = new Remotes(ports, time);
@@ -64,7 +70,7 @@ public final class CacheMachine implements TileSource {
     memory = new Memory(limits, ports.slabs(), time, ports.meters());
     ShowLoader.Tools tools =
         new ShowLoader.Tools(
-            new Demand.Misses(ports.meters()),
+            new MissRelay.Misses(ports.meters()),
             ports,
             time,
             remotes,
@@ -89,7 +95,7 @@ public final class CacheMachine implements TileSource {
     memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble());
     remotes.tick();
     disk.tick();
-    fetcher.tick();
+    fetcher.tick(shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum());
     backfill.tick();
   }
 
@@ -140,6 +146,11 @@ public final class CacheMachine implements TileSource {
   }
 
   @Override
+  public boolean isCrowded() {
+    return fetcher.isCrowded();
+  }
+
+  @Override
   public double sharpBytesPerSecond(double sendingBytesPerSecond) {
     return fetcher.supply.sharpBytesPerSecond(sendingBytesPerSecond);
   }
@@ -176,7 +187,7 @@ public final class CacheMachine implements TileSource {
           }
           new SegmentWarming(cached, pieces, disk, time, waiter).fetch();
         };
-    segment(id, segment, Need.AHEAD, waiter.after(store));
+    segment(id, segment, Need.SOME_TIME, waiter.after(store));
   }
 
   /** How much each show takes on disk. */
@@ -226,7 +237,7 @@ public final class CacheMachine implements TileSource {
   }
 
   private void wish(Wish wish) {
-    if (time.tickedAtMs() - wishesSinceMs >= Demand.RETRY_MS) {
+    if (time.tickedAtMs() - wishesSinceMs >= MissRelay.RETRY_MS) {
       wishesSinceMs = time.tickedAtMs();
       wishes.clear();
     }
@@ -241,7 +252,8 @@ public final class CacheMachine implements TileSource {
     if (wish.segment() != NO_SEGMENT) {
       loader.segment(wish.segment(), Need.NOW, Waiter.nobody());
       // A viewer may start at the very end of a segment.
-      loader.segment(wish.segment() + 1, Need.AHEAD, Waiter.nobody());
+      loader.segment(
+          wish.segment() + 1, Need.by(time.nowMs() + 2 * Grid.SEGMENT_MS), Waiter.nobody());
     }
   }
 }

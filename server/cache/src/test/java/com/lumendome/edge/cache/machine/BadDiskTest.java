@@ -3,6 +3,11 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.HUNG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.disk.DiskPace;
+import com.lumendome.edge.cache.machine.disk.DiskTier;
+import com.lumendome.edge.cache.machine.fetch.SourceRace;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +71,7 @@ class BadDiskTest {
 
     rig.origin2.answers = CacheRig::truth;
 
-    assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2 * SourceRace.PATIENCE_MS);
+    assertThat(rig.waitMs(() -> show.base(0))).isLessThan(2 * Remotes.PATIENCE_MS);
   }
 
   @Test

@@ -3,6 +3,12 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.show.BaseBackfill;
+import com.lumendome.edge.cache.machine.show.CachedShow;
+import com.lumendome.edge.cache.machine.show.ReadAhead;
 import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,9 +2,19 @@ package com.lumendome.edge.cache.machine;
 
 import com.lumendome.edge.cache.SlabsDoor;
 import com.lumendome.edge.cache.TestShow;
-import com.lumendome.edge.cache.machine.Answer.Failed;
-import com.lumendome.edge.cache.machine.Answer.Reason;
-import com.lumendome.edge.cache.machine.StoredFile.Name;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Failed;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SourcePort;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.StoredFile.Name;
+import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -101,6 +111,10 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   }
 
   CacheRig(boolean warm, long diskBytes) {
+    this(warm, diskBytes, 1.25e9);
+  }
+
+  CacheRig(boolean warm, long diskBytes, double linkBytesPerSecond) {
     BitSet all = new BitSet();
     all.set(0, Pieces.IN_SEGMENT);
     for (int segment = -1; warm && segment < SHOW.indexes.size(); segment++) {
@@ -109,8 +123,8 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     Consumer<Runnable> inbox = task -> after(1, task);
     cache =
         new CacheMachine(
-            new CacheLimits(1 << 26, 1 << 24, diskBytes, 2_000, 1.25e9),
-            new CacheMachine.Ports(this, this, SlabsDoor.open(inbox::accept), inbox, this, meters),
+            new CacheLimits(1 << 26, 1 << 24, diskBytes, 2_000, linkBytesPerSecond),
+            new CachePorts(this, this, SlabsDoor.open(inbox::accept), inbox, this, meters),
             0);
     cache.useSources(List.of("o1", "o2"), List.of("s2"));
   }
@@ -121,6 +135,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     }
     return switch (wanted) {
       case Wanted.ShowFiles _ -> new Answer.ShowFiles(CATALOG);
+      case Wanted.Head(_, int segment) when segment >= SHOW.indexes.size() -> DENIED;
       case Wanted.Head(_, int segment) ->
           new Answer.Head(SHOW.indexes.get(segment), piece(segment, Pieces.BASE), null);
       case Wanted.Tiles tiles ->
@@ -198,7 +213,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   }
 
   @Override
-  public void ping(String name, Consumer<Optional<String>> reply) {
+  public void ping(String name, boolean apart, Consumer<Optional<String>> reply) {
     Far source = Objects.requireNonNull(sources.get(name));
     boolean answers = !source.dead;
     source.mostPings = Math.max(source.mostPings, ++source.pings);
@@ -251,6 +266,11 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     StoredFile file =
         new StoredFile(Name.of(where), SegmentIndex.BYTES + Pieces.bytes(pieces), held);
     after(diskDelayMs, () -> reply.accept(put(file)));
+  }
+
+  @Override
+  public void touch(Name name, Runnable done) {
+    after(diskDelayMs, done);
   }
 
   @Override

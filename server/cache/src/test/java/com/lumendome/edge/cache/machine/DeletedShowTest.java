@@ -4,6 +4,8 @@ import static com.lumendome.edge.cache.machine.CacheRig.DENIED;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.show.ShowTable;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import org.junit.jupiter.api.Test;

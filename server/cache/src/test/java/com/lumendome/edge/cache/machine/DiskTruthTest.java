@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.site.session.TileSource.Show;
 import org.junit.jupiter.api.Test;
 

@@ -2,8 +2,8 @@ package com.lumendome.edge.cache.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.cache.machine.Answer.Failed;
-import com.lumendome.edge.cache.machine.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.Answer.Failed;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import java.util.List;

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.SlabsDoor;
 import com.lumendome.edge.cache.TestShow;
+import com.lumendome.edge.cache.machine.memory.CachedSegment;
+import com.lumendome.edge.cache.machine.memory.Memory;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.show.CachedShow;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -108,7 +114,7 @@ class MemoryTest {
     CacheLimits limits = new CacheLimits(1 << 30, 1 << 20, 0, 2_000, 1);
     Memory large = new Memory(limits, SlabsDoor.open(Runnable::run), time, own);
     DoubleSupplier heldMb = () -> own.get("lumen.cache.memory.bytes").gauge().value() / (1 << 20);
-    large.add(segment, Need.NOW);
+    large.add(segment, false);
     List<Payload> megabyte = List.of(bytes(0, 1 << 20));
 
     large.follow(1);
@@ -153,7 +159,7 @@ class MemoryTest {
 
   private CachedSegment add(int number) {
     CachedSegment added = new CachedSegment(show, number, SHOW.indexes.get(number));
-    memory.add(added, Need.NOW);
+    memory.add(added, false);
     return added;
   }
 

@@ -1,11 +1,10 @@
 package com.lumendome.edge.cache.machine;
 
-import static com.lumendome.edge.cache.machine.Showing.GROUPS;
+import static com.lumendome.edge.cache.machine.ColdFleet.GROUPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Grid;
-import com.lumendome.testing.KnownBug;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -22,7 +21,7 @@ class NarrowBucketTest {
 
   @Test
   void aBucketWithLittleToSpareSendsOneCopyForEachGroup() {
-    Showing showing = new Showing(MOSTLY_CROWDS, 1.5 * GROUPS);
+    ColdFleet showing = new ColdFleet(MOSTLY_CROWDS, 1.5 * GROUPS);
     showing.play(10);
 
     assertThat(showing.play(20)).isEqualTo(Grid.TOP_LEVEL);
@@ -33,7 +32,7 @@ class NarrowBucketTest {
   @ParameterizedTest
   @CsvSource({"8, 2, 3", "8, 1, 2", "0, 0.5, 1.5"})
   void aBucketThatIsTooNarrowStillGivesTheLowerLevels(int crowds, double rate, double level) {
-    Showing showing = new Showing(crowds, rate);
+    ColdFleet showing = new ColdFleet(crowds, rate);
     showing.play(15);
 
     assertThat(showing.play(30)).isGreaterThan(level);
@@ -48,20 +47,19 @@ class NarrowBucketTest {
 
   /** The groups' base layers take a seventh of this rate. */
   @Test
-  @KnownBug(journal = "narrow-bucket-late-base-layers", failsWith = "late base layers")
   void soItHasBehindAQuarterOfOneCopy() {
     assertThat(lateBasesOfAFleet(0.25)).as("late base layers").isZero();
   }
 
   private static int lateBasesOfAFleet(double rate) {
-    Showing showing = new Showing(120, 120, rate);
+    ColdFleet showing = new ColdFleet(120, 120, rate);
     showing.play(12);
     return showing.lateBases;
   }
 
   @Test
   void aBucketThatStopsForAWhileIsNotKeptBusyAfterwards() {
-    Showing showing = new Showing(MOSTLY_CROWDS, 1.5 * GROUPS);
+    ColdFleet showing = new ColdFleet(MOSTLY_CROWDS, 1.5 * GROUPS);
     showing.play(15);
     showing.bucket.rate = 0;
     showing.play(8);
@@ -83,8 +81,8 @@ class NarrowBucketTest {
   @ParameterizedTest
   @MethodSource("ills")
   void aCacheWhoseTroubleIsItsOwnIsLeftUntilItIsWell(Consumer<CacheRig.Far> ill) {
-    Showing showing = new Showing(MOSTLY_CROWDS, ROOMY);
-    String name = Showing.CACHES.getFirst();
+    ColdFleet showing = new ColdFleet(MOSTLY_CROWDS, ROOMY);
+    String name = ColdFleet.CACHES.getFirst();
     showing.play(5);
     showing.cache(name).forEach(ill);
     showing.play(20);
@@ -101,16 +99,21 @@ class NarrowBucketTest {
 
   @Test
   void aSegmentThatACrowdGotAtALowLevelIsSharpForLaterViewers() {
-    Showing showing = new Showing(MOSTLY_CROWDS, 1);
+    ColdFleet showing = new ColdFleet(MOSTLY_CROWDS, 1);
     showing.play(20);
     CacheRig rig = showing.rigs.getFirst();
     Show show = rig.open();
-    assertThat(show.maxLevel(21, 1_000_000)).isLessThan(Grid.TOP_LEVEL);
+    assertThat(obtainable(show, 21)).isLessThan(Grid.TOP_LEVEL);
 
     showing.bucket.rate = ROOMY;
     showing.play(20);
 
     assertThat(show.index(21)).isNotNull();
-    assertThat(show.maxLevel(21, 1_000_000)).isEqualTo(Grid.TOP_LEVEL);
+    assertThat(obtainable(show, 21)).isEqualTo(Grid.TOP_LEVEL);
+  }
+
+  private static int obtainable(Show show, int segment) {
+    show.wish(segment, 40, Grid.TOP_LEVEL, 1);
+    return show.obtain(segment, 40, Grid.TOP_LEVEL, 0);
   }
 }

@@ -2,6 +2,11 @@ package com.lumendome.edge.cache.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.show.ReadAhead;
+import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,7 +65,7 @@ class SaturatedStoresTest {
       store.hangsOn = _ -> true;
     }
 
-    assertThat(rig.waitMs(() -> show.tile(7, 1, 1))).isBetween(SourceRace.PATIENCE_MS, withinMs);
+    assertThat(rig.waitMs(() -> show.tile(7, 1, 1))).isBetween(Remotes.PATIENCE_MS, withinMs);
     assertThat(rig.waitMs(() -> show.tile(7, 2, 1))).isLessThan(10);
   }
 
@@ -94,13 +99,37 @@ class SaturatedStoresTest {
   }
 
   @Test
+  void aStoreThatIsAddedTakesOnlyItsShareOfTheSegments() {
+    List<String> before = firstChoices(STORES.subList(0, 4));
+    List<String> after = firstChoices(STORES.subList(0, 5));
+
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(n -> !before.get(n).equals(after.get(n)))
+                .mapToObj(after::get))
+        .hasSizeBetween(10, 30)
+        .containsOnly(STORES.get(4));
+  }
+
+  private static List<String> firstChoices(List<String> stores) {
+    CacheRig own = withStores(0);
+    own.cache.useStores(stores, 0);
+    Show show = own.open();
+    IntStream.range(0, 100).forEach(segment -> own.soon(() -> show.tile(segment, 1, 1)));
+    return IntStream.range(0, 100)
+        .mapToObj(
+            n -> stores.stream().filter(it -> sentTiles(own, it, n)).findFirst().orElseThrow())
+        .toList();
+  }
+
+  @Test
   void aJoinersBaseLayerComesFromAnOriginOnceOneStoreIsOverdue() {
     STORES.forEach(name -> Objects.requireNonNull(rig.sources.get(name)).readMs = () -> 20_000);
     rig.cache.prepare(CacheRig.ID, 7);
 
     long waitedMs = rig.waitMs(() -> rig.open().base(7));
 
-    assertThat(waitedMs).isLessThan(2 * SourceRace.PATIENCE_MS);
+    assertThat(waitedMs).isLessThan(2 * Remotes.PATIENCE_MS);
   }
 
   @Test
@@ -114,7 +143,7 @@ class SaturatedStoresTest {
       rig.pass(1_000);
     }
 
-    assertThat(rig.meters.counter("lumen.cache.fetches.dropped").count()).isPositive();
+    assertThat(rig.nowMs).as("it was paced").isGreaterThan(4 * 1_200);
     assertThat(ends).hasSize(100).hasOnlyElementsOfType(Long.class);
   }
 

@@ -1,5 +1,8 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Grid;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.monitoring;
 
-import com.lumendome.edge.cache.machine.HealthPort;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.node.FailingParts;
 
 /** Passes the cache's failing sources and disk to the node's readiness, status, metrics and log. */

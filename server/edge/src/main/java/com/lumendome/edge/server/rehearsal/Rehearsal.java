@@ -5,8 +5,8 @@ import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
-import com.lumendome.edge.cache.machine.CacheLimits;
-import com.lumendome.edge.cache.machine.HealthPort;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.port.TicketCheck;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import com.lumendome.edge.cache.Failures;
 import com.lumendome.edge.cache.Part;
+import com.lumendome.edge.cache.ProbedSource;
 import com.lumendome.edge.cache.Refusal;
 import com.lumendome.edge.cache.Source;
 import com.lumendome.media.Grid;
@@ -26,7 +27,14 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
 
   /** By node id. */
   public static Map<String, Source> all(NodeClient client, List<String> nodes, boolean origins) {
-    return nodes.stream().collect(toMap(id -> id, id -> new NodeSource(client, id, origins)));
+    NodeClient apart = client.apart();
+    return nodes.stream()
+        .collect(
+            toMap(
+                id -> id,
+                id ->
+                    new ProbedSource(
+                        new NodeSource(client, id, origins), new NodeSource(apart, id, origins))));
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
+import java.util.function.LongSupplier;
 
 /** Sends one viewer's base layer, segment after segment. It needs neither a grant nor a seat. */
 public final class BaseFeed {
@@ -16,14 +17,24 @@ public final class BaseFeed {
   private final TileSource.Show show;
   private final BurstBuilder outbox;
   private final BaseAllowance allowance;
+  private final LongSupplier slackUs;
   private int next;
   private int offset;
   private boolean headSent;
   private boolean started;
 
-  /** Begins at byte {@code held} of segment {@code first}. */
+  /**
+   * Begins at byte {@code held} of segment {@code first}. {@code slackUs} says how long a fetch of
+   * the next segment may take.
+   */
   BaseFeed(
-      TileSource.Show show, BurstBuilder outbox, BaseAllowance allowance, int first, long held) {
+      TileSource.Show show,
+      BurstBuilder outbox,
+      BaseAllowance allowance,
+      int first,
+      long held,
+      LongSupplier slackUs) {
+    this.slackUs = slackUs;
     this.show = show;
     this.outbox = outbox;
     this.allowance = allowance;
@@ -52,6 +63,9 @@ public final class BaseFeed {
 
   /** Sends what fits of the next segment, and returns whether that finished it. */
   boolean send(long queueUs, long mostBytes) {
+    if (!show.hasBase(next, slackUs.getAsLong())) {
+      return false;
+    }
     SegmentIndex index = show.index(next);
     Payload pack = show.base(next);
     if (index == null || pack == null) {

@@ -18,6 +18,9 @@ public final class MediaSession implements Bidder {
   /** The cache reads ahead of each arrival, so endless seeks must not pass for a crowd. */
   private static final long ANNOUNCE_US = 500_000;
 
+  /** A viewer who has lost its site must be served within 3 s. */
+  private static final long PROOF_US = 2_000_000;
+
   public final Session session;
   final TileSource.Show show;
   public final BaseFeed base;
@@ -54,7 +57,7 @@ public final class MediaSession implements Bidder {
     int first = session.playhead().baseFrom();
     // The bytes in hand are of the hello's segment, and the playhead may have moved since.
     long held = first == session.hello.playhead().baseFrom() ? session.hello.baseOffset() : 0;
-    this.base = new BaseFeed(show, session.outbox, allowance, first, held);
+    this.base = new BaseFeed(show, session.outbox, allowance, first, held, this::fetchSlackUs);
     this.tiles = new TileFeed(show, session.outbox);
     this.reports = new ReportNotices(this);
   }
@@ -155,6 +158,14 @@ public final class MediaSession implements Bidder {
     return session.clock.slackUs(base.next(), Math.max(nowUs, budget.nowUs()));
   }
 
+  private long fetchSlackUs() {
+    if (!session.mayCauseFetch(nowUs)) {
+      return Long.MAX_VALUE;
+    }
+    // The first piece proves the site, so it cannot wait long, however full the buffer is.
+    return base.started() ? baseSlackUs() : Math.min(baseSlackUs() / 2, PROOF_US);
+  }
+
   /** How long ago the viewer last gained a segment of base layer. */
   long unfedUs() {
     return base.next() == fedTo ? nowUs - fedAtUs : 0;
@@ -222,6 +233,21 @@ public final class MediaSession implements Bidder {
   @Override
   public int maxLevel(int segment) {
     return show.maxLevel(segment, leadUs(segment));
+  }
+
+  @Override
+  public boolean isPriced(int segment) {
+    return show.isPriced(segment);
+  }
+
+  @Override
+  public void wish(int segment, int tile, int level, float seconds) {
+    show.wish(segment, tile, level, seconds);
+  }
+
+  @Override
+  public int obtain(int segment, int tile, int level) {
+    return show.obtain(segment, tile, level, leadUs(segment));
   }
 
   @Override

@@ -42,11 +42,13 @@ public final class Session {
       SeatKeeper seats,
       Agenda agenda,
       SessionCounts counts,
-      BaseDemand baseDemand) {}
+      BaseDemand baseDemand,
+      SecondSourceGate secondSources) {}
 
   public final String viewer;
   public final Digest show;
   public final Hello hello;
+  final long openedAtUs;
   private final ViewerLink link;
   public final BurstBuilder outbox;
   final ViewerPath path;
@@ -139,6 +141,7 @@ public final class Session {
     this.misses = new MissWatch(playhead, nowUs);
     this.place = new AdmissionState(AdmissionState.Ground.UNCONFIRMED, List.of(), 0, nowUs);
     this.bidAtUs = nowUs;
+    this.openedAtUs = nowUs;
     this.toldPaceAtUs = nowUs;
     this.reportedAtUs = nowUs;
     this.reportWantedAtUs = nowUs + ReportNotices.WAITING_US;
@@ -167,6 +170,11 @@ public final class Session {
     following.rested = rested || stream != null;
     next = following;
     return following;
+  }
+
+  /** Whether its base layer is to be fetched if it is not here. */
+  public boolean mayCauseFetch(long nowUs) {
+    return site.secondSources().mayFetchFor(this, nowUs);
   }
 
   public void admit(AdmissionState given) {

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.auction.Bidder;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -25,6 +26,11 @@ public interface TileSource {
    * gives: the stores and origins are down or refuse it, and no neighbor has answered with it.
    */
   default boolean lacksSource(Digest id) {
+    return false;
+  }
+
+  /** Whether answers from the sources have met a queue lately. */
+  default boolean isCrowded() {
     return false;
   }
 
@@ -54,6 +60,16 @@ public interface TileSource {
       return false;
     }
 
+    /**
+     * Whether the index and the base layer are here. If not, they are fetched in the order of their
+     * slack, whereas a miss of {@link #index} or {@link #base} cannot wait at all.
+     *
+     * @param slackUs {@link Long#MAX_VALUE} to fetch nothing
+     */
+    default boolean hasBase(int segment, long slackUs) {
+      return true;
+    }
+
     @Nullable SegmentIndex index(int segment);
 
     /** The whole pack of level 0. */
@@ -64,6 +80,19 @@ public interface TileSource {
     /** The highest level that is likely to be here in time for a segment that starts so soon. */
     default int maxLevel(int segment, long leadUs) {
       return Grid.TOP_LEVEL;
+    }
+
+    /** See {@link Bidder#isPriced}. */
+    default boolean isPriced(int segment) {
+      return false;
+    }
+
+    /** See {@link Bidder#wish}. */
+    default void wish(int segment, int tile, int level, float seconds) {}
+
+    /** See {@link Bidder#obtain}. The viewer comes to the segment in {@code leadUs}. */
+    default int obtain(int segment, int tile, int level, long leadUs) {
+      return level;
     }
 
     /** A viewer has come to this segment. Called at most twice a second for a viewer. */

@@ -1,0 +1,66 @@
+package com.lumendome.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.report.Report;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.scenario.ScenarioReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Four cold sites share two origins. */
+class NarrowOriginsTest {
+  private static final Assets ASSETS = new Assets();
+
+  /** A base layer and its index, once a second. */
+  private static final double BASE_MBPS = 1.33;
+
+  @TempDir Path folder;
+
+  /** A site needs one stream of base layers for a premiere, and on demand one for each viewer. */
+  @ParameterizedTest
+  @CsvSource({"aligned, 1, 4, 1.3, 35.5", "scattered, 8, 32, 1.5, 38"})
+  void nobodyStallsAndThePictureImprovesWithTheOriginsRate(
+      String timing, int shows, int streams, double leastTimes, double leastDbAtEightTimes)
+      throws IOException {
+    List<Double> meanDbs = new ArrayList<>();
+    for (double times : List.of(leastTimes, 3.0, 8.0)) {
+      Report report = play(timing, shows, times * streams * BASE_MBPS / 2);
+      assertThat(report.quality().stallS()).as("stalled at %s times", times).isZero();
+      meanDbs.add(report.quality().view().meanDb());
+    }
+
+    assertThat(meanDbs).isSorted();
+    assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
+  }
+
+  private Report play(String timing, int shows, double originMbps) throws IOException {
+    String yaml =
+        String.format(
+            Locale.ROOT,
+            """
+            name: test
+            seed: 7
+            duration_s: 25
+            origin_rtt_ms: 60
+            origin_mbps: %.2f
+            generate: {viewers: 32, sites: 4, site_link_mbps: [100], shows: %d, show_seconds: 600,
+                       timing: %s, join_over_s: 8, rtt_ms: [10, 60], history: 0}
+            """,
+            originMbps,
+            shows,
+            timing);
+    Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), yaml));
+    SimulationSettings settings =
+        new SimulationSettings(new LumenPolicy(), 1, 1, SimulatedConditions.CALM, List.of());
+    return new Simulation(scenario, settings, ASSETS).measure();
+  }
+}

@@ -1,0 +1,26 @@
+package com.lumendome.edge.cache.machine.fetch;
+
+/** How much a fetch matters, the most first. A base layer rises as its deadline draws near. */
+public enum FetchClass {
+  /** A viewer will soon stall without it. It waits for nothing. */
+  BASE_DUE,
+  /** It belongs in a viewer's buffer, which must outlast a failover. */
+  BASE_AHEAD,
+  SHARP,
+  /** Base layers for later, crowds' spare levels and warming: whatever nobody would miss now. */
+  BACKGROUND;
+
+  /** Any longer, and a newcomer's second segment would share a narrow path with its first. */
+  static final long DUE_MS = 1_000;
+
+  /** A site sends a base layer up to 4.5 s before it is played, and a fetch takes some time. */
+  public static final long AHEAD_MS = 5_500;
+
+  static FetchClass of(boolean sharp, Need need, long nowMs) {
+    long slackMs = need.dueAtMs() - nowMs;
+    if (sharp) {
+      return need.hasDeadline() ? SHARP : BACKGROUND;
+    }
+    return slackMs <= DUE_MS ? BASE_DUE : slackMs <= AHEAD_MS ? BASE_AHEAD : BACKGROUND;
+  }
+}

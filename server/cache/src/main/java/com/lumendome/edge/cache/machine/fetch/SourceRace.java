@@ -1,0 +1,430 @@
+package com.lumendome.edge.cache.machine.fetch;
+
+import static com.lumendome.edge.cache.machine.source.Remotes.PATIENCE_MS;
+
+import com.lumendome.edge.cache.machine.disk.DiskTier;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Failed;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.Remote;
+import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.edge.cache.machine.source.SlowStoreWatch;
+import com.lumendome.edge.cache.machine.source.SourceDelay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one fetch to the disk, the stores, the origins and the neighbors in turn. It asks the next
+ * when the last has failed or fallen silent. None is cancelled: the first right answer wins.
+ *
+ * <p>A source that is only slow is waited for, since all sources may share one bucket, where a
+ * second request would slow the first. Only base layers are asked for twice: when a viewer waits,
+ * and now and then as a trial. They are small, and show whether the slowness is the source's own.
+ * {@link SlowStoreWatch} covers what they cannot show.
+ */
+public final class SourceRace {
+
+  /** A viewer who waits for a base layer gives the disk only this long. */
+  public static final long BASE_DISK_PATIENCE_MS = 50;
+
+  /** What nobody waits for yet is given longer, or busy origins would get every fetch twice. */
+  private static final int AHEAD_PATIENCE = 4;
+
+  /** How long sources are asked again, while a slow disk or a lost request may yet answer. */
+  private static final long LAST_HOPE_MS = 5_000;
+
+  /** A crowded path loses pings, and TCP takes this long to send one for the third time. */
+  private static final long CROWDED_SILENCE_MS = 1_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What all races share. {@code queue} takes a fetch that must wait its turn for the sources. */
+  record Shared(
+      SourceRequests requests,
+      ExtraRequests surplus,
+      Remotes remotes,
+      DiskTier disk,
+      SourceSupply supply,
+      FillWindow window,
+      CacheTime time,
+      Consumer<Fetch<?>> queue) {}
+
+  private final Fetch<?> fetch;
+  private final Shared shared;
+  private final Remotes remotes;
+  private final CacheTime time;
+  private final Consumer<Answer> finish;
+  private final OwedAnswers owed;
+  private final List<Remote> asked = new ArrayList<>(2);
+
+  /** Those of them that then said nothing at all, and so may never have had the request. */
+  private final List<Remote> silent = new ArrayList<>(0);
+
+  private final List<Remote> deniers = new ArrayList<>(0);
+  private String denial = "";
+  private boolean askedDisk;
+  private boolean awaitsDisk;
+  private int surplusRequests;
+  private String lastFailure = "there is no source";
+  private boolean over;
+
+  /** Whom it asked last, or null for the disk. */
+  private @Nullable Remote awaited;
+
+  private long askedAtMs;
+
+  /** When the next source is asked too. */
+  private long dueAtMs = NEVER;
+
+  private boolean queued;
+  private boolean hurried;
+
+  /** {@code finish} takes the first right answer, or the verdict. */
+  SourceRace(Fetch<?> fetch, Shared shared, Consumer<Answer> finish) {
+    this.fetch = fetch;
+    this.shared = shared;
+    this.finish = finish;
+    remotes = shared.remotes();
+    time = shared.time();
+    owed = new OwedAnswers(remotes, time);
+  }
+
+  /** Starts it, or goes on once it has been admitted. It never finishes within this call. */
+  void goOn() {
+    hurried = isWaitedFor();
+    askNext();
+  }
+
+  void tick() {
+    if (over) {
+      return;
+    }
+    if (!hurried && isWaitedFor()) {
+      hurried = true;
+      dueAtMs = dueAtMs == NEVER ? NEVER : askedAtMs + patienceMs();
+    }
+    Remote source = awaited;
+    if (source != null && !source.isNeighbor() && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
+      remotes.pinger(source).fetchWaits();
+    }
+    if (time.nowMs() >= dueAtMs) {
+      overdue(source);
+    } else if (source != null && mayAsk() && seemsDead(source) && next(false) != null) {
+      askNext();
+    }
+  }
+
+  private boolean isUrgent() {
+    return fetch.isUrgent(time.nowMs());
+  }
+
+  private boolean isWaitedFor() {
+    return fetch.sharp ? fetch.need.dueAtMs() <= time.nowMs() : isUrgent();
+  }
+
+  private boolean seemsDead(Remote source) {
+    long sinceMs = time.nowMs() - PATIENCE_MS - remotes.roundTripMs();
+    return source.isDown()
+        || (isUrgent()
+            && !source.isNeighbor()
+            && askedAtMs < sinceMs
+            && source.isSilentSince(sinceMs)
+            && !isHeldUpByLoad(source));
+  }
+
+  private void overdue(@Nullable Remote late) {
+    if (late != null && hasFallenSilent(late)) {
+      late.fellSilent();
+      askNext();
+    } else if (late == null
+        || (!fetch.sharp
+            && !isHeldUpByLoad(late)
+            && (isUrgent() || (owed.size() == 1 && remotes.takeTrial())))) {
+      askNext();
+    } else {
+      tryOriginInPlaceOf(late);
+      noteWait(false);
+      dueAtMs = time.nowMs() + PATIENCE_MS;
+    }
+  }
+
+  /**
+   * Whether the source is only as slow as its load makes it. A second request would then add to the
+   * load, whichever origin or neighbor got it.
+   */
+  private boolean isHeldUpByLoad(Remote source) {
+    long nowMs = time.nowMs();
+    return !source.isNeighbor()
+        && (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
+            || shared.window().isCrowded())
+        && !source.isSilentSince(nowMs - CROWDED_SILENCE_MS - remotes.roundTripMs());
+  }
+
+  /**
+   * The trial for sharp tiles, which are too large to ask for twice until no lower level is left.
+   */
+  private void tryOriginInPlaceOf(Remote late) {
+    if (fetch.sharp
+        && fetch.isOptional()
+        && fetch.topLevel() == 1
+        && late.kind == Remote.Kind.STORE
+        && late.slowForSharp.wasLateLately(time.nowMs())
+        && time.nowMs() - askedAtMs >= SlowStoreWatch.TRIAL_AFTER_MS) {
+      Remote origin = originThatIsUp();
+      if (origin != null && mayAsk() && remotes.takeSharpTrial()) {
+        ask(origin);
+      }
+    }
+  }
+
+  private @Nullable Remote originThatIsUp() {
+    return first(it -> it.kind == Remote.Kind.ORIGIN && suits(it, false));
+  }
+
+  private boolean hasFallenSilent(Remote source) {
+    long sinceMs = time.nowMs() - remotes.graceMs(source);
+    return askedAtMs <= sinceMs && source.isSilentSince(sinceMs) && !isHeldUpByLoad(source);
+  }
+
+  /** Less what the distance explains. Warming fills the sources on purpose, so it is left out. */
+  private void noteWait(boolean came) {
+    if (fetch.storeLevel != null && fetch.isOptional() && awaited != null) {
+      long pathMs = SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
+      if (awaited.kind == Remote.Kind.STORE) {
+        fetch.storeLevel.waited(fetch, time.nowMs() - askedAtMs - pathMs, came, time.nowMs());
+      }
+    }
+  }
+
+  /**
+   * Sources that are down come last. Until then each gets a probe now and then, but only of what it
+   * would have been asked for anyway.
+   */
+  private void askNext() {
+    if (!mayAsk()) {
+      dueAtMs = time.nowMs() + PATIENCE_MS;
+      return;
+    }
+    if (awaited != null && !owed.isEmpty() && awaited.isSilentSince(askedAtMs)) {
+      silent.add(awaited);
+    }
+    Remote next = nextThatIsUp();
+    if (suitsDisk(next)) {
+      askDisk();
+      // A slow disk gets only copies, by which it can show that it is well again.
+      if (!shared.disk().isSlow()) {
+        await(null);
+        return;
+      }
+    }
+    if (!fetch.admitted) {
+      awaited = null;
+      dueAtMs = NEVER;
+      if (!queued) {
+        queued = true;
+        shared.queue().accept(fetch);
+      }
+      return;
+    }
+    next = next == null ? next(true) : next;
+    if (next == null) {
+      runOut();
+      return;
+    }
+    Remote lagging = next;
+    Remote origin = fetch.sharp && lagging.slowForSharp.lags() ? originThatIsUp() : null;
+    next = origin == null ? next : origin;
+    await(next);
+    ask(next);
+    if (origin != null && mayAsk() && lagging.slowForSharp.takeProbe(time.nowMs())) {
+      ask(lagging);
+    }
+    Remote taken = next;
+    Remote probed = first(it -> it == taken || (it.isDown() && suits(it, true)));
+    if (probed != null && probed != next && mayAsk() && probed.takeProbe()) {
+      ask(probed);
+    }
+  }
+
+  private boolean mayAsk() {
+    return shared.surplus().allows(fetch, isUrgent(), owed.size());
+  }
+
+  /** One request is no surplus, until the race is over. */
+  private void countSurplus() {
+    int requests = over ? owed.size() : Math.max(0, owed.size() - 1);
+    shared.surplus().add(fetch, requests - surplusRequests);
+    surplusRequests = requests;
+  }
+
+  /**
+   * Stores share a crowd's load, so when one is slow the others mostly are too. A viewer who waits
+   * for a base layer has no time to try them all before an origin.
+   */
+  private @Nullable Remote nextThatIsUp() {
+    Remote other =
+        isUrgent() && !owed.isEmpty()
+            ? first(it -> it.kind != Remote.Kind.STORE && suits(it, false))
+            : null;
+    return other != null ? other : next(false);
+  }
+
+  private @Nullable Remote first(Predicate<Remote> suits) {
+    return remotes.first(fetch.wanted, fetch.forCrowd, suits);
+  }
+
+  private @Nullable Remote next(boolean down) {
+    return first(remote -> suits(remote, down));
+  }
+
+  private boolean suits(Remote remote, boolean down) {
+    boolean neighbors = fetch.need.asksNeighbors() && !fetch.skipsCopies;
+    return remote.isDown() == down
+        && (neighbors || !remote.isNeighbor())
+        && !asked.contains(remote);
+  }
+
+  private boolean suitsDisk(@Nullable Remote otherwise) {
+    boolean lastResort = !fetch.sharp && (otherwise == null || otherwise.isNeighbor());
+    return !askedDisk
+        && !fetch.skipsCopies
+        && shared.disk().hasRoom(lastResort)
+        && shared.disk().mayHold(fetch.wanted);
+  }
+
+  /** Every source has been asked. */
+  private void runOut() {
+    awaited = null;
+    dueAtMs = NEVER;
+    if (fetch.sharp) {
+      shared.supply().sharpFailed();
+    } else if (isUrgent() && (owed.isEmpty() || remotes.isCutOff()) && !isDenied()) {
+      shared.supply().baseLacked(fetch.wanted.show());
+    }
+    boolean hopes = time.nowMs() - fetch.queuedAtMs < LAST_HOPE_MS;
+    if (!owed.isEmpty()) {
+      // A cut that has healed must not cost a viewer the timeouts of all that it swallowed.
+      if (hopes && isUrgent() && fetch.need.asksNeighbors() && asked.removeAll(silent)) {
+        silent.clear();
+        dueAtMs = time.nowMs() + 1;
+      }
+    } else if (hopes && awaitsDisk) {
+      asked.clear();
+      dueAtMs = time.nowMs() + PATIENCE_MS;
+    } else {
+      time.after(0, () -> end(verdict()));
+    }
+  }
+
+  private void await(@Nullable Remote source) {
+    awaited = source;
+    askedAtMs = time.nowMs();
+    dueAtMs = askedAtMs + patienceMs();
+  }
+
+  private long patienceMs() {
+    if (awaited == null) {
+      return isUrgent() ? BASE_DISK_PATIENCE_MS : shared.disk().patienceMs();
+    }
+    return remotes.patienceMs() * (isWaitedFor() ? 1 : AHEAD_PATIENCE);
+  }
+
+  private void askDisk() {
+    askedDisk = true;
+    awaitsDisk = true;
+    shared
+        .disk()
+        .read(
+            fetch.wanted,
+            answer -> {
+              awaitsDisk = false;
+              take(null, shared.requests().checked(fetch, answer));
+            });
+  }
+
+  private void ask(Remote remote) {
+    asked.add(remote);
+    OwedAnswers.Request request = owed.add(remote);
+    countSurplus();
+    shared
+        .requests()
+        .ask(
+            remote,
+            fetch,
+            answer -> {
+              owed.remove(request);
+              countSurplus();
+              if (answer instanceof Failed failed) {
+                note(remote, failed);
+              } else {
+                owed.served(request, fetch, !over);
+              }
+              take(remote, answer);
+            });
+  }
+
+  private void note(Remote remote, Failed failed) {
+    lastFailure = remote.name + ": " + failed.cause();
+    if (failed.reason() == Reason.MISSING && !remote.isNeighbor() && !deniers.contains(remote)) {
+      deniers.add(remote);
+      denial = failed.cause();
+    }
+  }
+
+  private void take(@Nullable Remote from, Answer answer) {
+    if (over) {
+      return;
+    }
+    if (!(answer instanceof Failed)) {
+      win(from, answer);
+    } else if (fetch.wanted instanceof Wanted.ShowFiles && isDenied()) {
+      // A neighbor's copy would only bring a deleted show back.
+      end(verdict());
+    } else if (fetch.isOptional() && time.nowMs() - fetch.queuedAtMs >= LAST_HOPE_MS) {
+      // Its segment has been played.
+      end(verdict());
+    } else if (awaited == from || owed.isEmpty()) {
+      askNext();
+    }
+  }
+
+  private void win(@Nullable Remote from, Answer answer) {
+    fetch.fromDisk = from == null;
+    noteWait(true);
+    if (isUrgent()) {
+      shared.supply().baseCame(fetch.wanted.show());
+    }
+    if (from != null && !from.isNeighbor()) {
+      for (Remote denier : deniers) {
+        String what = StoredFile.Name.of(fetch.wanted).brief();
+        denier.health.failed("it denies " + what + ", which " + from.name + " has: " + denial);
+      }
+    }
+    end(answer);
+  }
+
+  private boolean isDenied() {
+    return !deniers.isEmpty() && deniers.size() >= remotes.holders();
+  }
+
+  private Failed verdict() {
+    StoredFile.Name what = StoredFile.Name.of(fetch.wanted);
+    return isDenied()
+        ? new Failed(Reason.MISSING, "no origin has " + what)
+        : new Failed(Reason.REFUSED, "cannot fetch " + what + " (" + lastFailure + ")");
+  }
+
+  void end(Answer answer) {
+    if (!over) {
+      over = true;
+      countSurplus();
+      finish.accept(answer);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package com.lumendome.edge.cache.machine.fetch;
+
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Failed;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.SourcePort;
+import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.source.Remote;
+import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.edge.cache.machine.source.SourceDelay;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Makes one request of one source, and learns from the answer how that source is. */
+final class SourceRequests {
+
+  /** A window that has grown to hold so many fetches has shown that the path takes one at once. */
+  private static final int BURSTS_A_WINDOW = 4;
+
+  /** From farther away, the round trips of slow start take too much of a viewer's first 2 s. */
+  private static final long VERY_FAR_MS = 120;
+
+  /** From every remote source. Any thread may read it. */
+  final AtomicLong fetchedBytes = new AtomicLong();
+
+  private final SourcePort sources;
+  private final Remotes remotes;
+  private final CacheTime time;
+  private final FillWindow window;
+  private final Counter rejected;
+  private int unanswered;
+
+  SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window) {
+    this.remotes = remotes;
+    this.time = time;
+    this.window = window;
+    sources = ports.sources();
+    rejected = ports.meters().counter("lumen.cache.rejected");
+  }
+
+  int unanswered() {
+    return unanswered;
+  }
+
+  void ask(Remote remote, Fetch<?> fetch, Consumer<Answer> reply) {
+    long askedAtMs = time.nowMs();
+    Stripes stripes = stripes(remote, fetch);
+    int connections = stripes.requests(fetch.wanted);
+    remote.connections += connections;
+    count(remote, fetch, 1);
+    sources.ask(
+        remote.name,
+        fetch.wanted,
+        stripes,
+        given -> {
+          remote.connections -= connections;
+          count(remote, fetch, -1);
+          Answer answer = checked(fetch, given);
+          remote.answered(fetch.wanted, answer, askedAtMs);
+          if (remote.isNeighbor() && remote.isDown()) {
+            remotes.pinger(remote).fetchWaits();
+          }
+          if (!(answer instanceof Failed)) {
+            fetchedBytes.addAndGet(answer.bytes());
+            tellWindow(remote, fetch, answer, askedAtMs);
+            if (!fetch.sharp) {
+              remote.delay.baseCame(askedAtMs, time.nowMs());
+            }
+          }
+          if (answer instanceof Failed failed
+              && failed.reason() == Reason.UNREACHABLE
+              && remote.delay.wasQueuedSince(askedAtMs)) {
+            // The source is there, so its path is so crowded that it loses every packet.
+            window.answered(fetch.sharp, 0, askedAtMs, true, true);
+          }
+          reply.accept(answer);
+        });
+  }
+
+  /** A wait for the site's own CPU says nothing of the source. */
+  private void tellWindow(Remote remote, Fetch<?> fetch, Answer answer, long askedAtMs) {
+    boolean telling = !time.wasHeldUpSince(askedAtMs - remotes.patienceMs());
+    window.answered(
+        fetch.sharp,
+        answer.bytes(),
+        askedAtMs,
+        telling && !remote.isNeighbor() && remote.delay.isQueued(time.nowMs()),
+        telling && isLate(remote, fetch, askedAtMs));
+  }
+
+  /** {@code sign} is 1 for a request that begins, and -1 for one that ends. */
+  private void count(Remote remote, Fetch<?> fetch, int sign) {
+    unanswered += sign;
+    remote.flyingBytes += (long) sign * fetch.bytes;
+    remote.flyingSharpBytes += fetch.sharp ? (long) sign * fetch.bytes : 0;
+    window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
+  }
+
+  Answer checked(Fetch<?> fetch, Answer given) {
+    Answer answer =
+        fetch.right.test(given)
+            ? given
+            : new Failed(Reason.WRONG_BYTES, "the index does not match its catalog");
+    if (answer instanceof Failed failed && failed.reason() == Reason.WRONG_BYTES) {
+      rejected.increment();
+    }
+    return answer;
+  }
+
+  /**
+   * It takes half of the idle connections, and leaves the rest to the next viewer. A store gets no
+   * stripes: a cache makes all requests for a file that it lacks wait for the first.
+   */
+  private Stripes stripes(Remote remote, Fetch<?> fetch) {
+    // They come in one burst, which a narrow link drops, and TCP then takes seconds.
+    boolean worthTheRisk =
+        window.bytes() >= BURSTS_A_WINDOW * (long) fetch.bytes
+            || remotes.roundTripMs() > VERY_FAR_MS;
+    return fetch.isUrgent(time.nowMs())
+            && remote.kind == Remote.Kind.ORIGIN
+            && remotes.areFar()
+            && worthTheRisk
+            && !window.isCrowded()
+        ? Stripes.over(remotes.pinger(remote).idleConnections() / 2, fetch.bytes)
+        : Stripes.NONE;
+  }
+
+  /** Whether it has waited in a queue: on the path, as pings show, or at the source. */
+  private boolean isLate(Remote remote, Fetch<?> fetch, long askedAtMs) {
+    long pathMs = Remotes.PATIENCE_MS / 2 + Remotes.PATIENCE_ROUND_TRIPS * remotes.roundTripMs();
+    long readMs = remote.delay.isQueued(time.nowMs()) ? 0 : SourceDelay.LONGEST_READ_MS;
+    long lockMs =
+        remote.kind != Remote.Kind.STORE
+            ? 0
+            : fetch.forCrowd ? StoreLevel.CROWD_LATE_MS : StoreLevel.LOCK_MS;
+    return time.nowMs() - askedAtMs > pathMs * (fetch.sharp ? 2 : 1) + readMs + lockMs;
+  }
+}

@@ -1,0 +1,38 @@
+package com.lumendome.edge.cache.machine.memory;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** A fixed set of bits that any thread may use. Raising a raised flag costs one read. */
+public final class AtomicFlags {
+  private final AtomicLongArray words;
+
+  public AtomicFlags(int size) {
+    words = new AtomicLongArray(Math.ceilDiv(size, Long.SIZE));
+  }
+
+  /** Those that are raised, in rising order. */
+  public int[] raised() {
+    long[] copy = new long[words.length()];
+    Arrays.setAll(copy, words::get);
+    return BitSet.valueOf(copy).stream().toArray();
+  }
+
+  public boolean isRaised(int flag) {
+    return (words.get(flag / Long.SIZE) & 1L << flag) != 0;
+  }
+
+  /** Whether this call raised it. */
+  public boolean raise(int flag) {
+    long bit = 1L << flag;
+    return !isRaised(flag)
+        && (words.getAndAccumulate(flag / Long.SIZE, bit, (word, b) -> word | b) & bit) == 0;
+  }
+
+  public void lower(int flag) {
+    if (isRaised(flag)) {
+      words.getAndAccumulate(flag / Long.SIZE, 1L << flag, (word, bit) -> word & ~bit);
+    }
+  }
+}

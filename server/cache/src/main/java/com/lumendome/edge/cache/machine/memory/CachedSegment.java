@@ -1,0 +1,130 @@
+package com.lumendome.edge.cache.machine.memory;
+
+import com.lumendome.edge.cache.machine.fetch.Fetch;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** A segment's index, and those of its {@link Pieces} that are in memory. */
+public final class CachedSegment {
+  public final ResidentShow show;
+  public final int number;
+  public final SegmentIndex index;
+
+  // Raised by the site's thread, and lowered by the machine's once the piece has come or failed.
+  public final AtomicFlags missed = new AtomicFlags(Pieces.IN_SEGMENT);
+  public final AtomicFlags expected = new AtomicFlags(Pieces.IN_SEGMENT);
+
+  /** The machine has yet to look at a raised flag. */
+  public final AtomicBoolean unread = new AtomicBoolean();
+
+  /** A hint for eviction, from any thread. */
+  public volatile long usedAtMs;
+
+  /** Whether a crowd has come near, as at other sites too. The machine's thread only. */
+  public boolean forCrowd;
+
+  /** While a crowd passes, the stores are asked for no higher level than was fetched for it. */
+  public volatile int crowdLevel = Grid.TOP_LEVEL;
+
+  /** When the viewer who last lacked a tile comes to it. The site's thread writes it. */
+  public volatile long dueAtMs;
+
+  /** Null until a tile has had a price. The site's thread only. */
+  public @Nullable TileWishes wishes;
+
+  /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
+  private volatile BitSet onDisk = new BitSet(0);
+
+  /** The fetch that will bring each piece. The machine's thread only. */
+  public final Map<Integer, Fetch<List<Payload>>> running = new HashMap<>();
+
+  /**
+   * For each piece its place and its last use, side by side: a lookup needs both. Most segments are
+   * only read ahead, so it has room for the base layer alone until a sharp tile comes.
+   */
+  private volatile AtomicLongArray pieces = new AtomicLongArray(2);
+
+  public CachedSegment(ResidentShow show, int number, SegmentIndex index) {
+    this.show = show;
+    this.number = number;
+    this.index = index;
+  }
+
+  public Wanted.Tiles wanted(Pieces which) {
+    return new Wanted.Tiles(show.id, number, index, which);
+  }
+
+  public void touch(int piece, long nowMs) {
+    if (usedAtMs < nowMs) {
+      usedAtMs = nowMs;
+    }
+    AtomicLongArray known = pieces;
+    if (2 * piece < known.length()) {
+      known.setOpaque(2 * piece + 1, nowMs);
+    }
+  }
+
+  /** Of a piece that is in memory. */
+  long usedAtMs(int piece) {
+    return pieces.getOpaque(2 * piece + 1);
+  }
+
+  public void noteOnDisk(BitSet stored) {
+    if (!stored.equals(onDisk)) {
+      onDisk = BitSet.valueOf(stored.toLongArray());
+    }
+  }
+
+  public boolean isOnDisk(int piece) {
+    return onDisk.get(piece);
+  }
+
+  public boolean isWholeOnDisk() {
+    return onDisk.cardinality() == Pieces.IN_SEGMENT;
+  }
+
+  public boolean has(int piece) {
+    return place(piece) != Slabs.NOWHERE;
+  }
+
+  public boolean hasHadSharp() {
+    return placesKnown() > 1;
+  }
+
+  /** No piece from this one on is in memory. */
+  int placesKnown() {
+    return pieces.length() / 2;
+  }
+
+  /** Where a piece is in the {@link Slabs}. */
+  long place(int piece) {
+    AtomicLongArray known = pieces;
+    return 2 * piece < known.length() ? known.get(2 * piece) : Slabs.NOWHERE;
+  }
+
+  /** The machine's thread only. */
+  void place(int piece, long place) {
+    if (piece >= placesKnown()) {
+      AtomicLongArray all = new AtomicLongArray(2 * Pieces.IN_SEGMENT);
+      all.set(0, pieces.get(0));
+      all.set(1, pieces.get(1));
+      pieces = all;
+    }
+    pieces.setRelease(2 * piece, place);
+  }
+
+  public void lowerFlags(int piece) {
+    missed.lower(piece);
+    expected.lower(piece);
+  }
+}

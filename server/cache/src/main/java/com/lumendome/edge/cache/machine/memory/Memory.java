@@ -1,0 +1,234 @@
+package com.lumendome.edge.cache.machine.memory;
+
+import static com.lumendome.edge.cache.machine.memory.Slabs.NOWHERE;
+
+import com.lumendome.edge.cache.machine.memory.Slabs.Slab;
+import com.lumendome.edge.cache.machine.memory.Slabs.Tenant;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SlabPort;
+import com.lumendome.media.Payload;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what is in memory within its limit. Pieces leave in the order they came, but one that was
+ * used lately goes round again. A policy that admits by frequency would turn away exactly what was
+ * read ahead. The machine's thread only, but for {@link #lend}.
+ */
+public final class Memory {
+  /** An index with its hash trees and tables, on the heap. */
+  public static final int SEGMENT_BYTES = 46_000;
+
+  /** Any edge's heap has room for this many bytes of indexes, however small its share is. */
+  private static final long LEAST_INDEX_BYTES = 128 << 20;
+
+  /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
+  private static final long BASE_GRACE_MS = 5_000;
+
+  /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */
+  private static final long AHEAD_AGE_MS = 2 * BASE_GRACE_MS;
+
+  /** Kept empty: an emptied slab waits about a tick for its readers, and fetches keep coming. */
+  private static final double RESERVE_SHARE = 0.04;
+
+  private static final int LEAST_RESERVE_SLABS = 4;
+
+  /** Of one slab, the most that goes round again, so that emptying it always makes room. */
+  private static final double KEPT_SHARE = 0.75;
+
+  /** Evicting indexes looks at all of them, so it frees this much of their limit at once. */
+  private static final double INDEX_STEP = 0.1;
+
+  private static final long INDEX_SWEEP_MS = 1_000;
+
+  /** Slabs are never given back, so a small audience takes only these: the disk has the rest. */
+  private static final long IDLE_BYTES = 16 << 20;
+
+  /** Three seconds of one viewer's tiles at the top level, and its base layer read ahead. */
+  private static final long BYTES_A_VIEWER = 16 << 20;
+
+  private final long limitBytes;
+  private final long heapBytes;
+  private final long reserveBytes;
+  private final SlabPort port;
+  private final CacheTime time;
+  private final Slabs slabs;
+  private final Set<CachedSegment> resident = new LinkedHashSet<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final Counter evictedBytes;
+  private final Counter skippedBytes;
+  private long sweptAtMs;
+
+  /** It never falls, so that slabs are not freed and taken again as indexes come and go. */
+  private volatile long mostIndexBytes;
+
+  private long audienceBytes = Long.MAX_VALUE;
+
+  /** A segment, and its last use when it was looked at: a sort needs keys that stand still. */
+  private record Use(CachedSegment segment, long atMs) {}
+
+  public Memory(CacheLimits limits, SlabPort port, CacheTime time, MeterRegistry meters) {
+    this.port = port;
+    this.time = time;
+    slabs = new Slabs(limits.memoryBytes(), port, time);
+    limitBytes = Math.min(limits.memoryBytes(), slabs.maxBytes());
+    heapBytes = Math.min(limits.heapBytes(), limitBytes / 2);
+    reserveBytes =
+        Math.max(
+            (long) (limitBytes * RESERVE_SHARE), (long) LEAST_RESERVE_SLABS * slabs.slabBytes());
+    meters.gauge("lumen.cache.memory.bytes", bytes);
+    meters.gauge("lumen.cache.memory.slab.bytes", slabs, Slabs::heldBytes);
+    evictedBytes = meters.counter("lumen.cache.memory.evicted.bytes");
+    skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");
+  }
+
+  /** Lets the pieces fill what so many viewers need, or the slabs that are already full. */
+  public void follow(double viewers) {
+    long kept = Math.min(audienceBytes, slabs.filledBytes());
+    audienceBytes = Math.max(kept, (long) (IDLE_BYTES + BYTES_A_VIEWER * viewers));
+  }
+
+  /** The most that indexes have taken of the heap. Any thread may ask. */
+  public long mostIndexBytes() {
+    return mostIndexBytes;
+  }
+
+  /** A piece where it lies, for a reader that {@link SlabPort#afterReaders} waits for. */
+  public @Nullable Payload lend(CachedSegment segment, int piece) {
+    long place = segment.place(piece);
+    return place == NOWHERE ? null : slabs.read(place, segment.index, piece);
+  }
+
+  /** A piece that is in memory, for the caller to keep. */
+  public Payload copy(CachedSegment segment, int piece) {
+    return port.copy(slabs.read(segment.place(piece), segment.index, piece));
+  }
+
+  public void add(CachedSegment segment, boolean farAhead) {
+    if (indexBytes() + SEGMENT_BYTES > indexLimitBytes()) {
+      resident.stream()
+          .map(held -> new Use(held, held.usedAtMs))
+          .sorted(Comparator.comparingLong(Use::atMs))
+          .limit((long) Math.ceil(resident.size() * INDEX_STEP))
+          .toList()
+          .forEach(use -> drop(use.segment()));
+    }
+    segment.usedAtMs = time.nowMs() - (farAhead ? AHEAD_AGE_MS : 0);
+    resident.add(segment);
+    mostIndexBytes = Math.max(mostIndexBytes, indexBytes());
+    segment.show.resident++;
+    segment.show.segments.set(segment.number, segment);
+    makeRoom();
+  }
+
+  /** Does nothing if the segment has been evicted meanwhile. */
+  public void add(CachedSegment segment, Pieces which, List<Payload> pieces) {
+    if (!resident.contains(segment)) {
+      return;
+    }
+    if (which.sharp()) {
+      segment.usedAtMs = time.nowMs();
+    }
+    for (int i = 0; i < pieces.size(); i++) {
+      if (!put(segment, which.numbers()[i], pieces.get(i))) {
+        skippedBytes.increment(pieces.get(i).length());
+      }
+    }
+    makeRoom();
+  }
+
+  public void drop(ResidentShow show) {
+    resident.stream().filter(held -> held.show.equals(show)).toList().forEach(this::drop);
+    makeRoom();
+  }
+
+  /** If the reserve has run out, a sharp tile is left out. The site will ask for it again. */
+  private boolean put(CachedSegment segment, int piece, Payload content) {
+    int length = content.length();
+    boolean room =
+        piece == Pieces.BASE
+            || slabs.fits(length)
+            || slabs.hasSpareFor(length)
+            || slabs.heldBytes() + slabs.slabBytes() <= slabLimitBytes();
+    segment.place(piece, room ? slabs.write(segment, content) : NOWHERE);
+    return room;
+  }
+
+  private void makeRoom() {
+    while (slabs.filledBytes()
+        > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - reserveBytes))) {
+      empty(slabs.takeOldest());
+      dropStaleIndexes();
+    }
+    bytes.set(slabs.filledBytes() + indexBytes());
+  }
+
+  private void empty(Slab slab) {
+    long lateMs = (slab.begunAtMs + time.nowMs()) / 2;
+    long keepBytes = (long) (slabs.slabBytes() * KEPT_SHARE);
+    long evicted = 0;
+    for (Tenant tenant : slab.tenants) {
+      CachedSegment segment = tenant.show().segments.get(tenant.segment());
+      for (int piece = 0; segment != null && piece < segment.placesKnown(); piece++) {
+        long place = segment.place(piece);
+        if (slab.holds(place)) {
+          int length = Slabs.lengthOf(place);
+          long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
+          if (usedAtMs > lateMs
+              && length <= keepBytes
+              && put(segment, piece, slabs.read(place, segment.index, piece))) {
+            keepBytes -= length;
+          } else {
+            segment.place(piece, NOWHERE);
+            evicted += length;
+          }
+        }
+      }
+    }
+    slabs.recycle(slab, slabLimitBytes() + reserveBytes);
+    evictedBytes.increment((double) evicted);
+  }
+
+  /** Drops the segments that have not been used for longer than any piece has stayed. */
+  private void dropStaleIndexes() {
+    long nowMs = time.nowMs();
+    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
+      sweptAtMs = nowMs;
+      long staleMs = slabs.oldestMs() - BASE_GRACE_MS;
+      resident.stream().filter(held -> held.usedAtMs < staleMs).toList().forEach(this::drop);
+    }
+  }
+
+  private void drop(CachedSegment segment) {
+    resident.remove(segment);
+    segment.show.resident--;
+    segment.show.segments.set(segment.number, null);
+    // A fetch may still hold the segment, and its slabs will no longer find it.
+    long evicted = SEGMENT_BYTES;
+    for (int piece = 0; piece < segment.placesKnown(); piece++) {
+      evicted += Slabs.lengthOf(segment.place(piece));
+      segment.place(piece, NOWHERE);
+    }
+    evictedBytes.increment((double) evicted);
+  }
+
+  private long indexBytes() {
+    return (long) resident.size() * SEGMENT_BYTES;
+  }
+
+  private long indexLimitBytes() {
+    return Math.max(heapBytes, Math.min(LEAST_INDEX_BYTES, limitBytes * 2 / 3));
+  }
+
+  private long slabLimitBytes() {
+    return limitBytes - mostIndexBytes;
+  }
+}

@@ -1,0 +1,25 @@
+package com.lumendome.edge.cache.machine.port;
+
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+
+/** The bytes behind {@code Slabs}. */
+public interface SlabPort {
+  /** Slabs are numbered below this. */
+  int MAX_SLABS = 1 << 16;
+
+  void allocate(int slab, int bytes);
+
+  void free(int slab);
+
+  void write(int slab, int offset, Payload piece);
+
+  /** Lends a piece where it lies. The site's thread calls it too. */
+  Payload read(int slab, int offset, int length, SegmentIndex index, int piece);
+
+  /** What was lent, for the caller to keep. */
+  Payload copy(Payload lent);
+
+  /** Hands the machine a task once nobody can still be using what has been lent so far. */
+  void afterReaders(Runnable task);
+}

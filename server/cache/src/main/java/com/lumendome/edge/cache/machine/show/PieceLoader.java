@@ -1,0 +1,195 @@
+package com.lumendome.edge.cache.machine.show;
+
+import com.lumendome.edge.cache.machine.fetch.Fetch;
+import com.lumendome.edge.cache.machine.fetch.Need;
+import com.lumendome.edge.cache.machine.memory.CachedSegment;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.Payload;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Brings one show's pieces into memory, once however many ask, and several in one fetch. */
+public final class PieceLoader {
+  /** A fetch takes tiles until it has this size, which a working source sends well in time. */
+  private static final int BATCH_BYTES = 512 * 1024;
+
+  /** From afar, each doubling costs a round trip of slow start, and fetches go side by side. */
+  private static final int FAR_BATCH_BYTES = 128 * 1024;
+
+  /** So that a narrow window opens bit by bit, and the most pressing tiles go next. */
+  private static final int BATCHES_A_WINDOW = 4;
+
+  /** Their ranges must fit in a URL. */
+  private static final int MAX_BATCH_PIECES = 128;
+
+  private final ShowLoader.Tools tools;
+  private final Consumer<Answer.Failed> failures;
+
+  PieceLoader(ShowLoader.Tools tools, Consumer<Answer.Failed> failures) {
+    this.tools = tools;
+    this.failures = failures;
+  }
+
+  /** Starts to fetch the wanted pieces that are neither in memory nor on their way. */
+  void request(CachedSegment segment, Pieces wanted, Need need) {
+    if (wanted.numbers().length == 0) {
+      return;
+    }
+    BitSet stored = lookAtDisk(segment);
+    List<Integer> onDisk = new ArrayList<>();
+    List<Integer> elsewhere = new ArrayList<>();
+    for (int piece : wanted.numbers()) {
+      if (isComing(segment, piece, need)) {
+        continue;
+      }
+      if (piece == Pieces.BASE) {
+        fetch(segment, Pieces.BASE_LAYER, need);
+      } else {
+        (stored.get(piece) ? onDisk : elsewhere).add(piece);
+      }
+    }
+    int batchBytes = tools.remotes().areFar() ? FAR_BATCH_BYTES : BATCH_BYTES;
+    fetchInBatches(segment, onDisk, batchBytes, need);
+    fetchInBatches(
+        segment,
+        elsewhere,
+        need.hasDeadline()
+            ? Math.min(batchBytes, tools.fetcher().windowBytes() / BATCHES_A_WINDOW + 1)
+            : batchBytes,
+        need);
+  }
+
+  /** The same, for one who then keeps the pieces. */
+  public void load(CachedSegment segment, Pieces which, Need need, Waiter<List<Payload>> waiter) {
+    request(segment, which, need);
+    Gathering gathering = new Gathering(which, waiter);
+    Set<Fetch<List<Payload>>> awaited = new HashSet<>();
+    for (int piece : which.numbers()) {
+      Fetch<List<Payload>> fetch = segment.running.get(piece);
+      if (fetch == null) {
+        gathering.take(new Pieces(piece), List.of(tools.memory().copy(segment, piece)));
+      } else if (awaited.add(fetch) && fetch.wanted instanceof Wanted.Tiles batch) {
+
+        fetch.waiters.add(
+            new Waiter<>(pieces -> gathering.take(batch.which(), pieces), gathering::fail));
+      }
+    }
+  }
+
+  void offerToDisk(CachedSegment segment, Pieces which, List<Payload> pieces) {
+    tools
+        .disk()
+        .offer(
+            segment.show.catalog(),
+            segment.wanted(which),
+            pieces,
+            Waiter.ifDone(_ -> lookAtDisk(segment)));
+  }
+
+  /** Returns the segment's pieces that are there, and lets the site's thread know them too. */
+  BitSet lookAtDisk(CachedSegment segment) {
+    BitSet stored = tools.disk().piecesOf(segment.show.id, segment.number);
+    segment.noteOnDisk(stored);
+    return stored;
+  }
+
+  /** Pieces that come from memory and from several fetches. */
+  private static final class Gathering {
+    private final Pieces which;
+    private final Waiter<List<Payload>> waiter;
+    private final Payload[] pieces;
+    private int lacking;
+
+    Gathering(Pieces which, Waiter<List<Payload>> waiter) {
+      this.which = which;
+      this.waiter = waiter;
+      lacking = which.numbers().length;
+      pieces = new Payload[lacking];
+    }
+
+    void take(Pieces some, List<Payload> theirs) {
+      for (int i = 0; i < theirs.size(); i++) {
+        int position = Arrays.binarySearch(which.numbers(), some.numbers()[i]);
+        if (position >= 0) {
+          pieces[position] = theirs.get(i);
+          if (--lacking == 0) {
+            waiter.done().accept(List.of(pieces));
+          }
+        }
+      }
+    }
+
+    void fail(Answer.Failed failure) {
+      if (lacking > 0) {
+        lacking = 0;
+        waiter.failed().accept(failure);
+      }
+    }
+  }
+
+  private boolean isComing(CachedSegment segment, int piece, Need need) {
+    if (segment.has(piece)) {
+      segment.lowerFlags(piece);
+      return true;
+    }
+    Fetch<?> fetch = segment.running.get(piece);
+    if (fetch != null) {
+      tools.fetcher().join(fetch, need);
+    }
+    return fetch != null;
+  }
+
+  private void fetchInBatches(
+      CachedSegment segment, List<Integer> pieces, long batchBytes, Need need) {
+    for (int from = 0, until = 0; from < pieces.size(); from = until) {
+      int bytes = 0;
+      while (until < pieces.size() && until - from < MAX_BATCH_PIECES && bytes < batchBytes) {
+        bytes += Pieces.size(segment.index, pieces.get(until++));
+      }
+      int[] batch = pieces.subList(from, until).stream().mapToInt(Integer::intValue).toArray();
+      fetch(segment, new Pieces(batch), need);
+    }
+  }
+
+  private void fetch(CachedSegment segment, Pieces which, Need need) {
+    Fetch<List<Payload>> fetch =
+        new Fetch<>(segment.wanted(which), which.bytes(segment.index), need);
+    for (int piece : which.numbers()) {
+      segment.running.put(piece, fetch);
+    }
+    fetch.forCrowd = segment.forCrowd;
+    fetch.storeLevel = segment.show.storeLevel;
+    fetch.ended = answer -> ended(segment, which, fetch, answer);
+    tools.fetcher().submit(fetch);
+  }
+
+  private void ended(
+      CachedSegment segment, Pieces which, Fetch<List<Payload>> fetch, Answer answer) {
+    Runnable lowerFlags = () -> Arrays.stream(which.numbers()).forEach(segment::lowerFlags);
+    for (int piece : which.numbers()) {
+      segment.running.remove(piece);
+    }
+    if (segment.show.gone) {
+      fetch.fail(ShowLoader.GONE);
+    } else if (answer instanceof Answer.Tiles(List<Payload> pieces)) {
+      tools.memory().add(segment, which, pieces);
+      lowerFlags.run();
+      if (!fetch.fromDisk) {
+        offerToDisk(segment, which, pieces);
+      }
+      fetch.succeed(pieces);
+    } else if (answer instanceof Answer.Failed failed) {
+      tools.time().after(MissRelay.RETRY_MS, lowerFlags);
+      fetch.fail(failed);
+      failures.accept(failed);
+    }
+  }
+}

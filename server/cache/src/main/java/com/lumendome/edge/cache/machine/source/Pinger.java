@@ -1,0 +1,122 @@
+package com.lumendome.edge.cache.machine.source;
+
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.SourcePort;
+import java.util.Optional;
+
+/**
+ * The pings to one source, which measure it and keep connections to it open. A neighbor gets them
+ * only when it seems to be down.
+ */
+public final class Pinger {
+  private static final long IDLE_EVERY_MS = 1_000;
+
+  /** While a fetch waits. It is often enough to tell a dead source from a slow one in time. */
+  private static final long BUSY_EVERY_MS = 75;
+
+  /** While it has not answered, even if the last is still out: that one may have been lost. */
+  private static final long SILENT_EVERY_MS = 500;
+
+  /** Well within the time after which either end closes an idle connection. */
+  private static final long WARM_EVERY_MS = 20_000;
+
+  private static final int NEAR_CONNECTIONS = 4;
+
+  /** What the first two viewers of a show ask for at once. A bucket bills for every ping. */
+  private static final int FAR_STORE_CONNECTIONS = 16;
+
+  /** For {@code Stripes}. A node's client opens no more. */
+  private static final int FAR_ORIGIN_CONNECTIONS = 96;
+
+  /** The first ping pays for a handshake, and the second shows the round trip. */
+  private static final int PONGS_TO_MEASURE = 2;
+
+  private final Remote remote;
+  private final SourcePort sources;
+  private final CacheTime time;
+
+  private boolean probing;
+
+  private int pongs;
+  private int openConnections;
+  private long sentAtMs;
+  private long warmAtMs;
+
+  Pinger(Remote remote, SourcePort sources, CacheTime time) {
+    this.remote = remote;
+    this.sources = sources;
+    this.time = time;
+  }
+
+  /** That are open, and that no fetch takes. */
+  public int idleConnections() {
+    return openConnections - remote.connections;
+  }
+
+  void tick() {
+    if (pongs >= PONGS_TO_MEASURE && time.nowMs() >= warmAtMs) {
+      warmAtMs = time.nowMs() + WARM_EVERY_MS;
+      openConnections(connections());
+    }
+    if (pongs == 0 && time.nowMs() - sentAtMs >= SILENT_EVERY_MS) {
+      probe();
+    } else if (pongs > 0) {
+      pingAfter(pongs < PONGS_TO_MEASURE ? 0 : IDLE_EVERY_MS);
+    }
+  }
+
+  public void fetchWaits() {
+    pingAfter(BUSY_EVERY_MS);
+  }
+
+  private void pingAfter(long gapMs) {
+    if (!probing && time.nowMs() - sentAtMs >= gapMs) {
+      probe();
+    }
+  }
+
+  private int connections() {
+    if (remote.delay.roundTripMs() <= Remotes.NEAR_MS) {
+      return NEAR_CONNECTIONS;
+    }
+    return remote.kind == Remote.Kind.STORE ? FAR_STORE_CONNECTIONS : FAR_ORIGIN_CONNECTIONS;
+  }
+
+  /** Requests that are under way together each have a connection. */
+  private void openConnections(int count) {
+    for (int i = 0; i < count; i++) {
+      sources.ping(
+          remote.name,
+          false,
+          failure -> {
+            if (failure.isEmpty()) {
+              openConnections = Math.min(count, openConnections + 1);
+            }
+          });
+    }
+  }
+
+  private void probe() {
+    long askedAtMs = time.nowMs();
+    probing = true;
+    sentAtMs = askedAtMs;
+    remote.delay.pingSent(askedAtMs);
+    sources.ping(remote.name, true, failure -> ended(failure, askedAtMs));
+  }
+
+  private void ended(Optional<String> failure, long askedAtMs) {
+    if (askedAtMs == sentAtMs) {
+      probing = false;
+      remote.delay.pingEnded(failure.isEmpty(), askedAtMs, time.nowMs());
+    }
+    if (failure.isEmpty()) {
+      remote.ponged();
+      pongs = Math.min(pongs + 1, PONGS_TO_MEASURE);
+    } else if (remote.isSilentSince(askedAtMs)) {
+      remote.unreachable(failure.get());
+      pongs = 0;
+      openConnections = 0;
+      warmAtMs = 0;
+    }
+  }
+}

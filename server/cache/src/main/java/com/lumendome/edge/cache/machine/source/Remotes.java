@@ -1,0 +1,212 @@
+package com.lumendome.edge.cache.machine.source;
+
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.Remote.Kind;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The sources in their order. A <em>holder</em> is a store or an origin, which has whole shows. */
+public final class Remotes {
+  /** A source that is no farther needs none of what is done against distance. */
+  public static final long NEAR_MS = 30;
+
+  /** For a source's own work. It is a small part of a player's base buffer. */
+  public static final long PATIENCE_MS = 200;
+
+  /** Two to open a connection, and then those of the fetch. */
+  public static final int PATIENCE_ROUND_TRIPS = 2 + SourceDelay.ROUND_TRIPS_A_FETCH;
+
+  /**
+   * All sites want a showing's segment at once, which is too much for one store. So they split into
+   * groups with a first choice each, and what is behind the stores sends one copy for each group.
+   */
+  private static final int MOST_GROUPS = 4;
+
+  /** A crowd fetches four segments at once, so one group already keeps this many stores busy. */
+  private static final int STORES_A_GROUP = 4;
+
+  /**
+   * Leaving a store makes the next one fetch whole files. So a lost ping must not cause it, nor the
+   * half second for which nginx holds a request while it fetches the file for another.
+   */
+  private static final int STORE_GRACE = 4;
+
+  /** The trials of 120 sites then weigh about a quarter of one copy of a show. */
+  private static final long TRIAL_EVERY_MS = 4_000;
+
+  private final Map<String, Remote> known = new HashMap<>();
+  private final Map<Remote, Pinger> pingers = new HashMap<>();
+  private final CachePorts ports;
+  private final CacheTime time;
+  private List<Remote> stores = List.of();
+  private List<Remote> origins = List.of();
+  private List<Remote> neighbors = List.of();
+  private List<Remote> holders = List.of();
+  private List<Remote> all = List.of();
+  private int crowdGroup;
+  private long trialAtMs;
+  private long sharpTrialAtMs;
+  private volatile long roundTripMs;
+  private volatile long readMs;
+
+  public Remotes(CachePorts ports, CacheTime time) {
+    this.ports = ports;
+    this.time = time;
+  }
+
+  /** A source that was known before keeps its health. */
+  public void use(Collection<String> origins, Collection<String> neighbors) {
+    this.origins = named(origins, Kind.ORIGIN);
+    this.neighbors = named(neighbors, Kind.NEIGHBOR);
+    regroup();
+  }
+
+  public void useStores(Collection<String> stores, int site) {
+    int groups = Math.clamp(stores.size() / STORES_A_GROUP, 1, MOST_GROUPS);
+    crowdGroup = Math.floorMod(site, groups);
+    this.stores = named(stores, Kind.STORE);
+    regroup();
+  }
+
+  /** How many sources can say that a show does not exist. */
+  public int holders() {
+    return holders.size();
+  }
+
+  /** Whether every holder is down. */
+  public boolean isCutOff() {
+    return holders.stream().allMatch(Remote::isDown);
+  }
+
+  /** Whether to ask a second source for a base layer, only to learn if the first is at fault. */
+  public boolean takeTrial() {
+    boolean due = time.nowMs() >= trialAtMs;
+    if (due) {
+      trialAtMs = time.nowMs() + TRIAL_EVERY_MS;
+    }
+    return due;
+  }
+
+  /** The same for sharp tiles, whose trials must not use up those of base layers. */
+  public boolean takeSharpTrial() {
+    boolean due = time.nowMs() >= sharpTrialAtMs;
+    if (due) {
+      sharpTrialAtMs = time.nowMs() + TRIAL_EVERY_MS;
+    }
+    return due;
+  }
+
+  /** Whether the operator has been told of every holder. */
+  public boolean areAllFailing() {
+    return holders.stream().allMatch(remote -> remote.health.isFailing());
+  }
+
+  /** To the farthest holder that is up. Any thread may ask. */
+  public long roundTripMs() {
+    return roundTripMs;
+  }
+
+  /** What the slowest of them takes to read a file. Any thread may ask. */
+  public long readMs() {
+    return readMs;
+  }
+
+  /** What a fetch takes on a connection that has been idle, if nothing is overloaded. */
+  public long fetchMs() {
+    return SourceDelay.ROUND_TRIPS_A_FETCH * roundTripMs + readMs;
+  }
+
+  /** After this, a fetch that somebody waits for is overdue. */
+  public long patienceMs() {
+    return PATIENCE_MS + PATIENCE_ROUND_TRIPS * roundTripMs + readMs;
+  }
+
+  /** How long a source may keep a fetch waiting before it can be blamed for that. */
+  public long graceMs(Remote source) {
+    return patienceMs() * (source.kind == Kind.STORE ? STORE_GRACE : 1);
+  }
+
+  public boolean areFar() {
+    return roundTripMs > NEAR_MS;
+  }
+
+  public Pinger pinger(Remote holder) {
+    return pingers.computeIfAbsent(holder, _ -> new Pinger(holder, ports.sources(), time));
+  }
+
+  /** What the sources that are up still owe. The others must not hold the window shut. */
+  public long flyingBytes(boolean sharp) {
+    long bytes = 0;
+    boolean cutOff = isCutOff();
+    for (Remote remote : all) {
+      long owed = sharp ? remote.flyingSharpBytes : remote.flyingBytes - remote.flyingSharpBytes;
+      bytes += remote.isDown() && !cutOff ? 0 : owed;
+    }
+    return bytes;
+  }
+
+  public boolean hasStores() {
+    return !stores.isEmpty();
+  }
+
+  /**
+   * The first in order that {@code suits}. Each segment has its own order, which spreads the load
+   * and suits the stores' caches. Of the origins, the one that owes least comes first, so that a
+   * showing's segment does not fill one link and leave the others idle.
+   */
+  public @Nullable Remote first(Wanted wanted, boolean forCrowd, Predicate<Remote> suits) {
+    long key = StoredFile.Name.of(wanted).segment() + wanted.show().word0();
+    Comparator<Remote> byRank = Comparator.comparingLong(remote -> remote.rank(key));
+    List<Remote> ranked = stores.stream().sorted(byRank).collect(Collectors.toList());
+    Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
+    Comparator<Remote> byDebt = Comparator.comparingLong(remote -> remote.flyingBytes);
+    return ranked.stream()
+        .filter(suits)
+        .findFirst()
+        .or(() -> origins.stream().filter(suits).min(byDebt.thenComparing(byRank)))
+        .or(() -> neighbors.stream().filter(suits).min(byRank))
+        .orElse(null);
+  }
+
+  public void tick() {
+    long farthestMs = -1;
+    long slowestMs = 0;
+    for (Remote remote : holders) {
+      pinger(remote).tick();
+      if (!remote.isDown()) {
+        farthestMs = Math.max(farthestMs, remote.delay.roundTripMs());
+        slowestMs = Math.max(slowestMs, remote.delay.readMs());
+      }
+    }
+    if (farthestMs >= 0) {
+      roundTripMs = farthestMs;
+      readMs = slowestMs;
+    }
+    all.forEach(remote -> remote.health.tick());
+  }
+
+  private void regroup() {
+    holders = Stream.concat(stores.stream(), origins.stream()).toList();
+    List<Remote> now = Stream.concat(holders.stream(), neighbors.stream()).toList();
+    all.stream().filter(remote -> !now.contains(remote)).forEach(gone -> gone.health.clear());
+    all = now;
+  }
+
+  private List<Remote> named(Collection<String> names, Kind kind) {
+    return names.stream()
+        .sorted()
+        .map(name -> known.computeIfAbsent(name, _ -> new Remote(name, kind, ports, time)))
+        .toList();
+  }
+}

@@ -1,0 +1,81 @@
+package com.lumendome.edge.cache.machine.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import org.junit.jupiter.api.Test;
+
+class FillWindowTest {
+  private static final long FIRST_BYTES = 250_000;
+
+  private final CacheTime time = new CacheTime(0);
+  private final FillWindow window = newWindow();
+  private long nowUs;
+
+  @Test
+  void itDoublesWithEachWindowfulThatMeetsNoQueue() {
+    carry(false, false, window);
+    carry(false, false, window);
+
+    assertThat(window.bytes()).isEqualTo(4 * FIRST_BYTES);
+    assertThat(window.isCrowded()).isFalse();
+  }
+
+  @Test
+  void oneThatIsNotUsedDoesNotGrow() {
+    window.inFlight(0, FIRST_BYTES / 2 - 1);
+    window.answered(true, FIRST_BYTES / 2 - 1, time.nowMs(), false, false);
+
+    assertThat(window.bytes()).isEqualTo(FIRST_BYTES);
+  }
+
+  @Test
+  void aQueueOnThePathNarrowsIt() {
+    carry(true, false, window);
+
+    assertThat(window.bytes()).isEqualTo(FIRST_BYTES * 9 / 10);
+    assertThat(window.isCrowded()).isTrue();
+  }
+
+  @Test
+  void lateAnswersHalveItOnceMostAreLate() {
+    for (int i = 0; i < 3; i++) {
+      carry(false, true, window);
+    }
+    assertThat(window.bytes()).isEqualTo(FIRST_BYTES);
+    carry(false, true, window);
+
+    assertThat(window.bytes()).isEqualTo(FIRST_BYTES / 2);
+  }
+
+  @Test
+  void aSiteThatCameLateGetsAsMuchAsOneThatHadTheLinkToItself() {
+    FillWindow late = newWindow();
+    long linkHoldsBytes = 8_000_000;
+    while (window.bytes() < linkHoldsBytes) {
+      carry(false, false, window);
+    }
+    for (int i = 0; i < 100; i++) {
+      carry(window.bytes() + late.bytes() > linkHoldsBytes, false, window, late);
+    }
+
+    assertThat((double) late.bytes() / window.bytes()).isBetween(0.9, 1.1);
+  }
+
+  private FillWindow newWindow() {
+    return new FillWindow(new CacheLimits(0, 0, 0, 100, 100e6), time);
+  }
+
+  /** One windowful each, for sites of equal demand. */
+  private void carry(boolean queued, boolean late, FillWindow... windows) {
+    long askedAtMs = time.nowMs();
+    nowUs += 100_000;
+    time.set(nowUs);
+    for (FillWindow each : windows) {
+      each.inFlight(0, each.bytes());
+      each.tick(40e6);
+      each.answered(true, each.bytes(), askedAtMs, queued, late);
+    }
+  }
+}
