@@ -3,14 +3,16 @@ package com.lumendome.cli;
 import static com.lumendome.cli.Launched.lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.ClusterFile;
+import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,7 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an earlier release leaves behind, and the run that rehearses an upgrade from it. */
 class UpgradeIT {
-  private static final Duration WAIT = Duration.ofMinutes(1);
+  private static final Digest ENCORE_OF_030 =
+      Digest.parse("e235ae6a2f2aa140bcac38d6b93293e5c384d6b4096205f4d39eb7f76d75c7a1");
 
   @TempDir Path folder;
 
@@ -56,27 +59,27 @@ class UpgradeIT {
       if (version.equals("0.3.0")) {
         assertThat(lumen(folder, "traces", "delete", "cluster.yaml", "--show", "gone").exitsWith(0))
             .contains("Deleted 1 chunks");
-        // Bob's revocation, which the site's folder lacked.
-        try (OperatorClient client =
-            new OperatorClient(ClusterFile.read(folder.resolve("cluster.yaml")), WAIT)) {
-          Awaitility.await()
-              .atMost(WAIT)
-              .untilAsserted(
-                  () ->
-                      assertThat(client.call("s1", "GET", "/metrics", new byte[0]))
-                          .asString()
-                          .contains("lumen_access_entries 1.0"));
+        // The site's own folder lacked this revocation. The ticket is as that version sold them.
+        String bobs =
+            new TicketIssuer(new Keys(folder.resolve("keys")), InstantSource.system())
+                .issue("bob", ENCORE_OF_030, Duration.ofHours(1));
+        try (Launched refused = watch(cluster, bobs)) {
+          refused.awaitOutput("the ticket has been revoked");
+          assertThat(refused.output()).doesNotContain("segment");
         }
       }
       // Warming checks every pack against the show's id.
       assertThat(lumen(folder, "warm", "cluster.yaml", "encore").exitsWith(0)).contains("1 of 1");
-      ProcessBuilder sample =
-          new ProcessBuilder(
-              Launched.java(
-                  Watch.class, cluster.ticket("cat"), cluster.address("s1"), cluster.authority()));
-      assertThat(Launched.start(sample, folder).exitsWith(0))
+      assertThat(watch(cluster, cluster.ticket("cat")).exitsWith(0))
           .contains("segment 0:", "segment 1:", "rejected=0");
     }
+  }
+
+  private Launched watch(LiveCluster cluster, String ticket) throws Exception {
+    return Launched.start(
+        new ProcessBuilder(
+            Launched.java(Watch.class, ticket, cluster.address("s1"), cluster.authority())),
+        folder);
   }
 
   @Test

@@ -31,6 +31,9 @@ public record StoredCopy(ShowStorage storage, String folder) {
   /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
   public static final String STAMP_FILE = "after-unpublish";
 
+  /** A later date is damaged, and might leave no room for the next version's. */
+  private static final Instant END = Instant.parse("9999-01-01T00:00:00Z");
+
   private static final int ID_LENGTH = 64;
   private static final Pattern FOLDER = Pattern.compile("[0-9a-f]{64}(\\.[0-9]{1,18})?");
 
@@ -54,7 +57,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
   /** Empty if it is missing or damaged. */
   public Optional<Instant> date() throws IOException {
     try {
-      return text(DATE_FILE).map(String::strip).map(Instant::parse);
+      return text(DATE_FILE).map(String::strip).map(Instant::parse).filter(END::isAfter);
     } catch (DateTimeParseException damaged) {
       return Optional.empty();
     }

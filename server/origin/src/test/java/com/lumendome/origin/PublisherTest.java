@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,8 +78,7 @@ class PublisherTest {
     assertThat(Files.getAttribute(folder.pack(2, 5), "unix:ctime")).isEqualTo(untouched);
 
     Files.write(folder.manifest(), new byte[3]);
-    assertThatThrownBy(() -> describe(manifest.id()))
-        .isInstanceOfAny(BadInputException.class, NoSuchElementException.class);
+    assertThatThrownBy(() -> describe(manifest.id())).isInstanceOf(BadInputException.class);
     assertThat(checkedTiles(publish("encore", 1))).isEqualTo(tiles);
   }
 

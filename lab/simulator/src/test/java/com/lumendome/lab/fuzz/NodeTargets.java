@@ -8,6 +8,7 @@ import com.lumendome.edge.viewings.ViewingsDoor;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.StoredCopy;
+import com.lumendome.origin.VersionOrder;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.Ledger;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The small files that nodes keep, which a disk may damage, and what they ask and answer of them.
@@ -70,7 +72,12 @@ final class NodeTargets {
             "2027-01-08T13:00:00Z\n",
             input -> {
               Files.write(own.resolve(StoredCopy.DATE_FILE), input);
-              assertThat(copy.date()).as("a date, or none if it is damaged").isNotNull();
+              copy.date()
+                  .ifPresent(
+                      date ->
+                          assertThat(VersionOrder.after(Stream.of(date)))
+                              .as("the next version's date")
+                              .isAfter(date));
             }));
   }
 

@@ -270,8 +270,7 @@ class AccessTest {
     assertSentOn("s1", pass, "up to date");
 
     start("registrar1", "registrar2");
-    awaitAnswer("s1", pass, Goodbye.class);
-    assertRefused("s1", pass, Reason.BAD_TICKET, "revoked");
+    assertRevokedAndNeverAdmitted("s1", pass);
   }
 
   @Test
@@ -411,7 +410,7 @@ class AccessTest {
     assertSentOn("s1", ticket, "up to date");
 
     start("registrar2");
-    awaitAnswer("s1", ticket, Goodbye.class);
+    assertRevokedAndNeverAdmitted("s1", ticket);
     awaitAnswer("s2", ticket, Goodbye.class);
     assertRefused("s2", ticket, Reason.BAD_TICKET, "revoked");
   }
@@ -496,8 +495,7 @@ class AccessTest {
 
     start("s2");
 
-    awaitAnswer("s2", ticket, Goodbye.class);
-    assertRefused("s2", ticket, Reason.BAD_TICKET, "revoked");
+    assertRevokedAndNeverAdmitted("s2", ticket);
   }
 
   @Test
@@ -650,6 +648,14 @@ class AccessTest {
             .atMost(WAIT)
             .until(() -> answer(site, ticket), it -> type.isInstance(it) || it instanceof Goodbye);
     assertThat(last).isInstanceOf(type);
+  }
+
+  /** For a site that is catching up, and may only send viewers on until it has. */
+  private void assertRevokedAndNeverAdmitted(String site, String ticket) {
+    SiteMessage first =
+        await().atMost(WAIT).until(() -> answer(site, ticket), it -> !(it instanceof Neighbors));
+    assertThat(first).as("the first answer that judges the ticket").isInstanceOf(Goodbye.class);
+    assertRefused(site, ticket, Reason.BAD_TICKET, "revoked");
   }
 
   private void assertSentOn(String site, String ticket, String cause) {

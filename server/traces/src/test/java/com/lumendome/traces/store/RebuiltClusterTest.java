@@ -180,6 +180,23 @@ class RebuiltClusterTest {
     assertThat(exported(three)).containsExactlyInAnyOrder(Chunks.id(ANN), Chunks.id(BOB));
   }
 
+  /** Each row names the stores that the new disk does not hear at first. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ab", "ef", "def", "abef", "abf", "a", "aef"})
+  void norDoesADiskThatIsReplacedBesideThem(String unheard) {
+    deleteShow();
+    rebuildAbcAloneAndAddDef();
+    unheard.chars().forEach(from -> group.cut.add((char) from + ">c"));
+    group.restartWith("c", new MemoryStorage());
+    group.run(10);
+    group.cut.removeAll(List.of("a>c", "b>c"));
+    group.run(10);
+    group.cut.clear();
+    group.run(15);
+    assertThat(ABC)
+        .allSatisfy(store -> assertThat(group.held(store)).containsExactly(Chunks.id(ANN)));
+  }
+
   @Test
   void anExportNoticesGroupsThatHaveNotMet() {
     deleteShow();
