@@ -9,6 +9,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
@@ -119,6 +120,18 @@ class RepublishIT {
       publish();
 
       assertThat(access.log().part(ShowCatalogue.KIND).listing(id).sellable()).isTrue();
+    }
+  }
+
+  /** This site does not follow the log, so only the command can tell it. */
+  @Test
+  void andNamesASiteThatHasNotHeardOfIt() throws IOException {
+    lumen(0, "unpublish", id);
+    String name = cluster.sites().getFirst().id();
+    try (Node site = new Node(file, name, Role.EDGE)) {
+      new NodeAccess(site, new MemoryLog());
+      site.start();
+      assertThat(publish()).contains("not yet known to " + name);
     }
   }
 
