@@ -19,6 +19,9 @@ Every one of those proofs needs an origin that sells, or a revocation that acts,
 A node renames its file only once the log has all of it. No site admits anybody until the log has its own file and those of two registrars, one of which has each revocation that 0.5.0 called saved.
 Registrars are now upgraded first, since a new origin sells nothing without the log.
 
+An independent model tester revoked in the middle of the restart. An old origin then sold tickets that were dead from the start, so the new command now changes nothing while one answers. The old command cannot end a new origin's tickets,
+since nothing orders the two. New nodes refuse it, and it exits with 3 and says to repeat it with the new version.
+
 We meant to delete `sold` and `up` altogether. But a ticket that 0.5.0 dated may open a year later, and would then be dead. No origin writes them now, and a site reads them in five lines, against the starts that the old files had witnessed.
 
 A ticket also names its log. Without that, a cluster that had lost all its data but kept its keys would count from 1 again, and no revocation would reach the tickets from before.

@@ -45,6 +45,7 @@ public final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Ticket.checkViewer(viewer);
     ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    AccessClient.requireUpgradedOrigins(cluster);
     try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
       List<String> keys =

@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 /** Asks the origins and sites, for the operator, what they have from the control log. */
 public record AccessClient(ClusterFile cluster, OperatorClient client) {
   private static final int PROBE_MS = 1_000;
+  private static final Duration OLD_ORIGIN_WAIT = Duration.ofSeconds(2);
 
   /**
    * How far a committed change has got among the origins and sites.
@@ -69,6 +71,32 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     public boolean mayHaveTickets(String keyId) {
       return signerOf(keyId).isPresent()
           || originTime.map(now -> now.getEpochSecond() < lastExpiryS(keyId)).orElse(true);
+    }
+  }
+
+  /**
+   * Call it before a revocation or an unpublishing. An origin of the earlier release would go on
+   * selling tickets that are dead from the start. A silent origin holds the change up only briefly.
+   */
+  public static void requireUpgradedOrigins(ClusterFile cluster) throws IOException {
+    try (OperatorClient quick = new OperatorClient(cluster, OLD_ORIGIN_WAIT)) {
+      for (NodePoll.Answer<Boolean> answer :
+          NodePoll.ask(cluster.origins(), origin -> isOld(quick, origin))) {
+        if (Boolean.TRUE.equals(answer.value())) {
+          throw new IOException(
+              answer.node().id()
+                  + " has not been upgraded yet. Nothing was changed; repeat this once every origin has been");
+        }
+      }
+    }
+  }
+
+  private static boolean isOld(OperatorClient client, String origin) throws IOException {
+    try {
+      client.get(origin, AccessRoutes.SUMMARY_PATH, Summary.class);
+      return false;
+    } catch (HttpError e) {
+      return e.status() == 404;
     }
   }
 
