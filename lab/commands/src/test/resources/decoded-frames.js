@@ -37,6 +37,8 @@ window.Worker = class extends Worker {
   }
 };
 
+window.tilePictureCount = () => tilePictures.length;
+
 /** How many pictures of tiles the page was given, and those that differ from every clip of their tile, each decoded alone. */
 window.checkTilePictures = async () => {
   const [{ chunks }, { copyPlanes }] = await Promise.all(['format', 'planes'].map(name => import(new URL(`video/${name}.js`, location))));

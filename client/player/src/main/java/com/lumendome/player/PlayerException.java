@@ -13,7 +13,9 @@ public final class PlayerException extends RuntimeException {
     /** The site could not understand this player. */
     PROTOCOL,
     /** The player itself has failed; the exception's cause says how. */
-    INTERNAL
+    INTERNAL,
+    /** The application has not said that it can decode this show's video. */
+    UNSUPPORTED_CODEC
   }
 
   private final Kind kind;

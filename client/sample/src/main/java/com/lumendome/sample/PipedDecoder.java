@@ -3,6 +3,7 @@ package com.lumendome.sample;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.lumendome.media.VideoCodec;
 import com.lumendome.player.headset.CodedFrame;
 import com.lumendome.player.headset.DecoderStream;
 import java.io.IOException;
@@ -53,7 +54,8 @@ public final class PipedDecoder implements AutoCloseable {
   private void feed() {
     try (OutputStream in = ffmpeg.getOutputStream()) {
       ByteBuffer header = ByteBuffer.allocate(32).order(LITTLE_ENDIAN);
-      header.put("DKIF\0\0 \0H264".getBytes(US_ASCII));
+      String codec = stream.mimeType().equals(VideoCodec.AV1.mimeType()) ? "AV01" : "H264";
+      header.put(("DKIF\0\0 \0" + codec).getBytes(US_ASCII));
       header.putShort((short) stream.width()).putShort((short) stream.height());
       in.write(header.putInt(1_000_000).putInt(1).array());
       while (ffmpeg.isAlive()) {

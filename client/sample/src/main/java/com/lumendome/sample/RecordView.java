@@ -2,6 +2,7 @@ package com.lumendome.sample;
 
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.player.Frame;
 import com.lumendome.player.headset.DecoderStream;
@@ -37,7 +38,8 @@ public final class RecordView {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     Viewing viewing = new Viewing(args[0], args[1]).trust(Path.of(args[2]));
-    try (HeadsetPlayer player = viewing.decoders(3, 960).open()) { // A Snapdragon 865's.
+    viewing.codecs(VideoCodec.values()).decoders(3, 960); // A Snapdragon 865's frames.
+    try (HeadsetPlayer player = viewing.open()) {
       new RecordView(player).writeTo(Path.of(args[3]));
       System.out.println(player.stats());
     }

@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
  * video1 FRAME-RATE opus|none WIDTH,... MEAN-KILOBYTES,... PEAK-BASE-KILOBYTES
  * </pre>
  *
+ * That is H.264. An AV1 show has {@code video2 av1} in place of {@code video1}.
+ *
  * @param frameRate the frames in every segment
  * @param widths of the whole sphere at each level, in pixels
  * @param meanKilobytes of a segment's pack at each level
@@ -23,7 +25,8 @@ public record VideoFormat(
     boolean sound,
     List<Integer> widths,
     List<Integer> meanKilobytes,
-    int peakBaseKilobytes) {
+    int peakBaseKilobytes,
+    VideoCodec codec) {
   /** H.264 High profile at level 4.2, which covers the largest base picture at 60 frames. */
   public static final String CODEC = "avc1.64002a";
 
@@ -47,7 +50,7 @@ public record VideoFormat(
   private static final String BY_LEVEL = NUMBER + "(?:," + NUMBER + "){" + Grid.TOP_LEVEL + "}";
   private static final Pattern LINE =
       Pattern.compile(
-          "video1 ("
+          "(?:video1|video2 av1) ("
               + NUMBER
               + ") (opus|none) ("
               + BY_LEVEL
@@ -71,6 +74,16 @@ public record VideoFormat(
     }
   }
 
+  /** In H.264. */
+  public VideoFormat(
+      int frameRate,
+      boolean sound,
+      List<Integer> widths,
+      List<Integer> meanKilobytes,
+      int peakBaseKilobytes) {
+    this(frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, VideoCodec.H264);
+  }
+
   static VideoFormat parse(String line) {
     Matcher fields = LINE.matcher(line);
     if (!fields.matches()) {
@@ -81,13 +94,14 @@ public record VideoFormat(
         "opus".equals(fields.group(2)),
         numbers(fields.group(3)),
         numbers(fields.group(4)),
-        Integer.parseInt(fields.group(5)));
+        Integer.parseInt(fields.group(5)),
+        line.startsWith("video1") ? VideoCodec.H264 : VideoCodec.AV1);
   }
 
   String line() {
     return String.join(
         " ",
-        "video1",
+        codec == VideoCodec.H264 ? "video1" : "video2 av1",
         Integer.toString(frameRate),
         sound ? "opus" : "none",
         text(widths),

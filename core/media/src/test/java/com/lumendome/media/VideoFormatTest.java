@@ -25,6 +25,14 @@ class VideoFormatTest {
   }
 
   @Test
+  void anAv1ShowHasALineThatOlderPlayersRefuse() {
+    String line = LINE.replace("video1", "video2 av1");
+    assertThat(VideoFormat.parse(line).codec()).isEqualTo(VideoCodec.AV1);
+    assertThat(VideoFormat.parse(line).line()).isEqualTo(line);
+    assertThat(VideoFormat.parse(LINE).codec()).isEqualTo(VideoCodec.H264);
+  }
+
+  @Test
   void theLongestRealManifestIsOneThatEarlierReleasesTake() {
     VideoFormat longest =
         new VideoFormat(

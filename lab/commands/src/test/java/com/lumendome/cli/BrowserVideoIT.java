@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +26,6 @@ import org.openqa.selenium.interactions.Actions;
 @Timeout(240)
 class BrowserVideoIT {
   private static final Path PROBE = Path.of("src/test/resources/drawn-frames.js");
-  private static final Path DECODER_PROBE = Path.of("src/test/resources/decoded-frames.js");
   private static final Path EMULATOR =
       Path.of("../../client/browser/node_modules/iwer/build/iwer.min.js");
 
@@ -69,7 +67,6 @@ class BrowserVideoIT {
   @AfterEach
   void leave() {
     browser.open(URI.create("about:blank"));
-    browser.driver.executeCdpCommand("Page.setBypassCSP", Map.of("enabled", false));
     assertThat(browser.errors()).allMatch(error -> error.matches(Browser.FAILED_DIAL));
   }
 
@@ -83,9 +80,7 @@ class BrowserVideoIT {
 
   @Test
   void framesMatchTheSourceAndTheSoundKeepsStepThroughASiteCrash() throws Exception {
-    // The probe starts the worker from a blob, which the page's policy forbids.
-    browser.driver.executeCdpCommand("Page.setBypassCSP", Map.of("enabled", true));
-    try (AutoCloseable _ = browser.beforeEachPage(Files.readString(DECODER_PROBE))) {
+    try (AutoCloseable _ = DecoderProbe.inEachPage(browser)) {
       play("ann");
     }
     browser.find("#allow-sound").click();
@@ -100,7 +95,7 @@ class BrowserVideoIT {
     keys(Keys.ARROW_LEFT.toString().repeat(34), Keys.ARROW_UP.toString().repeat(10));
     browser.awaitTrue("history.state.gaze.pitch === 50");
     awaitSharpPlayInStep(new Pose(-170, 50));
-    assertThreeDecodersGaveEachTilesOwnPixels();
+    DecoderProbe.assertThreeGaveEachTilesOwnPixels(browser);
   }
 
   @Test
@@ -254,16 +249,6 @@ class BrowserVideoIT {
         browser.awaitText("#error", "^This browser cannot decode the video Open .* Chrome or Edge");
       }
     }
-  }
-
-  private static void assertThreeDecodersGaveEachTilesOwnPixels() {
-    browser.driver.executeScript(
-        "checkTilePictures().then(found => { window.tileCheck = found; })");
-    browser.awaitTrue("window.tileCheck");
-    assertThat(browser.number("tileCheck.given")).isGreaterThan(6 * 16);
-    assertThat(browser.driver.executeScript("return tileCheck.wrong")).isEqualTo(List.of());
-    assertThat(browser.number("decoders.most")).isEqualTo(3);
-    assertThat(browser.number("decoders.opened")).as("none has failed").isEqualTo(3);
   }
 
   /**

@@ -1,7 +1,7 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.CellFilm.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.media.Pose;
@@ -12,7 +12,6 @@ import com.lumendome.player.headset.VideoClip;
 import com.lumendome.player.headset.Viewing;
 import com.lumendome.sample.DecodedPicture;
 import com.lumendome.sample.PipedDecoder;
-import com.lumendome.sample.RecordView;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,15 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The player library's streams, through the sample's decoders, on a running cluster. */
 class HeadsetDecodersIT {
-  private static final int RATE = 10;
-  private static final int FILM_FRAMES = 2 * RATE;
-  private static final int SHOW_FRAMES = 8 * RATE;
-
-  /** Y says the column, U the frame and V the row. Only sharp tiles can afford the noise. */
-  private static final String FILM =
-      "-f lavfi -i nullsrc=384x192:r=10:d=2,geq=30+16*floor(X/32):40+8*N:60+24*floor(Y/16)"
-          + ",noise=c0s=12:c0f=t -qp 0 -f mp4";
-
   @TempDir static Path folder;
   private static LiveCluster cluster;
 
@@ -50,11 +40,8 @@ class HeadsetDecodersIT {
   @BeforeAll
   static void start() throws Exception {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/ffmpeg")), "needs ffmpeg");
-    new FfmpegDecoder(folder).run(FILM);
-    Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"));
     cluster = LiveCluster.start(folder, 1);
-    Launched.lumen(folder, "publish", "cluster.yaml", "film", "--video", "film.mp4", "--seconds=8")
-        .exitsWith(0);
+    CellFilm.publish(folder, "h264");
   }
 
   @AfterAll
@@ -97,37 +84,7 @@ class HeadsetDecodersIT {
 
   @Test
   void theSampleWritesTheViewAsAFilm() throws Exception {
-    List<String> command =
-        Launched.java(
-            RecordView.class,
-            cluster.ticket("film", "bob"),
-            cluster.address("s1"),
-            cluster.authority(),
-            folder.resolve("view.mp4"));
-    assertThat(Launched.start(new ProcessBuilder(command), folder).exitsWith(0))
-        .contains("with 3 decoders")
-        .containsPattern("[1-9][0-9]* frames have sharp tiles");
-
-    // Of 11 x 9 blocks, the middle row straddles the horizon, and the middle column is ahead.
-    byte[] blocks = ffmpeg.run("-i view.mp4 -vf scale=11:9:flags=area,format=yuv444p -f rawvideo");
-    assertThat(blocks.length).isEqualTo(SHOW_FRAMES * 3 * 99);
-    int checked = 0;
-    int lastU = 0;
-    for (int frame = 0; frame < SHOW_FRAMES; frame++) {
-      int above = frame * 3 * 99 + 3 * 11 + 5;
-      int u = blocks[above + 99] & 0xff;
-      double column = (RecordView.TURN_DEG_PER_S * frame / RATE + 180) / 30;
-      // A busy machine repeats frames.
-      if (Math.abs(u - lastU) > 4 && Math.abs(column % 1 - 0.5) < 0.25) {
-        assertThat(u).as("frame %d", frame).isCloseTo(40 + 8 * (frame % FILM_FRAMES), within(3));
-        assertThat(blocks[above] & 0xff).isCloseTo(30 + 16 * ((int) column % 12), within(6));
-        assertThat(blocks[above + 2 * 99] & 0xff).isCloseTo(60 + 24 * 2, within(6));
-        assertThat(blocks[above + 2 * 99 + 2 * 11] & 0xff).isCloseTo(60 + 24 * 3, within(6));
-        checked++;
-      }
-      lastU = u;
-    }
-    assertThat(checked).isPositive();
+    CellFilm.assertTheSampleRecordsIt(cluster, cluster.address("s1"), folder);
   }
 
   /** The clips are of one size, so one run of ffmpeg decodes them one after another. */

@@ -30,12 +30,14 @@ class VideoCommandsIT {
             "--duration=6",
             "--expand",
             "viewers=3",
+            "codec=av1",
             "video=" + film.getFileName())
         .exitsWith(0);
     assertThat(Launched.lumen(folder, "simulate", "s/scenario.yaml", "--out=out").exitsWith(0))
         .contains("Publishing show1 from " + film.toRealPath(), "Every promise held.");
 
     Path scenario = folder.resolve("s/scenario.yaml");
+    assertThat(scenario).content().contains("codec: av1");
     Files.writeString(
         scenario, Files.readString(scenario).replace("byte_scale: 1.0", "byte_scale: 0.5"));
     assertThat(Launched.lumen(folder, "run", scenario, "--out=scaled").exitsWith(2))

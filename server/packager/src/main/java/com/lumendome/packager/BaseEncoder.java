@@ -5,7 +5,6 @@ import static com.lumendome.media.Grid.ROWS;
 import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Chunks;
-import com.lumendome.media.Grid;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,9 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param width of the base picture, in pixels
  */
-record BaseEncoder(RawSecond second, int width, List<ByteBuffer> sound) {
-  private static final int BUDGET_BYTES = Grid.sphereBytes(Grid.BASE_LEVEL);
-
+record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBuffer> sound) {
   /** A base layer of this part of the budget is not worth another try. */
   private static final double ENOUGH = 0.88;
 
@@ -57,29 +54,30 @@ record BaseEncoder(RawSecond second, int width, List<ByteBuffer> sound) {
   }
 
   private byte[] fit() throws IOException {
+    int budget = encoder.baseBytes();
     double crf = FIRST_CRF;
     for (int tries = 1; ; tries++) {
       byte[] pack = encode(crf);
       boolean done =
-          pack.length > BUDGET_BYTES
-              ? crf == X264.MAX_CRF
-              : pack.length >= ENOUGH * BUDGET_BYTES || crf == MIN_CRF || tries >= TRIES_TO_GROW;
+          pack.length > budget
+              ? crf == encoder.maxCrf()
+              : pack.length >= ENOUGH * budget || crf == MIN_CRF || tries >= TRIES_TO_GROW;
       if (done) {
         return pack;
       }
-      double halvings = Math.log(pack.length / (AIM * BUDGET_BYTES)) / Math.log(2);
-      crf = Math.clamp(crf + 6 * halvings, MIN_CRF, X264.MAX_CRF);
+      double halvings = Math.log(pack.length / (AIM * budget)) / Math.log(2);
+      crf = Math.clamp(crf + 6 * halvings, MIN_CRF, encoder.maxCrf());
     }
   }
 
   private byte[] encode(double crf) throws IOException {
     Ffmpeg.ffmpeg()
         .options(second.rawInput(width, width / 2, "base.yuv"))
-        .options(X264.output(X264.THOROUGH, crf, second.frameRate(), "base"))
+        .options(encoder.baseOutput(crf, second.frameRate(), "base"))
         .run(second.folder());
     byte[] stream = Files.readAllBytes(second.folder().resolve("base"));
     List<ByteBuffer> chunks =
-        new ArrayList<>(AccessUnits.split(stream, 1, second.frameRate()).getFirst());
+        new ArrayList<>(encoder.split(stream, 1, second.frameRate()).getFirst());
     chunks.addAll(sound);
     return Chunks.join(chunks);
   }
@@ -88,7 +86,7 @@ record BaseEncoder(RawSecond second, int width, List<ByteBuffer> sound) {
   private double[] measure() throws IOException {
     String cells = "untile=" + COLUMNS + "x" + ROWS + "," + Distortion.prepare(second.frameRate());
     sphereInputs()
-        .options("-threads 1 -f h264 -i base")
+        .options(encoder.input("base"))
         .options(
             "-filter_complex [0][1][2][3][4][5]vstack=%d,%s[source];[%d]scale=%d:%d:flags=bilinear+accurate_rnd+bitexact,%s[decoded];[source][decoded]psnr=f=base.log",
             ROWS, cells, ROWS, second.width(), second.width() / 2, cells)

@@ -22,7 +22,7 @@ final class Distortion {
    * converting one of them.
    */
   static String prepare(int frameRate) {
-    return X264.RENUMBER.formatted(frameRate) + ",setparams=range=tv:colorspace=bt709";
+    return RawSecond.RENUMBER.formatted(frameRate) + ",setparams=range=tv:colorspace=bt709";
   }
 
   /** Each tile's luma PSNR, from a log with a line for each of its frames. */

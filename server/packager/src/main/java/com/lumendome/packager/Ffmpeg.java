@@ -85,7 +85,11 @@ final class Ffmpeg implements AutoCloseable {
 
     /** Work files are named relative to {@code folder}, so that no path needs escaping. */
     Ffmpeg start(Path folder) throws IOException {
-      return new Ffmpeg(new ProcessBuilder(words).directory(folder.toFile()).start());
+      ProcessBuilder process = new ProcessBuilder(words).directory(folder.toFile());
+      process
+          .environment()
+          .put("SVT_LOG", "1"); // SVT-AV1 ignores -v, and would say more than errors.
+      return new Ffmpeg(process.start());
     }
 
     /** For work on our own files, where any error means that the result is not whole. */

@@ -26,7 +26,7 @@ record LadderCalibration(List<Integer> widths) {
   private static final int LAST_HALVED_LEVEL = 2;
 
   /** By level. The last is as good as its source to the eye. */
-  private static final double[] MIN_CRFS = {BaseEncoder.MIN_CRF, 27, 24, 21, 18, 15};
+  private static final double[] MIN_CRFS = {BaseEncoder.MIN_CRF, 26, 23, 20, 17, 14};
 
   /** The logarithm of the size is close to linear between these. */
   private static final double[] TRIAL_CRFS = {15, 27, 39};
@@ -68,9 +68,9 @@ record LadderCalibration(List<Integer> widths) {
   }
 
   /** A sharp level's rendition, given what a mean second costs in each of the trials. */
-  Rendition choose(int level, double[] trialBytes) {
+  Rendition choose(int level, double[] trialBytes, double maxCrf) {
     double crf = MIN_CRFS[level];
-    while (crf < X264.MAX_CRF
+    while (crf < maxCrf
         && expectedBytes(trial(widths.get(level), crf), trialBytes) > Grid.sphereBytes(level)) {
       crf += 0.25;
     }

@@ -12,6 +12,9 @@ import java.nio.file.Path;
  * @param width of the sphere, in pixels
  */
 record RawSecond(Path folder, int width, int frameRate) {
+  /** Numbers the frames, so that none is dropped or repeated and streams pair frame by frame. */
+  static final String RENUMBER = "settb=1/%s,setpts=N";
+
   /** One frame of one row, in 4:2:0. */
   static int stripBytes(int width) {
     return width * (width / 2 / ROWS) * 3 / 2;

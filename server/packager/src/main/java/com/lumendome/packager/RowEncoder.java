@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * Encodes one row of one second, on one core. The row's tiles are played one after another, with a
  * key frame at the start of each, so a level needs one encoder and not twelve.
  */
-record RowEncoder(RawSecond second, int row, List<Rendition> renditions) {
+record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition> renditions) {
 
   /** The tiles, by rendition and then by column. */
   List<List<CodedTile>> encodeAndMeasure() throws IOException {
@@ -24,7 +24,7 @@ record RowEncoder(RawSecond second, int row, List<Rendition> renditions) {
     Ffmpeg.Command command = Ffmpeg.ffmpeg().options(second.input(row));
     StringBuilder graph = new StringBuilder(tileByTile() + "," + Distortion.prepare(frames));
     for (int i = 0; i < renditions.size(); i++) {
-      command.options("-threads 1 -f h264 -i %s", name(i));
+      command.options(encoder.input(name(i)));
       graph.append(
           "[source%1$s];[%2$s]%3$s,%4$s[decoded%1$s];[source%1$s][decoded%1$s]psnr=f=%5$s.log"
               .formatted(i, i + 1, scale(second.width()), Distortion.prepare(frames), name(i)));
@@ -53,7 +53,7 @@ record RowEncoder(RawSecond second, int row, List<Rendition> renditions) {
     StringBuilder graph = new StringBuilder(tileByTile());
     graph
         .append(",")
-        .append(X264.RENUMBER.formatted(frames))
+        .append(RawSecond.RENUMBER.formatted(frames))
         .append(",split=")
         .append(renditions.size());
     StringBuilder scales = new StringBuilder();
@@ -66,16 +66,15 @@ record RowEncoder(RawSecond second, int row, List<Rendition> renditions) {
             .options(second.input(row))
             .options("-filter_complex_threads 1 -filter_complex %s%s", graph, scales);
     for (int i = 0; i < renditions.size(); i++) {
-      Rendition rendition = renditions.get(i);
       command
-          .options("-map [out%d] -maxrate %d -bufsize %2$d", i, 8 * rendition.maxTileBytes())
-          .options(X264.output(X264.FAST, rendition.crf(), frames, name(i)));
+          .options("-map [out%d]", i)
+          .options(encoder.tileOutput(renditions.get(i), frames, name(i)));
     }
     command.run(second.folder());
     List<List<byte[]>> tiles = new ArrayList<>();
     for (int i = 0; i < renditions.size(); i++) {
       byte[] stream = Files.readAllBytes(second.folder().resolve(name(i)));
-      tiles.add(AccessUnits.split(stream, COLUMNS, frames).stream().map(Chunks::join).toList());
+      tiles.add(encoder.split(stream, COLUMNS, frames).stream().map(Chunks::join).toList());
     }
     return tiles;
   }

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.MissingNode;
  * @param startSeconds the time on the file's clock from which ffmpeg counts
  * @param byIndex whether it is an AVI of which frames would be missed if it were read straight on
  * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
- * @param ffmpegVersion the first line of {@code ffmpeg -version}
+ * @param ffmpegVersion what {@code ffmpeg -version} says
  * @param conversions what the show will lack, or have in another form
  */
 record SourceVideo(
@@ -257,10 +257,9 @@ record SourceVideo(
           "publishing it needs ffmpeg and ffprobe, 5.1 or later, on the PATH; try 'apt-get install ffmpeg'",
           e);
     }
-    if (!version.contains("--enable-libx264") || !version.contains("--enable-libopus")) {
-      throw new BadInputException(
-          "publishing it needs an ffmpeg that was built with libx264 and libopus");
+    if (!version.contains("--enable-libopus")) {
+      throw new BadInputException("publishing it needs an ffmpeg that was built with libopus");
     }
-    return version.lines().findFirst().orElseThrow();
+    return version;
   }
 }

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  */
 record VideoEncoding(
     SourceVideo video,
+    ClipEncoder encoder,
     int maxSeconds,
     LadderCalibration ladder,
     ShowDraft draft,
@@ -60,7 +61,7 @@ record VideoEncoding(
     double[] trialBytes = trialBytes();
     List<Rendition> sharp =
         IntStream.rangeClosed(1, TOP_LEVEL)
-            .mapToObj(level -> ladder.choose(level, trialBytes))
+            .mapToObj(level -> ladder.choose(level, trialBytes, encoder.maxCrf()))
             .toList();
     double segmentBytes =
         Grid.sphereBytes(BASE_LEVEL)
@@ -131,7 +132,7 @@ record VideoEncoding(
     List<Rendition> trials = ladder.trials();
     List<Future<List<List<byte[]>>>> rows =
         IntStream.range(0, ROWS)
-            .mapToObj(row -> pool.job(new RowEncoder(second, row, trials)::encode))
+            .mapToObj(row -> pool.job(new RowEncoder(encoder, second, row, trials)::encode))
             .toList();
     long[] bytes = new long[trials.size()];
     for (Future<List<List<byte[]>>> row : rows) {
@@ -174,10 +175,13 @@ record VideoEncoding(
   private void encode(RawSecond second, int segment, List<Rendition> sharp, List<ByteBuffer> sound)
       throws IOException {
     Future<List<CodedTile>> base =
-        pool.job(new BaseEncoder(second, ladder.widths().get(BASE_LEVEL), sound)::encodeAndMeasure);
+        pool.job(
+            new BaseEncoder(encoder, second, ladder.widths().get(BASE_LEVEL), sound)
+                ::encodeAndMeasure);
     List<Future<List<List<CodedTile>>>> rows =
         IntStream.range(0, ROWS)
-            .mapToObj(row -> pool.job(new RowEncoder(second, row, sharp)::encodeAndMeasure))
+            .mapToObj(
+                row -> pool.job(new RowEncoder(encoder, second, row, sharp)::encodeAndMeasure))
             .toList();
     List<CodedTile> tiles = new ArrayList<>(EncodingPool.result(base));
     for (int level = 0; level < sharp.size(); level++) {

@@ -9,6 +9,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.EachSegment;
@@ -36,10 +37,12 @@ public final class VideoShow implements ShowMaker {
   /**
    * Raise it with any change to the bytes that a video gives, or old and new segments would mix.
    */
-  private static final int ENCODING_VERSION = 5;
+  private static final int ENCODING_VERSION = 6;
 
   private final String title;
   private final SourceVideo video;
+  private final VideoCodec codec;
+  private final ClipEncoder encoder;
   private final OptionalInt length;
   private final LadderCalibration ladder;
   private final Consumer<String> warnings;
@@ -51,14 +54,28 @@ public final class VideoShow implements ShowMaker {
     this(title, file, OptionalInt.empty(), warnings);
   }
 
-  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  /** In H.264. */
   public VideoShow(String title, Path file, OptionalInt length, Consumer<String> warnings)
       throws IOException {
+    this(title, file, length, VideoCodec.H264, warnings);
+  }
+
+  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  public VideoShow(
+      String title, Path file, OptionalInt length, VideoCodec codec, Consumer<String> warnings)
+      throws IOException {
+    this.codec = codec;
     this.length = length;
     this.title = title;
     this.warnings = warnings;
     video = SourceVideo.probe(file);
-    ladder = LadderCalibration.forSource(video.picture().detail());
+    encoder = ClipEncoder.of(codec);
+    try {
+      encoder.requireFit(video.ffmpegVersion(), video.frameRate());
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage(), e);
+    }
+    ladder = LadderCalibration.forSource(Math.max(video.picture().detail(), encoder.leastWidth()));
     // A manifest checks the title and the length.
     var _ =
         new Manifest(
@@ -83,7 +100,8 @@ public final class VideoShow implements ShowMaker {
         String.join(
                 "\0",
                 "video" + ENCODING_VERSION,
-                video.ffmpegVersion(),
+                video.ffmpegVersion().lines().findFirst().orElseThrow(),
+                codec.name(),
                 Integer.toString(length.orElse(0)),
                 title,
                 "")
@@ -111,7 +129,13 @@ public final class VideoShow implements ShowMaker {
       ShowDraft target = mayRepeat ? draft.keepingOnlyItsOwn() : draft;
       int encoded =
           new VideoEncoding(
-                  video, length.orElse(Manifest.MAX_SEGMENTS + 1), ladder, target, work, pool)
+                  video,
+                  encoder,
+                  length.orElse(Manifest.MAX_SEGMENTS + 1),
+                  ladder,
+                  target,
+                  work,
+                  pool)
               .run(
                   errors ->
                       warnings.accept(
@@ -167,7 +191,8 @@ public final class VideoShow implements ShowMaker {
         video.sound().isPresent(),
         ladder.widths(),
         meanKilobytes,
-        peakBaseKilobytes);
+        peakBaseKilobytes,
+        codec);
   }
 
   private static IntStream packBytes(List<SegmentSizes> sizes, int level) {

@@ -3,6 +3,7 @@ package com.lumendome.player.decode;
 import static java.util.stream.Collectors.toList;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,6 +71,11 @@ public final class DecodePlan {
     return (int) Math.max(0, Math.min(Grid.TILES, clips - 1));
   }
 
+  /** AV1 has too few reference pictures for that, so its tiles go in one after another. */
+  public boolean takesTurns() {
+    return format.codec() == VideoCodec.H264;
+  }
+
   public int frameRate() {
     return format.frameRate();
   }
@@ -80,7 +86,7 @@ public final class DecodePlan {
 
   /** How many tiles one decoder can be in the middle of. */
   int slots() {
-    return H264Turns.SLOTS;
+    return takesTurns() ? H264Turns.SLOTS : 1;
   }
 
   boolean suits(int decoder, int level) {

@@ -19,6 +19,7 @@ public final class DecoderStream {
   private final DecodeSchedule<VideoClip> schedule;
 
   private final int decoder;
+  private final String mimeType;
   private final int width;
   private final long stampStepUs;
 
@@ -34,12 +35,13 @@ public final class DecoderStream {
     this.decoder = decoder;
     width = decoder == 0 ? format.width(Grid.BASE_LEVEL) : plan.tileSide(decoder);
     stampStepUs = Grid.SEGMENT_US / format.frameRate();
-    turns = decoder == 0 ? null : new H264Turns(width);
+    turns = decoder > 0 && plan.takesTurns() ? new H264Turns(width) : null;
+    mimeType = format.codec().mimeType();
   }
 
   /** As Android's {@code MediaFormat} names it. */
   public String mimeType() {
-    return VideoClip.MIME_TYPE;
+    return mimeType;
   }
 
   /** In pixels. */

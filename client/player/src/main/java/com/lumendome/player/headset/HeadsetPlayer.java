@@ -7,6 +7,8 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.media.VideoFormat;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Frame;
 import com.lumendome.player.PlaybackState;
@@ -55,6 +57,7 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final CountDownLatch saved = new CountDownLatch(1);
   private final AtomicLong seeksAsked = new AtomicLong();
   private final DecoderFeed feed;
+  private final List<VideoCodec> codecs;
   private final Transport transport;
   private final boolean plainAllowed;
   private final HeadsetListener listener;
@@ -76,6 +79,7 @@ public final class HeadsetPlayer implements AutoCloseable {
   HeadsetPlayer(Viewing viewing, Transport transport) {
     this.transport = transport;
     feed = new DecoderFeed(viewing.decoders);
+    codecs = viewing.codecs;
     lens = viewing.lens;
     listener = viewing.listener;
     listenerThread = offThread(viewing.listenerThread);
@@ -363,7 +367,16 @@ public final class HeadsetPlayer implements AutoCloseable {
     @Override
     public void welcomed(Manifest manifest) {
       show = ShowInfo.of(manifest);
-      feed.format(manifest.video());
+      VideoFormat video = manifest.video();
+      if (video == null || codecs.contains(video.codec())) {
+        feed.format(video);
+      } else {
+        failure =
+            new PlayerException(
+                PlayerException.Kind.UNSUPPORTED_CODEC,
+                "this show is in " + video.codec().label() + ", which this player cannot decode");
+        post(HeadsetPlayer.this::stop);
+      }
     }
 
     @Override

@@ -11,7 +11,9 @@ import java.util.List;
  * tile. The player hands out one object for each, so a renderer may keep its decoders by identity.
  */
 public final class VideoClip {
-  /** H.264, as Android's {@code MediaFormat} names it. */
+  /**
+   * H.264, as Android's {@code MediaFormat} names it. Only {@link Viewing#codecs} brings another.
+   */
   public static final String MIME_TYPE = "video/avc";
 
   private static final int CELL_DEG = 360 / Grid.COLUMNS;
@@ -63,8 +65,9 @@ public final class VideoClip {
   }
 
   /**
-   * Access units in Annex B form, in the order of both decoding and display. The first is a key
-   * frame that holds its own SPS and PPS, so start there even if its time has passed.
+   * H.264's access units in Annex B form, or AV1's temporal units, in the order of both decoding
+   * and display. The first is a key frame that holds its own headers, so start there even if its
+   * time has passed.
    */
   public List<MediaSample> frames() {
     return MediaSample.spread(segment, Chunks.split(chunks, format.frameRate()));

@@ -5,6 +5,7 @@ import static com.lumendome.player.headset.Arguments.given;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.player.decode.DecoderLimits;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,6 +39,7 @@ public final class Viewing {
   Duration delay = Duration.ofSeconds(1);
   int maxLevel = Grid.TOP_LEVEL;
   DecoderLimits decoders = DecoderLimits.DEFAULT;
+  List<VideoCodec> codecs = List.of(VideoCodec.H264);
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   HeadsetListener listener = new HeadsetListener() {};
@@ -116,6 +118,18 @@ public final class Viewing {
    */
   public Viewing decoders(int count, int framesPerSecond) {
     decoders = new DecoderLimits(count, framesPerSecond);
+    return this;
+  }
+
+  /**
+   * What the application can decode; by default only H.264. A show in any other fails with {@link
+   * com.lumendome.player.PlayerException.Kind#UNSUPPORTED_CODEC}.
+   */
+  public Viewing codecs(VideoCodec... decodable) {
+    for (VideoCodec codec : given(decodable, "a list of codecs")) {
+      given(codec, "a codec");
+    }
+    codecs = List.of(decodable);
     return this;
   }
 

@@ -3,6 +3,8 @@ package com.lumendome.player.decode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.media.VideoFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +47,22 @@ class DecodeScheduleTest {
 
     assertThat(inTime).hasSize(3 * RATE * (1 + 24));
     assertThat(fedAtUs).hasSameSizeAs(inTime);
+  }
+
+  @Test
+  void av1TilesGoThroughTheirDecodersOneAfterAnotherAndStartASecondAhead() {
+    VideoFormat h264 = DecodePlanTest.EIGHT_K;
+    VideoFormat av1 =
+        new VideoFormat(RATE, false, h264.widths(), h264.meanKilobytes(), 1, VideoCodec.AV1);
+    plan = new DecodePlan(new DecoderLimits(3, 960), av1);
+    schedule = new DecodeSchedule<>(plan);
+    see(0, 20);
+    arrive(1, 0, 20, LARGE);
+    play(2_000);
+
+    assertThat(references.keySet()).containsExactlyInAnyOrder(List.of(0, 0), List.of(2, 0));
+    assertThat(inTime).hasSize(RATE * (1 + 20));
+    assertWithin(960);
   }
 
   @Test

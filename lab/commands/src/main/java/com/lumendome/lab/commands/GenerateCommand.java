@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
       "  wifi=false dropout_every_s=10 dropout_ms=100,600",
       "  heads=concert (or lively) fireworks=true history=30 mirror_history=false",
       "  firework_kinds=natural (or a list of natural, place, zenith, seam, back_to_back, split)",
+      "  video=FILE codec=h264 (or av1), for a real film",
       "  traces=FOLDER videos=measuring (or fitting, all), for recorded heads",
       "%nExample: lumen generate --out small viewers=200 timing=spread history=0"
     })

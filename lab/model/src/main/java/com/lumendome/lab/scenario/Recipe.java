@@ -6,7 +6,6 @@ import com.lumendome.lab.heads.Temperament;
 import com.lumendome.media.Decimals;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.config.YamlValue;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -36,7 +35,7 @@ record Recipe(
     Optional<Range> realSizeLinkMbps,
     int shows,
     int showSeconds,
-    @Nullable Path video,
+    @Nullable Film video,
     Timing timing,
     double joinOverS,
     Optional<Range> siteLinkMbps,
@@ -94,6 +93,7 @@ record Recipe(
         "shows",
         "show_seconds",
         "video",
+        "codec",
         "timing",
         "join_over_s",
         "site_link_mbps",
@@ -147,7 +147,7 @@ record Recipe(
         block.find("real_size_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
         videos.isEmpty() ? integer(block, "shows", 1, MAX_SHOWS, 1) : videos.size(),
         integer(block, "show_seconds", 1, Manifest.MAX_SEGMENTS, runSeconds),
-        block.find("video").map(ScenarioReader::videoFile).orElse(null),
+        Film.read(block).orElse(null),
         block.find("timing").map(timing -> timing.choice(Timing.class)).orElse(Timing.ALIGNED),
         block
             .find("join_over_s")

@@ -8,7 +8,6 @@ import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.fleet.FleetMap;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +59,7 @@ public record Scenario(
       long seed,
       List<TraceSource> history,
       boolean realSize,
-      @Nullable Path video) {
+      @Nullable Film video) {
     public Show(String id, int seconds, long seed, List<TraceSource> history) {
       this(id, seconds, seed, history, false, null);
     }

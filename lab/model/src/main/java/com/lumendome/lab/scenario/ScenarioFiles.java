@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -74,10 +75,13 @@ public final class ScenarioFiles {
   }
 
   private static String source(Show show) {
-    Path video = show.video();
+    Film video = show.video();
     return video == null
         ? "seed: " + show.seed()
-        : "video: '" + video.toString().replace("'", "''") + "'";
+        : "video: '%s', codec: %s"
+            .formatted(
+                video.file().toString().replace("'", "''"),
+                video.codec().name().toLowerCase(Locale.ROOT));
   }
 
   private static String place(SitePlace place) {

@@ -173,13 +173,13 @@ public final class ScenarioReader {
     List<Show> shows = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     for (YamlValue show : list.items()) {
-      show.only("id", "seconds", "seed", "video", "history", "real_size");
+      show.only("id", "seconds", "seed", "video", "codec", "history", "real_size");
       YamlValue id = show.get("id");
       if (!ids.add(id.text())) {
         throw id.error("there is already a show '" + id.text() + "'");
       }
       id.as(title -> new Manifest(title, 1, 1, Digest.of(new byte[0]))); // checks the title
-      Optional<YamlValue> video = show.find("video");
+      Optional<Film> video = Film.read(show);
       if (video.isPresent() && show.find("seed").isPresent()) {
         throw show.get("seed").error("'seed' is for synthetic shows, and does not go with 'video'");
       }
@@ -192,22 +192,14 @@ public final class ScenarioReader {
               video.isPresent() ? 0 : seed(show),
               show.find("history").map(path -> history(path, folder)).orElse(List.of()),
               realSize(show),
-              video.map(ScenarioReader::videoFile).orElse(null)));
+              video.orElse(null)));
     }
     return shows;
   }
 
-  static Path videoFile(YamlValue value) {
-    Path file = value.path().toAbsolutePath();
-    if (!Files.isRegularFile(file)) {
-      throw value.error(file + " is not a file");
-    }
-    return file;
-  }
-
-  private static int videoSeconds(String title, YamlValue value) {
+  private static int videoSeconds(String title, Film film) {
     try {
-      return new VideoShow(title, videoFile(value), _ -> {}).seconds();
+      return new VideoShow(title, film.file(), _ -> {}).seconds();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -167,14 +167,12 @@ final class MachineRunner {
   private void publishToBucket() throws IOException {
     for (Scenario.Show show : scenario.shows()) {
       listener.step("Publishing " + show.id() + " to the bucket");
-      List<String> publish =
-          List.of(
-              "publish",
-              show.video() == null ? "--seed=" + show.seed() : "--video=" + show.video(),
-              "--seconds=" + show.seconds(),
-              "--",
-              folder.clusterFile().toString(),
-              show.id());
+      List<String> publish = new ArrayList<>(List.of("publish", "--seconds=" + show.seconds()));
+      publish.addAll(
+          show.video() == null
+              ? List.of("--seed=" + show.seed())
+              : List.of("--video=" + show.video().file(), "--codec=" + show.video().codec()));
+      publish.addAll(List.of("--", folder.clusterFile().toString(), show.id()));
       Process process =
           children.start(
               new ProcessBuilder(NodeLauncher.java(List.of(), publish))

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import com.lumendome.node.files.Folders;
@@ -73,11 +74,12 @@ public final class ShowCache implements Closeable {
 
   /** The show's folder, which is named by its id. */
   public Path get(Scenario.Show show, double byteScale, Consumer<String> steps) throws IOException {
-    Path video = show.video();
+    Film video = show.video();
     ShowMaker maker =
         video == null
             ? new SyntheticShow(show.id(), show.seed(), show.seconds(), byteScale)
-            : new VideoShow(show.id(), video, OptionalInt.of(show.seconds()), steps);
+            : new VideoShow(
+                show.id(), video.file(), OptionalInt.of(show.seconds()), video.codec(), steps);
     Digest recipe = video == null ? syntheticRecipe(show, byteScale) : maker.recipe();
     String key = recipe + "-" + Publisher.diskBytes(show.seconds(), byteScale);
     Path entry = folder.resolve(key);
@@ -92,7 +94,9 @@ public final class ShowCache implements Closeable {
         steps.accept(
             "Publishing "
                 + show.id()
-                + (video == null ? " (" + bytesOf(key) / 1_000_000 + " MB)" : " from " + video));
+                + (video == null
+                    ? " (" + bytesOf(key) / 1_000_000 + " MB)"
+                    : " from " + video.file()));
         evictFor(bytesOf(key));
         Path draft = folder.resolve("draft-" + key);
         Folders.delete(draft);

@@ -1,9 +1,9 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Trace;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ public final class Assets {
   private final Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
 
   private record ShowKey(
-      String id, int seconds, long seed, @Nullable Path video, double byteScale) {}
+      String id, int seconds, long seed, @Nullable Film video, double byteScale) {}
 
   PhantomShow show(Scenario.Show show, double byteScale) {
     ShowKey key = new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale);

@@ -7,6 +7,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
@@ -56,6 +57,13 @@ public final class PublishCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "An equirectangular video to publish. Needs ffmpeg.")
   private @Nullable Path video;
+
+  @Option(
+      names = "--codec",
+      paramLabel = "h264|av1",
+      description =
+          "Of a video. AV1 needs less link, more CPU to encode, and newer devices; default h264.")
+  private VideoCodec codec = VideoCodec.H264;
 
   @Option(
       names = "--seconds",
@@ -130,10 +138,13 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private ShowMaker maker(ClusterFile cluster) throws IOException {
+    ParseResult given = spec.commandLine().getParseResult();
     if (video == null) {
+      if (given.hasMatchedOption("--codec")) {
+        throw new BadInputException("--codec goes only with --video");
+      }
       return new SyntheticShow(title, seed, seconds, cluster.settings().byteScale());
     }
-    ParseResult given = spec.commandLine().getParseResult();
     if (given.hasMatchedOption("--seed")) {
       throw new BadInputException("--seed is for synthetic shows, and does not go with --video");
     }
@@ -141,6 +152,7 @@ public final class PublishCommand implements Callable<Integer> {
         title,
         video,
         given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
+        codec,
         this::note);
   }
 
