@@ -133,6 +133,15 @@ def printed_id(said: str) -> str:
     return found[0]
 
 
+def _read_goodbye(fields: wire.Reader) -> tuple[str, str]:
+    """Only a viewer whose ticket is good hears that another of its connections has won."""
+    reason, winner = fields.numbers("BQ")
+    if reason in (wire.BAD_TICKET, wire.UNKNOWN_SHOW):
+        return REFUSED, fields.text()
+    lost = reason in (wire.SUPERSEDED, wire.IDLE) and winner
+    return ADMITTED if lost else NO_VERDICT, fields.text()
+
+
 async def _dial(address: str, ticket: str, tls: ssl.SSLContext) -> tuple[str, str]:
     answers: asyncio.Queue[tuple[str, str]] = asyncio.Queue()
 
@@ -140,8 +149,7 @@ async def _dial(address: str, ticket: str, tls: ssl.SSLContext) -> tuple[str, st
         if message[0] == WELCOME:
             answers.put_nowait((ADMITTED, ""))
         elif message[0] == GOODBYE:
-            final = message[1] in (wire.BAD_TICKET, wire.UNKNOWN_SHOW)
-            answers.put_nowait((REFUSED if final else NO_VERDICT, message[12:].decode()))
+            answers.put_nowait(_read_goodbye(wire.Reader(message[1:])))
 
     paused, link = wire.Playhead(1, 0, -1, 0), wire.Link(10_000, 1, 0)
     hello = wire.hello(now(), random.getrandbits(64), wire.NEWCOMER, paused, link, buffer=5)

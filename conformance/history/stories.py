@@ -91,15 +91,23 @@ def chaos(trial: Trial) -> None:
             time.sleep(3)
 
 
+def chaos_bucket(trial: Trial) -> None:
+    trial.bed.use_bucket()
+    chaos(trial)
+
+
 def lost_disks(trial: Trial) -> None:
     """Changes reach only two members. One of those loses its disk, or both do, or all three."""
     with _under_load(trial, watched=False):
-        for lost, how in trial.random.sample([(n, how) for n in (1, 2, 3) for how in LOSSES], 6):
+        losses = [(1, "put back")] + [(lost, how) for lost in (1, 2, 3) for how in LOSSES]
+        for lost, how in trial.random.sample(losses, len(losses)):
             members = trial.members()
             behind = members.pop(trial.random.randrange(3))
+            if how == "put back":
+                trial.harm("set aside", members[0])
+                trial.recover()
             trial.harm("unplug", behind)
-            time.sleep(5)
-            trial.workload.revoke()
+            time.sleep(6)
             trial.harm("kill", *members[lost:])
             trial.harm(how, *[*members, behind][:lost])
             trial.bed.mend()
@@ -108,14 +116,18 @@ def lost_disks(trial: Trial) -> None:
                 with trial.outage(f"{how} {members[0]}, while {behind} is behind", 2):
                     time.sleep(8)
             else:
-                _rebuild(trial)
+                _rebuild(trial, silent=SITES[:1] * (lost == 2 and how == "wipe"))
             trial.recover()
             time.sleep(2)
 
 
-def _rebuild(trial: Trial) -> None:
+def _rebuild(trial: Trial, silent: list[str]) -> None:
     trial.revive()
     trial.wait_for("status asks for a rebuild", lambda: "rebuild" in trial.status())
+    for site in silent:
+        trial.harm("pause", site)
+        trial.operate(3, "control rebuild")
+        trial.revive()
     trial.operate(0, "control rebuild")
 
 
@@ -215,5 +227,5 @@ def upgrade(trial: Trial, new: Path) -> None:
 
 STORIES = {
     story.__name__.replace("_", "-"): story
-    for story in (one_down, two_down, chaos, lost_disks, foreign, waits, amnesia)
+    for story in (one_down, two_down, chaos, chaos_bucket, lost_disks, foreign, waits, amnesia)
 }

@@ -36,6 +36,7 @@ class Testbed:
         self.folder = folder
         self.file = folder / "cluster.yaml"
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.has_bucket = False
         self._class_cache = ""
         tool(lumen, "init", folder)
         ports = itertools.count(7100)
@@ -45,6 +46,7 @@ class Testbed:
         self.operator = Operator(cluster.read(self.file))
 
     def use_bucket(self) -> None:
+        self.has_bucket = True
         (self.folder / "minio/lumen").mkdir(parents=True)
         key = self.folder / "keys/origin/s3.json"
         key.touch(0o600)
@@ -112,6 +114,15 @@ class Testbed:
     def roll_back(self, node: str) -> None:
         self.wipe(node)
         shutil.copytree(self.folder / "backups" / node, self.data(node))
+
+    def set_aside(self, node: str) -> None:
+        """The stopped node goes on with a copy of its folder. The very files can be put back."""
+        self.data(node).rename(self.folder / f"{node}.aside")
+        shutil.copytree(self.folder / f"{node}.aside", self.data(node))
+
+    def put_back(self, node: str) -> None:
+        self.wipe(node)
+        (self.folder / f"{node}.aside").rename(self.data(node))
 
     def set_clock(self, node: str, offset_s: int) -> None:
         """A running node's wall clock jumps within a second."""

@@ -70,6 +70,8 @@ class Trial:
         return sorted(others, key=lambda member: not self.bed.leads(member))
 
     def skew_clocks(self) -> None:
+        if self.bed.has_bucket:  # which refuses a request that is signed with a wrong time
+            return
         offsets = {name: self.random.choice(CLOCK_ERRORS_S) for name in [*NODES, OPERATOR]}
         for name, offset_s in offsets.items():
             self.bed.set_clock(name, offset_s)
@@ -78,12 +80,16 @@ class Trial:
     def harm(self, how: str, *nodes: str) -> None:
         self.note(f"{how} {' '.join(nodes)}")
         near, far = list(nodes), [node for node in NODES if node not in nodes]
+        losses = {
+            "wipe": self.bed.wipe, "roll back": self.bed.roll_back, "put back": self.bed.put_back,
+            "set aside": self.bed.set_aside, "kill": lambda _: None,
+        }
         if how == "pause":
             self.bed.signal(signal.SIGSTOP, *nodes)
-        elif how in ("kill", "wipe", "roll back"):
+        elif how in losses:
             self.bed.kill(*nodes)
-            for node in nodes if how != "kill" else []:
-                (self.bed.wipe if how == "wipe" else self.bed.roll_back)(node)
+            for node in nodes:
+                losses[how](node)
         elif how in ("cut", "unplug"):  # the operator still reaches a node that is only cut
             far += [OPERATOR] * (how == "unplug")
             self.bed.cut(near, far)
@@ -128,4 +134,6 @@ class Trial:
         sale = self.clients.sell(origin, BUYER, title)
         if sale.status != 200:
             return sale.status == 404
-        return self.clients.show(site, sale).verdict != NO_VERDICT
+        operator, index = self.bed.operator, f"/v1/shows/{sale.show}/0/index"
+        whole = operator.request(origin, index, operator.credential)[0] == 200
+        return whole and self.clients.show(site, sale).verdict != NO_VERDICT
