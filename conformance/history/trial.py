@@ -80,7 +80,7 @@ class Trial:
     def harm(self, how: str, *nodes: str) -> None:
         self.note(f"{how} {' '.join(nodes)}")
         near, far = list(nodes), [node for node in NODES if node not in nodes]
-        losses = {
+        losses: dict[str, Callable[[str], None]] = {
             "wipe": self.bed.wipe, "roll back": self.bed.roll_back, "put back": self.bed.put_back,
             "set aside": self.bed.set_aside, "kill": lambda _: None,
         }
