@@ -74,4 +74,4 @@ With that state, a change and a read after the leader was killed took 1.04, 1.05
 | Confirming a read with a majority | 13 | A stale view |
 | Syncing | 0 | The log stops |
 
-Its disks are in memory, and its messages are not encoded. `LogFileTest`, `ControlServerTest` and `ControlLogIT` cover those.
+With everything in, 700 further seeds from 1,000 on passed. Its disks are in memory, and its messages are not encoded. `LogFileTest`, `ControlServerTest` and `ControlLogIT` cover those.
