@@ -58,14 +58,6 @@ public final class ControlClient implements Proposer, AutoCloseable {
     return host.submit(caller::read).thenApply(LogPosition::index);
   }
 
-  /**
-   * Completes once an origin or a site has applied the index. Fails with {@link HttpError} if the
-   * node has not within 3 s, and with {@link IOException} if it does not answer.
-   */
-  public CompletableFuture<Long> awaitAt(String node, long index) {
-    return host.ask(node, LogCall.AWAIT, index, READ_MS);
-  }
-
   /** What a member, an origin or a site says of its copy. The metrics credential will do. */
   public static LogStanding standing(OperatorClient client, String node) throws IOException {
     return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);

@@ -17,8 +17,7 @@ public interface ControlLog extends Proposer {
   /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
   String clusterId();
 
-  /** How long ago any node last answered this one about the log. */
-  long silentMs();
+  
 
   /**
    * Whether this copy may be acted on. It is false from the start until the copy has all that was

@@ -41,8 +41,6 @@ record LogCall<Q, A>(String name, Access access, Class<Q> question, Class<A> ans
       new LogCall<>("piece", Access.NODE, Piece.class, byte[].class);
   static final LogCall<Boolean, LogStanding> STANDING =
       new LogCall<>("standing", Access.NODE_OR_METRICS, Boolean.class, LogStanding.class);
-  static final LogCall<Long, Long> AWAIT =
-      new LogCall<>("await", Access.NODE_OR_OPERATOR, Long.class, Long.class);
   static final LogCall<Rebuild, String> REBUILD =
       new LogCall<>("rebuild", Access.OPERATOR, Rebuild.class, String.class);
 

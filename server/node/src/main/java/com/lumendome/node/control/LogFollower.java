@@ -38,7 +38,6 @@ final class LogFollower extends LogReplica {
   private List<String> via = List.of();
 
   private long heardLeaderMs;
-  private volatile long heardAnybodyMs;
   private boolean downloading;
 
   /** {@code relays} are the other followers that it may follow. */
@@ -54,13 +53,11 @@ final class LogFollower extends LogReplica {
     history = found;
     startedMs = host.nowMs();
     heardLeaderMs = startedMs;
-    heardAnybodyMs = startedMs;
     saver = new LogSaver(host, disk, () -> history);
     feed = new LogFeed(host, () -> history.snapshot(), this::page);
     host.serve(
         LogCall.STANDING, _ -> completedFuture(LogStanding.of(history, 0, DiskTrust.UNSURE, null)));
     host.serve(LogCall.READ, asked -> readThroughSource(asked.hops()));
-    host.serve(LogCall.AWAIT, index -> reach(index, READ_MS));
   }
 
   @Override
@@ -68,10 +65,7 @@ final class LogFollower extends LogReplica {
     seek();
   }
 
-  @Override
-  public long silentMs() {
-    return host.nowMs() - heardAnybodyMs;
-  }
+  
 
   @Override
   LogHealth health() {
@@ -177,7 +171,6 @@ final class LogFollower extends LogReplica {
     return feed.ask(source, new LogCall.Feed(asked, false, holdMs))
         .thenApply(
             page -> {
-              heardAnybodyMs = host.nowMs();
               boolean live = !page.via().isEmpty();
               if (!fits(page) && live && asked.equals(state.at())) {
                 refuse(page.snapshot());

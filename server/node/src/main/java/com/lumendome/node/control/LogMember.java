@@ -37,7 +37,6 @@ final class LogMember extends LogReplica {
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
   private final LogDisk disk;
-
   private final RaftStorage storage;
   private final LogFeed feed;
   private DiskTrust trust;
@@ -52,8 +51,8 @@ final class LogMember extends LogReplica {
   private long fedIndex;
   private long owedIndex;
   private long owedSinceMs;
-  private volatile @Nullable String knownLeader;
-  private volatile long leaderLostMs;
+  private @Nullable String knownLeader;
+ private long leaderLostMs;
   private boolean catchingUp;
 
   LogMember(String self, LogHost host, LogDisk disk, LogDisk.Found found, List<PartKind<?>> kinds) {
@@ -76,10 +75,7 @@ final class LogMember extends LogReplica {
     joinAfter(0);
   }
 
-  @Override
-  public long silentMs() {
-    return knownLeader == null ? host.nowMs() - leaderLostMs : 0;
-  }
+  
 
   @Override
   LogHealth health() {

@@ -146,7 +146,7 @@ abstract class LogReplica implements ControlLog {
     }
   }
 
-  CompletableFuture<Long> reach(long index, long withinMs) {
+  private CompletableFuture<Long> reach(long index, long withinMs) {
     Waiter waiter = new Waiter(index, new CompletableFuture<>());
     if (isReached(waiter)) {
       return completedFuture(index());

@@ -59,10 +59,7 @@ public final class MemoryLog implements ControlLog {
     return "0123456789abcdef";
   }
 
-  @Override
-  public long silentMs() {
-    return 0;
-  }
+  
 
   @Override
   public boolean caughtUp() {

@@ -42,8 +42,15 @@ class ControlServerTest {
     return log;
   }
 
-  @Test
-  void twoMembersFoundALogThatALateSiteFollowsAndOnlyTheOperatorChanges() throws Exception {
+  private static void assertRefused(TestCluster cluster, String token, String node, LogCall<?, ?> call, int status) {
+Keys keys = new Keys(cluster.file.settings().keys());
+try (OperatorClient client = new OperatorClient(cluster.file, token, keys.authorities(), PATIENCE)) {
+assertThatThrownBy(() -> client.call(node, "POST", call.path(), new byte[0]), "%s at %s", call.name(), node)
+ .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(status));
+}
+}
+
+@Test void twoMembersFoundALogThatALateSiteFollowsAndOnlyTheOperatorChanges() throws Exception {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
@@ -59,7 +66,7 @@ class ControlServerTest {
       ControlLog site = start(cluster, "s1", nodes);
       ControlLog third = start(cluster, "registrar3", nodes);
       await().atMost(PATIENCE).until(() -> site.caughtUp() && third.caughtUp());
-      assertThat(operator.awaitAt("s1", index).join()).isGreaterThanOrEqualTo(index);
+      assertThat(site.index()).isGreaterThanOrEqualTo(index);
       assertThat(site.clusterId()).hasSize(16).isEqualTo(third.clusterId());
 
       assertThatThrownBy(
@@ -72,12 +79,18 @@ class ControlServerTest {
           .cause()
           .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
       Keys keys = nodes.getFirst().keys();
-      String token = keys.token(Privilege.TICKETS).orElseThrow();
-      try (OperatorClient seller =
-          new OperatorClient(cluster.file, token, keys.authorities(), PATIENCE)) {
-        assertThatThrownBy(
-                () -> seller.call("registrar1", "POST", LogCall.PROPOSE.path(), new byte[0]))
-            .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(403));
+      String seller = keys.token(Privilege.TICKETS).orElseThrow();
+      String operatorToken = keys.tokenFor(Privilege.OPERATOR);
+      for (LogCall<?, ?> call : List.of(LogCall.PROPOSE, LogCall.READ, LogCall.REBUILD, LogCall.STANDING)) {
+        assertRefused(cluster, seller, "registrar1", call, 403);
+        assertRefused(cluster, "none", "registrar1", call, 401);
+      }
+      for (String token : List.of(operatorToken, seller, "none")) {
+        assertRefused(cluster, token, "registrar1", LogCall.RAFT, 403);
+        for (String node : List.of("registrar1", "origin1", "s1")) {
+          assertRefused(cluster, token, node, LogCall.FEED, 403);
+          assertRefused(cluster, token, node, LogCall.PIECE, 403);
+        }
       }
 
       try (Node twin = new Node(cluster.path, "registrar1", Role.REGISTRAR)) {
