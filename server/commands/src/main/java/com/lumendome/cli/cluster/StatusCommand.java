@@ -7,7 +7,7 @@ import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.LogStanding;
+import com.lumendome.node.control.wire.LogStanding;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Privilege;

@@ -1,6 +1,10 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogCaller;
+import com.lumendome.node.control.wire.LogStanding;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;

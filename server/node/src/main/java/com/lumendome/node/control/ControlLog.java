@@ -17,8 +17,6 @@ public interface ControlLog extends Proposer {
   /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
   String clusterId();
 
-  
-
   /**
    * Whether this copy may be acted on. It is false from the start until the copy has all that was
    * committed by then or, if the log is out of reach, all that a caught-up origin or site has. It

@@ -59,8 +59,6 @@ public final class MemoryLog implements ControlLog {
     return "0123456789abcdef";
   }
 
-  
-
   @Override
   public boolean caughtUp() {
     return caughtUp;

@@ -4,6 +4,8 @@ import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.FirstRegistrars;
 import java.io.IOException;

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
@@ -42,15 +43,22 @@ class ControlServerTest {
     return log;
   }
 
-  private static void assertRefused(TestCluster cluster, String token, String node, LogCall<?, ?> call, int status) {
-Keys keys = new Keys(cluster.file.settings().keys());
-try (OperatorClient client = new OperatorClient(cluster.file, token, keys.authorities(), PATIENCE)) {
-assertThatThrownBy(() -> client.call(node, "POST", call.path(), new byte[0]), "%s at %s", call.name(), node)
- .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(status));
-}
-}
+  private static void assertRefused(
+      TestCluster cluster, String token, String node, LogCall<?, ?> call, int status) {
+    Keys keys = new Keys(cluster.file.settings().keys());
+    try (OperatorClient client =
+        new OperatorClient(cluster.file, token, keys.authorities(), PATIENCE)) {
+      assertThatThrownBy(
+              () -> client.call(node, "POST", call.path(), new byte[0]),
+              "%s at %s",
+              call.name(),
+              node)
+          .isInstanceOfSatisfying(HttpError.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+  }
 
-@Test void twoMembersFoundALogThatALateSiteFollowsAndOnlyTheOperatorChanges() throws Exception {
+  @Test
+  void twoMembersFoundALogThatALateSiteFollowsAndOnlyTheOperatorChanges() throws Exception {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
@@ -81,7 +89,8 @@ assertThatThrownBy(() -> client.call(node, "POST", call.path(), new byte[0]), "%
       Keys keys = nodes.getFirst().keys();
       String seller = keys.token(Privilege.TICKETS).orElseThrow();
       String operatorToken = keys.tokenFor(Privilege.OPERATOR);
-      for (LogCall<?, ?> call : List.of(LogCall.PROPOSE, LogCall.READ, LogCall.REBUILD, LogCall.STANDING)) {
+      for (LogCall<?, ?> call :
+          List.of(LogCall.PROPOSE, LogCall.READ, LogCall.REBUILD, LogCall.STANDING)) {
         assertRefused(cluster, seller, "registrar1", call, 403);
         assertRefused(cluster, "none", "registrar1", call, 401);
       }

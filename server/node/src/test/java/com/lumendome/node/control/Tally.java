@@ -10,12 +10,12 @@ import java.util.Collections;
 import java.util.List;
 
 /** A part that lists the numbers proposed to it, and answers how many it has by then. */
-final class Tally implements ControlPart {
-  static final PartKind<Tally> KIND = new PartKind<>("tally", Tally::new);
+public final class Tally implements ControlPart {
+  public static final PartKind<Tally> KIND = new PartKind<>("tally", Tally::new);
 
-  final List<Long> numbers = Collections.synchronizedList(new ArrayList<>());
+  public final List<Long> numbers = Collections.synchronizedList(new ArrayList<>());
 
-  static byte[] change(long number, int bytes) {
+  public static byte[] change(long number, int bytes) {
     return ByteBuffer.allocate(bytes).putLong(number).array();
   }
 

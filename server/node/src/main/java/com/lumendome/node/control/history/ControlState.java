@@ -1,0 +1,145 @@
+package com.lumendome.node.control.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
+import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.PartKind;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The parts, and what makes a repeated proposal harmless. One thread changes it. */
+public final class ControlState {
+  /** Many more than can be committed while one proposer keeps trying. */
+  public static final int REMEMBERED = 8_192;
+
+  /** What a change came to: at index 0 if it came too late to tell whether it is a repeat. */
+  public record Applied(long index, boolean refused, byte[] result) {
+    public Outcome outcome() {
+      if (index == 0) {
+        return new Outcome.Unknown("the control log's answer came too late");
+      }
+      return refused
+          ? new Outcome.Refused(new String(result, UTF_8))
+          : new Outcome.Committed(index, result);
+    }
+  }
+
+  private final Map<String, ControlPart> parts = new TreeMap<>();
+  private final LinkedHashMap<Long, Applied> recent = new LinkedHashMap<>();
+  private long forgottenUpTo;
+  private List<String> members;
+  private volatile LogPosition at;
+
+  public ControlState(List<PartKind<?>> kinds, LogSnapshot snapshot) {
+    kinds.forEach(kind -> parts.put(kind.name(), kind.empty().get()));
+    at = snapshot.at();
+    members = snapshot.members();
+    if (snapshot.bytes().length > 0) {
+      try {
+        load(new DataInputStream(new ByteArrayInputStream(snapshot.bytes())));
+      } catch (IOException e) {
+        throw new UncheckedIOException("a snapshot of the control log cannot be read", e);
+      }
+    }
+  }
+
+  /** The state after every entry. */
+  public static ControlState after(List<PartKind<?>> kinds, LogHistory history) {
+    ControlState state = new ControlState(kinds, history.snapshot());
+    history.entries().forEach(state::apply);
+    return state;
+  }
+
+  public LogPosition at() {
+    return at;
+  }
+
+  @SuppressWarnings("unchecked") // Each kind made its own part.
+  public <P extends ControlPart> P part(PartKind<P> kind) {
+    return (P) Objects.requireNonNull(parts.get(kind.name()), kind.name());
+  }
+
+  public Applied apply(LoggedChange entry) {
+    LogChange change = entry.change();
+    Applied applied = new Applied(0, false, new byte[0]);
+    if (change.part().isEmpty()) {
+      members = List.of(new String(change.bytes(), UTF_8).split(","));
+    } else if (recent.containsKey(change.id())) {
+      applied = recent.get(change.id());
+    } else if (change.after() >= forgottenUpTo) {
+      applied = applyToPart(entry.index(), change);
+      recent.put(change.id(), applied);
+      if (recent.size() > REMEMBERED) {
+        forgottenUpTo = recent.pollFirstEntry().getValue().index();
+      }
+    }
+    // The first entry's random id names the cluster for good.
+    String cluster = at.cluster().isEmpty() ? "%016x".formatted(change.id()) : at.cluster();
+    at = new LogPosition(cluster, entry.term(), entry.index(), change.id());
+    return applied;
+  }
+
+  /** A change that a part cannot read fails alike on every node, and must not stop them all. */
+  private Applied applyToPart(long index, LogChange change) {
+    try {
+      ControlPart part = parts.get(change.part());
+      if (part == null) {
+        throw new BadInputException("the control state has no such part");
+      }
+      return new Applied(index, false, part.apply(index, change.bytes()));
+    } catch (RuntimeException e) {
+      return new Applied(index, true, Causes.describe(e).getBytes(UTF_8));
+    }
+  }
+
+  public LogSnapshot snapshot() {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(bytes))) {
+      out.writeLong(forgottenUpTo);
+      out.writeInt(recent.size());
+      for (Map.Entry<Long, Applied> each : recent.entrySet()) {
+        out.writeLong(each.getKey());
+        out.writeLong(each.getValue().index());
+        out.writeBoolean(each.getValue().refused());
+        out.writeInt(each.getValue().result().length);
+        out.write(each.getValue().result());
+      }
+      for (Map.Entry<String, ControlPart> each : parts.entrySet()) {
+        out.writeUTF(each.getKey());
+        each.getValue().save(out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new LogSnapshot(at, members, bytes.toByteArray());
+  }
+
+  private void load(DataInputStream in) throws IOException {
+    forgottenUpTo = in.readLong();
+    for (int left = in.readInt(); left > 0; left--) {
+      recent.put(
+          in.readLong(), new Applied(in.readLong(), in.readBoolean(), in.readNBytes(in.readInt())));
+    }
+    while (in.available() > 0) {
+      String name = in.readUTF();
+      ControlPart part = parts.get(name);
+      if (part == null) {
+        throw new IOException("its part '" + name + "' is from a later release");
+      }
+      part.load(in);
+    }
+  }
+}

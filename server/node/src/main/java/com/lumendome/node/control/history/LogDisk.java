@@ -1,0 +1,31 @@
+package com.lumendome.node.control.history;
+
+import java.io.IOException;
+import java.util.List;
+
+/** Where a node keeps its {@link LogHistory}. One thread at a time uses it, and calls block. */
+public interface LogDisk {
+  /**
+   * What a node finds as it starts.
+   *
+   * @param term the highest that a member has seen; it may have voted in it
+   */
+  record Found(LogHistory history, int term, DiskTrust trust) {}
+
+  /** What cannot be read counts as lost. */
+  Found load();
+
+  /** Replaces all, in one step. It comes before any other write, and again after a failed one. */
+  void rewrite(LogHistory history, int term) throws IOException;
+
+  /** See {@link LogHistory#put}. */
+  void append(List<LoggedChange> entries) throws IOException;
+
+  void appendTerm(int term) throws IOException;
+
+  /** Declares that the disk lacks nothing, so that a later start finds it {@link DiskTrust#OWN}. */
+  void seal() throws IOException;
+
+  /** Waits until what was appended would survive a power cut. */
+  void sync() throws IOException;
+}

@@ -1,0 +1,270 @@
+package com.lumendome.node.control.history;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.files.DataFolder;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A {@link LogDisk} in a folder of its own.
+ *
+ * <pre>
+ * log:      record*
+ * record:   length u32 | CRC32C u32 | kind u8 | body
+ * SNAPSHOT: cluster utf | term i32 | index i64 | id i64 | members utf | state
+ * ENTRY:    index i64 | term i32 | id i64 | after i64 | part utf | change
+ * TERM:     term i32
+ * SEAL:     the files' fingerprint utf | era utf
+ * </pre>
+ *
+ * <p>The file {@code seal} is empty, and never written again. No program can set a file's inode or
+ * change time, so a copy of the folder, even one put back in its place, has another fingerprint.
+ */
+public final class LogFile implements LogDisk, AutoCloseable {
+  private static final byte SNAPSHOT = 1;
+  private static final byte ENTRY = 2;
+  private static final byte TERM = 3;
+  private static final byte SEAL = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
+
+  private interface Body {
+    void writeTo(DataOutput out) throws IOException;
+  }
+
+  private final Path file;
+  private final Path sealFile;
+  private final String owner;
+  private final String boot;
+  private volatile @Nullable FileChannel channel;
+  private @Nullable FileChannel lock;
+  private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
+  private int loadedTerm;
+  private boolean own;
+
+  /**
+   * The {@link #era} in which the files were sealed. Null if they were not, or are others by now.
+   */
+  private @Nullable String sealedIn;
+
+  /** A folder that was sealed for another {@code owner} counts as a copy. */
+  public LogFile(Path folder, String owner, String boot) {
+    file = folder.resolve("log");
+    sealFile = folder.resolve("seal");
+    this.owner = owner;
+    this.boot = boot;
+  }
+
+  /** False if another process has the folder. One that cannot be written to needs no lock. */
+  public boolean lock() {
+    try {
+      Path folder = AtomicFiles.createFolders(AtomicFiles.folderOf(file));
+      lock =
+          FileChannel.open(
+              folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      return DataFolder.tryLock(lock);
+    } catch (IOException e) {
+      LOG.debug("cannot lock {}", file, e);
+      return true;
+    }
+  }
+
+  @Override
+  public Found load() {
+    try (DataInputStream in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+      for (long left = Files.size(file); left > 0; ) {
+        int length = in.readInt();
+        int crc = in.readInt();
+        left -= 2L * Integer.BYTES + length;
+        byte[] record = in.readNBytes(length < 0 || left < 0 ? 0 : length);
+        if (record.length == 0 || crc != crcOf(record)) {
+          throw new IOException("a record is damaged");
+        }
+        take(new DataInputStream(new ByteArrayInputStream(record)));
+      }
+      own = era().equals(sealedIn);
+    } catch (NoSuchFileException empty) {
+      sealedIn = null;
+    } catch (IOException e) {
+      // A power cut leaves this too, in a record that was never acknowledged.
+      LOG.warn("{} is used only up to index {}: {}", file, loaded.last().index(), e.toString());
+      sealedIn = sealedIn == null ? null : "";
+    }
+    DiskTrust sealed = own ? DiskTrust.OWN : DiskTrust.UNSURE;
+    Found found = new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed);
+    loaded = new LogHistory(LogSnapshot.NONE);
+    return found;
+  }
+
+  private void take(DataInputStream in) throws IOException {
+    switch (in.readByte()) {
+      case SNAPSHOT -> {
+        LogPosition at = new LogPosition(in.readUTF(), in.readInt(), in.readLong(), in.readLong());
+        List<String> members = in.readUTF().lines().toList();
+        loaded = new LogHistory(new LogSnapshot(at, members, in.readAllBytes()));
+      }
+      case ENTRY ->
+          loaded.put(
+              new LoggedChange(
+                  in.readLong(),
+                  in.readInt(),
+                  new LogChange(in.readLong(), in.readLong(), in.readUTF(), in.readAllBytes())));
+      case TERM -> loadedTerm = in.readInt();
+      case SEAL ->
+          sealedIn =
+              Files.exists(sealFile) && in.readUTF().equals(fingerprint(file))
+                  ? in.readUTF()
+                  : null;
+      default -> throw new BadInputException(file + " is from a later release");
+    }
+  }
+
+  @Override
+  public void rewrite(LogHistory history, int term) throws IOException {
+    IOUtils.close(channel);
+    Path folder = AtomicFiles.createFolders(AtomicFiles.folderOf(file));
+    Path draft = folder.resolve("log.draft");
+    channel =
+        FileChannel.open(
+            draft,
+            Set.of(
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.TRUNCATE_EXISTING),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    LogSnapshot snapshot = history.snapshot();
+    write(
+        SNAPSHOT,
+        out -> {
+          out.writeUTF(snapshot.at().cluster());
+          out.writeInt(snapshot.at().term());
+          out.writeLong(snapshot.at().index());
+          out.writeLong(snapshot.at().id());
+          out.writeUTF(String.join("\n", snapshot.members()));
+          out.write(snapshot.bytes());
+        });
+    append(history.entries());
+    appendTerm(term);
+    if (sealedIn != null && Files.exists(sealFile)) {
+      appendSeal(draft, sealedIn);
+    }
+    sync();
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    AtomicFiles.sync(folder);
+    if (own && Files.exists(sealFile)) {
+      seal();
+    }
+  }
+
+  @Override
+  public void append(List<LoggedChange> entries) throws IOException {
+    for (LoggedChange entry : entries) {
+      write(
+          ENTRY,
+          out -> {
+            out.writeLong(entry.index());
+            out.writeInt(entry.term());
+            out.writeLong(entry.change().id());
+            out.writeLong(entry.change().after());
+            out.writeUTF(entry.change().part());
+            out.write(entry.change().bytes());
+          });
+    }
+  }
+
+  @Override
+  public void appendTerm(int term) throws IOException {
+    write(TERM, out -> out.writeInt(term));
+  }
+
+  @Override
+  public void seal() throws IOException {
+    if (sealedIn == null) {
+      AtomicFiles.write(sealFile, new byte[0]);
+    }
+    sealedIn = era();
+    own = true;
+    appendSeal(file, sealedIn);
+    sync();
+  }
+
+  @Override
+  public void sync() throws IOException {
+    Objects.requireNonNull(channel).force(false);
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(channel, lock);
+  }
+
+  private void appendSeal(Path log, String era) throws IOException {
+    write(
+        SEAL,
+        out -> {
+          out.writeUTF(fingerprint(log));
+          out.writeUTF(era);
+        });
+  }
+
+  /** Ends with a reboot, or when the folder or the one above it is renamed and put back. */
+  private String era() throws IOException {
+    Path folder = AtomicFiles.folderOf(file);
+    return boot
+        + Files.getAttribute(folder, "unix:ctime")
+        + Files.getAttribute(AtomicFiles.folderOf(folder), "unix:ctime");
+  }
+
+  private String fingerprint(Path log) throws IOException {
+    return List.of(
+            owner,
+            sealFile.toRealPath(),
+            Files.getAttribute(sealFile, "unix:ino"),
+            Files.getAttribute(sealFile, "unix:ctime"),
+            Files.getAttribute(log, "unix:ino"))
+        .toString();
+  }
+
+  private void write(byte kind, Body body) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(kind);
+    body.writeTo(new DataOutputStream(bytes));
+    byte[] record = bytes.toByteArray();
+    DataOutputStream out =
+        new DataOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(Objects.requireNonNull(channel))));
+    out.writeInt(record.length);
+    out.writeInt(crcOf(record));
+    out.write(record);
+    out.flush();
+  }
+
+  private static int crcOf(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+}

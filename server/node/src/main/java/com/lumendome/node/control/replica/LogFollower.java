@@ -1,0 +1,247 @@
+package com.lumendome.node.control.replica;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.lumendome.node.Background;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.history.ControlState;
+import com.lumendome.node.control.history.DiskTrust;
+import com.lumendome.node.control.history.LogDisk;
+import com.lumendome.node.control.history.LogHistory;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.history.LogSnapshot;
+import com.lumendome.node.control.history.LoggedChange;
+import com.lumendome.node.control.wire.FeedPage;
+import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogFeed;
+import com.lumendome.node.control.wire.LogHost;
+import com.lumendome.node.control.wire.LogStanding;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps an origin's or a site's copy of the control state. It follows one source that hears the
+ * leader: a member if it can, and otherwise an origin or a neighbor. It feeds others in turn.
+ */
+public final class LogFollower extends LogReplica {
+  /** While it has no source, it asks the next after this long, and rests between rounds. */
+  private static final int NEXT_SOURCE_MS = 100;
+
+  private static final int REST_MS = 200;
+
+  /** It looks for the leader this long before it takes another follower's word. */
+  private static final int PATIENCE_MS = 1_500;
+
+  private static final int MOST_HOPS = 8;
+
+  private final Supplier<List<String>> relays;
+  private final LogFeed feed;
+  private final LogSaver saver;
+  private final long startedMs;
+  private LogHistory history;
+
+  /** The nodes through which it hears the leader, its source last. Empty while it seeks one. */
+  private List<String> via = List.of();
+
+  private long heardLeaderMs;
+  private boolean downloading;
+
+  /** {@code relays} are the other followers that it may follow. */
+  public LogFollower(
+      String self,
+      LogHost host,
+      LogDisk disk,
+      LogHistory found,
+      List<PartKind<?>> kinds,
+      Supplier<List<String>> relays) {
+    super(self, host, kinds, ControlState.after(kinds, found));
+    this.relays = relays;
+    history = found;
+    startedMs = host.nowMs();
+    heardLeaderMs = startedMs;
+    saver = new LogSaver(host, disk, () -> history);
+    feed = new LogFeed(host, () -> history.snapshot(), this::page);
+    host.serve(
+        LogCall.STANDING, _ -> completedFuture(LogStanding.of(history, 0, DiskTrust.UNSURE, null)));
+    host.serve(LogCall.READ, asked -> readThroughSource(asked.hops()));
+  }
+
+  @Override
+  public void start() {
+    seek();
+  }
+
+  @Override
+  public LogHealth health() {
+    boolean cutOff = via.isEmpty() && host.nowMs() - heardLeaderMs > LogHealth.QUIET_MS;
+    String silence = "it hears no leader, so it learns of no revocation or new show";
+    boolean refuses = refusal() != null;
+    String trouble = cutOff && !refuses ? silence : refusal();
+    return new LogHealth(index(), !via.isEmpty(), false, trouble, refuses, saver.failure());
+  }
+
+  /** Its own source may be the member that has just failed. */
+  @Override
+  void hurry(String member) {
+    if (!member.isEmpty() && (via.isEmpty() || !via.getLast().equals(member))) {
+      pull(member, LogFeed.HOLD_MS);
+    }
+  }
+
+  private CompletableFuture<LogPosition> readThroughSource(int hops) {
+    return via.isEmpty() || hops <= 0
+        ? failedFuture(new LogUnavailableException("it hears no leader"))
+        : host.ask(via.getLast(), LogCall.READ, new LogCall.Read(hops - 1), READ_MS);
+  }
+
+  /** Asks one source after another, without waiting for any, until one hears the leader. */
+  private void seek() {
+    List<String> sources = new ArrayList<>(host.members());
+    Collections.rotate(sources, host.random().nextInt(sources.size()));
+    sources.addAll(relays.get());
+    tryEach(sources.iterator(), new AtomicBoolean());
+  }
+
+  private void tryEach(Iterator<String> sources, AtomicBoolean roundIsOver) {
+    if (!via.isEmpty() || roundIsOver.get()) {
+      return;
+    }
+    if (!sources.hasNext()) {
+      host.after(REST_MS, () -> seekAgain(roundIsOver));
+      return;
+    }
+    String source = sources.next();
+    pull(source, 0)
+        .thenAccept(
+            page -> {
+              if (via.isEmpty() && leadsToLeader(page)) {
+                roundIsOver.set(true);
+                follow(source, page);
+              } else if (via.isEmpty() && vouchesForThis(page)) {
+                becomeCaughtUp();
+              }
+            });
+    host.after(NEXT_SOURCE_MS, () -> tryEach(sources, roundIsOver));
+  }
+
+  private void seekAgain(AtomicBoolean roundIsOver) {
+    if (via.isEmpty() && !roundIsOver.get()) {
+      seek();
+    }
+  }
+
+  private boolean vouchesForThis(FeedPage page) {
+    return page.vouches()
+        && fits(page)
+        && index() >= page.end()
+        && host.nowMs() - startedMs >= PATIENCE_MS;
+  }
+
+  private static boolean fits(FeedPage page) {
+    return page.fit() != FeedPage.Fit.FOREIGN && page.fit() != FeedPage.Fit.FORKED;
+  }
+
+  private boolean leadsToLeader(FeedPage page) {
+    return fits(page) && !page.via().isEmpty() && !page.via().contains(self);
+  }
+
+  private void follow(String source, FeedPage page) {
+    via = page.via();
+    heardLeaderMs = host.nowMs();
+    // Only a read tells a source that lags from a log that has lost changes.
+    if (!caughtUp() || page.fit() == FeedPage.Fit.AHEAD) {
+      catchUpWith(readThroughSource(MOST_HOPS));
+    }
+    // While a snapshot is on its way, every page says only that it is needed.
+    host.after(
+        downloading ? NEXT_SOURCE_MS : 0,
+        () ->
+            pull(source, LogFeed.HOLD_MS)
+                .whenComplete(
+                    (next, failure) -> {
+                      if (failure == null && leadsToLeader(next)) {
+                        follow(source, next);
+                      } else {
+                        via = List.of();
+                        feed.wake();
+                        seek();
+                      }
+                    }));
+  }
+
+  /** Takes what the source has, whether or not it is followed: all of it is committed. */
+  private CompletableFuture<FeedPage> pull(String source, int holdMs) {
+    LogPosition asked = state.at();
+    return feed.ask(source, new LogCall.Feed(asked, false, holdMs))
+        .thenApply(
+            page -> {
+              boolean live = !page.via().isEmpty();
+              if (!fits(page) && live && asked.equals(state.at())) {
+                refuse(page.snapshot());
+              } else if (page.fit() == FeedPage.Fit.BEHIND && (live || page.vouches())) {
+                download(source, page);
+              } else if (!page.entries().isEmpty() && (live || page.vouches())) {
+                apply(page.entries());
+              }
+              return page;
+            });
+  }
+
+  private void download(String source, FeedPage page) {
+    if (!downloading && page.snapshot().index() > index()) {
+      downloading = true;
+      feed.download(source, page)
+          .whenComplete(
+              (snapshot, failure) -> {
+                downloading = false;
+                if (failure == null) {
+                  Background.guarded(() -> install(snapshot)).run();
+                }
+              });
+    }
+  }
+
+  private void install(LogSnapshot snapshot) {
+    if (snapshot.at().index() > index() && !snapshot.at().isForeignTo(state.at())) {
+      accept();
+      state = new ControlState(kinds, snapshot);
+      history = new LogHistory(snapshot);
+      changed();
+    }
+  }
+
+  private void apply(List<LoggedChange> entries) {
+    for (LoggedChange entry : entries) {
+      if (entry.index() == index() + 1) {
+        accept();
+        history.put(entry);
+        state.apply(entry);
+      }
+    }
+    changed();
+    if (history.isDueForCompaction(index())) {
+      history.compact(state.snapshot());
+    }
+  }
+
+  @Override
+  void changed() {
+    super.changed();
+    feed.wake();
+    host.after(0, saver::save);
+  }
+
+  private FeedPage page(LogCall.Feed asked) {
+    boolean live = caughtUp() && !via.isEmpty() && via.size() < MOST_HOPS;
+    List<String> path = live ? Stream.concat(via.stream(), Stream.of(self)).toList() : List.of();
+    return FeedPage.of(history, index(), asked.after(), path, caughtUp());
+  }
+}

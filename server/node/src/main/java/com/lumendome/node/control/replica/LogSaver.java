@@ -1,0 +1,73 @@
+package com.lumendome.node.control.replica;
+
+import com.lumendome.node.Causes;
+import com.lumendome.node.control.history.LogDisk;
+import com.lumendome.node.control.history.LogHistory;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.history.LoggedChange;
+import com.lumendome.node.control.wire.LogHost;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a follower's copy on another thread, so that a slow or failed disk delays no change. */
+final class LogSaver {
+  private static final int RETRY_MS = 2_000;
+
+  private final LogHost host;
+  private final LogDisk disk;
+  private final Supplier<LogHistory> history;
+
+  /** The snapshot that the file begins with. Null if it must be written anew. */
+  private @Nullable LogPosition base;
+
+  private long savedIndex;
+  private boolean busy;
+  private @Nullable String failure;
+
+  LogSaver(LogHost host, LogDisk disk, Supplier<LogHistory> history) {
+    this.host = host;
+    this.disk = disk;
+    this.history = history;
+  }
+
+  @Nullable String failure() {
+    return failure;
+  }
+
+  void save() {
+    LogHistory now = history.get();
+    LogPosition start = now.snapshot().at();
+    long index = now.last().index();
+    if (busy || index == savedIndex) {
+      return;
+    }
+    busy = true;
+    host.offload(start.equals(base) ? appending(now, index) : rewriting(now))
+        .whenComplete(
+            (_, failed) -> {
+              failure = failed == null ? null : Causes.describe(failed);
+              base = failed == null ? start : null;
+              savedIndex = failed == null ? index : 0;
+              host.after(failed == null ? 0 : RETRY_MS, this::resume);
+            });
+  }
+
+  private LogHost.DiskWork appending(LogHistory now, long index) {
+    List<LoggedChange> more = List.copyOf(now.between(savedIndex, index));
+    return () -> {
+      disk.append(more);
+      disk.sync();
+    };
+  }
+
+  private LogHost.DiskWork rewriting(LogHistory now) {
+    LogHistory whole = now.copy();
+    return () -> disk.rewrite(whole, 0);
+  }
+
+  private void resume() {
+    busy = false;
+    save();
+  }
+}

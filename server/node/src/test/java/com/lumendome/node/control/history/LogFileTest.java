@@ -1,0 +1,90 @@
+package com.lumendome.node.control.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.node.control.Tally;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogFileTest {
+  @TempDir Path root;
+
+  private static List<LoggedChange> entry(long index, long id) {
+    return List.of(
+        new LoggedChange(index, 1, new LogChange(id, 0, "tally", Tally.change(id, 100))));
+  }
+
+  private Path sealedFolder() throws IOException {
+    Path folder = root.resolve("control");
+    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+      assertThat(file.load().trust()).isEqualTo(DiskTrust.LOST);
+      file.rewrite(new LogHistory(LogSnapshot.NONE), 1);
+      file.seal();
+      LogHistory history =
+          new LogHistory(
+              new LogSnapshot(new LogPosition("c", 1, 4, 44), List.of("r1"), new byte[9]));
+      file.rewrite(history, 2);
+      file.append(entry(5, 55));
+      file.append(entry(6, 66));
+      file.appendTerm(3);
+      file.append(entry(5, 77));
+    }
+    return folder;
+  }
+
+  private static LogDisk.Found load(Path folder, String boot) {
+    return new LogFile(folder, "r1", boot).load();
+  }
+
+  @Test
+  void itsOwnFilesAreTrustedUntilAReboot() throws IOException {
+    Path folder = sealedFolder();
+    LogDisk.Found found = load(folder, "boot");
+
+    assertThat(found.history().last()).isEqualTo(new LogPosition("c", 1, 5, 77));
+    assertThat(found.history().snapshot().members()).containsExactly("r1");
+    assertThat(found.term()).isEqualTo(3);
+    assertThat(found.trust()).isEqualTo(DiskTrust.OWN);
+    assertThat(load(folder, "next boot").trust()).isEqualTo(DiskTrust.UNSURE);
+  }
+
+  @Test
+  void aCopyThatIsPutBackInPlaceIsNoticed() throws IOException {
+    Path folder = sealedFolder();
+    Path backup = root.resolve("backup");
+    FileUtils.copyDirectory(folder.toFile(), backup.toFile());
+    assertThat(load(backup, "boot").trust()).isEqualTo(DiskTrust.LOST);
+
+    Files.move(backup.resolve("log"), folder.resolve("log"), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.LOST);
+  }
+
+  @Test
+  void aFolderThatWasSetAsideAndIsPutBackIsNotTrusted() throws IOException {
+    Path folder = sealedFolder();
+    Object sealedAt = Files.getAttribute(folder, "unix:ctime");
+    // The kernel's clock for files has ticks of some milliseconds.
+    while (Files.getAttribute(folder, "unix:ctime").equals(sealedAt)) {
+      Files.move(Files.move(folder, root.resolve("aside")), folder);
+    }
+    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
+  }
+
+  @Test
+  void noDamagedByteGoesUnnoticed() throws IOException {
+    Path folder = sealedFolder();
+    byte[] whole = Files.readAllBytes(folder.resolve("log"));
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= (byte) 0x81;
+      Files.write(folder.resolve("log"), damaged);
+      assertThat(load(folder, "boot").trust()).as("byte %d", at).isNotEqualTo(DiskTrust.OWN);
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package com.lumendome.node.control.replica;
+
+import static com.lumendome.node.control.replica.LogWorld.ALL;
+import static com.lumendome.node.control.replica.LogWorld.FOLLOWERS;
+import static com.lumendome.node.control.replica.LogWorld.MEMBERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Tally;
+import com.lumendome.node.control.history.DiskTrust;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.wire.LogCall;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the log promises after each kind of fault, in virtual time. */
+class LogStoriesTest {
+  private static final LogCall.Rebuild FROM_THE_BEST = new LogCall.Rebuild(null, false);
+
+  private LogWorld world = LogWorld.founded(1);
+
+  private long commit(long number) {
+    return world.propose("o1", number).orThrow().index();
+  }
+
+  private void assertLogIsDown() {
+    world.run(10_000);
+    assertThat(world.propose("o1", -1)).isInstanceOf(Outcome.NotCommitted.class);
+  }
+
+  private void assertAllHave(Long... numbers) {
+    world.runUntil(
+        5_000,
+        () ->
+            Stream.concat(world.members.stream(), FOLLOWERS.stream())
+                .allMatch(
+                    id -> world.log(id).caughtUp() && world.numbers(id).equals(List.of(numbers))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "paused", "cut off", "unable to dial"})
+  void nothingStopsForThreeSecondsWhenTheLeaderIs(String fault) {
+    for (int seed = 0; seed < 50; seed++) {
+      world = LogWorld.founded(seed);
+      world.run(world.random.nextInt(2_000));
+      switch (fault) {
+        case "killed" -> world.kill(world.leader());
+        case "paused" -> world.pause(world.leader(), 60_000);
+        case "cut off" -> world.separate(world.leader(), ALL);
+        default -> world.forbidToDial(world.leader());
+      }
+      long faultMs = world.nowMs;
+      CompletableFuture<Long> read = world.log("s1").read();
+      long index = commit(1);
+      world.runUntil(
+          3_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
+
+      assertThat(world.nowMs - faultMs).as("seed %d", seed).isLessThan(3_000);
+      assertThat(world.finish(read)).isPositive();
+    }
+  }
+
+  @Test
+  void followersLeaveAMemberThatHearsTheLeaderButGetsNoEntries() {
+    for (int seed = 0; seed < 20; seed++) {
+      world = LogWorld.founded(seed);
+      world.forbidToDial(world.leader());
+      world.run(5_000);
+      long index = commit(1);
+      world.runUntil(
+          2_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
+    }
+  }
+
+  @Test
+  void withTwoDownAChangeIsDeniedForGoodAndARestartedSiteTakesTheOriginsWord() {
+    commit(1);
+    assertAllHave(1L);
+    world.kill("r1");
+    world.kill("r2");
+    world.restartOn("s1", new SimulatedDisk());
+    assertLogIsDown();
+    assertThat(world.log("s1").caughtUp()).isTrue();
+    assertThat(world.numbers("s1")).containsExactly(1L);
+    assertThat(world.log("s1").health().trouble()).contains("no leader");
+
+    world.start("r1");
+    commit(2);
+    world.start("r2");
+    assertAllHave(1L, 2L);
+  }
+
+  @Test
+  void aLoneMemberVouchesForNobody() {
+    world.separate("r3", ALL.stream().filter(id -> !id.equals("s1")).toList());
+    world.kill("s1");
+    commit(1);
+    world.separate("s1", List.of("r1", "r2", "o1", "s2"));
+    world.start("s1");
+    world.run(10_000);
+    assertThat(world.log("s1").caughtUp()).isFalse();
+  }
+
+  @Test
+  void aSiteFollowsThroughItsNeighborAndTheOrigin() {
+    world.separate("s1", MEMBERS);
+    world.separate("s2", List.of("r1", "r2", "r3", "o1"));
+    world.restartOn("s2", new SimulatedDisk());
+    commit(1);
+    assertAllHave(1L);
+    assertThat(world.log("s2").health().hearsLeader()).isTrue();
+  }
+
+  /** It and the member that missed the change would be a majority without the change. */
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "UNSURE"})
+  void aRolledBackMemberDoesNotVoteUntilItHasHeardBothOthers(DiskTrust seenAs) {
+    SimulatedDisk backup = world.disks.get("r1").backup(seenAs);
+    world.kill("r3");
+    commit(1);
+    world.kill("r2");
+    world.restartOn("r1", backup);
+    world.restartOn("o1", new SimulatedDisk());
+    world.kill("s1");
+    world.kill("s2");
+    world.start("r3");
+    assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("waits for r2");
+
+    List.of("r2", "s1", "s2").forEach(world::start);
+    assertAllHave(1L);
+  }
+
+  @Test
+  void twoLostDisksNeedARebuildWhichKeepsTheIdAndNumbersOn() {
+    String cluster = world.log("o1").clusterId();
+    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("works");
+    world.kill("r3");
+    long index = commit(1);
+    world.run(100);
+    world.restartOn("r1", new SimulatedDisk());
+    world.restartOn("r2", new SimulatedDisk());
+    assertLogIsDown();
+    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("start r3");
+    world.start("r3");
+    assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("lumen control rebuild");
+    world.kill("s2");
+    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("s2 did not");
+
+    world.rebuild(new LogCall.Rebuild(null, true));
+    world.start("s2");
+    assertThat(commit(2)).isGreaterThan(index + LogPosition.GENERATION / 2);
+    assertAllHave(1L, 2L);
+    assertThat(world.log("r2").clusterId()).isEqualTo(cluster);
+  }
+
+  @Test
+  void threeEmptyMembersFoundNoSecondLog() {
+    commit(1);
+    world.run(100);
+    ALL.forEach(world::kill);
+    MEMBERS.forEach(id -> world.restartOn(id, new SimulatedDisk()));
+    world.run(10_000);
+    FOLLOWERS.forEach(world::start);
+    assertLogIsDown();
+
+    world.rebuild(FROM_THE_BEST);
+    assertAllHave(1L);
+  }
+
+  @Test
+  void aWholeClusterThatIsRestoredComesBackByItselfAndUsesNoIndexAgain() {
+    commit(1);
+    Map<String, SimulatedDisk> backups = new HashMap<>();
+    ALL.forEach(id -> backups.put(id, world.disks.get(id).backup(DiskTrust.LOST)));
+    LongStream.range(2, 9).forEach(this::commit);
+    long used = commit(9);
+    ALL.forEach(id -> world.restartOn(id, backups.get(id)));
+    assertAllHave(1L);
+    assertThat(commit(10)).isGreaterThan(used);
+  }
+
+  @Test
+  void followersNoticeARollbackThatEveryMemberMissed() {
+    Map<String, SimulatedDisk> images = new HashMap<>();
+    MEMBERS.forEach(id -> images.put(id, world.disks.get(id).backup(DiskTrust.OWN)));
+    commit(1);
+    commit(2);
+    world.run(100);
+    MEMBERS.forEach(id -> world.restartOn(id, images.get(id)));
+    assertLogIsDown();
+    assertThat(world.log("s1").caughtUp()).isFalse();
+    assertThat(world.log("s1").health().trouble()).contains("rebuild --from s1");
+
+    world.rebuild(new LogCall.Rebuild("s1", false));
+    assertAllHave(1L, 2L);
+  }
+
+  @Test
+  void aNewFirstGroupTakesOverByItself() {
+    for (List<String> group : List.of(List.of("r1", "r2", "r4"), List.of("r5", "r6", "r7"))) {
+      commit(world.numbers("o1").size() + 1L);
+      world.run(100);
+      world.members.forEach(world::kill);
+      world.members = group;
+      group.forEach(
+          id ->
+              world.restartOn(
+                  id, world.disks.getOrDefault(id, new SimulatedDisk()).backup(DiskTrust.LOST)));
+      FOLLOWERS.forEach(world::start);
+      world.run(3_000);
+    }
+    commit(3);
+    assertAllHave(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r1", "s1"})
+  void anotherClustersFolderIsRefusedAt(String id) {
+    LogWorld other = LogWorld.founded(2);
+    LongStream.range(90, 99).forEach(number -> other.propose("o1", number));
+    other.run(100);
+    world.restartOn(id, other.disks.get(id).backup(DiskTrust.LOST));
+    world.run(5_000);
+    commit(1);
+
+    assertThat(world.log(id).caughtUp()).isFalse();
+    assertThat(world.log(id).health().refuses()).isTrue();
+    assertThat(world.log(id).health().trouble()).contains("cluster").contains("Empty");
+    world.restartOn(id, new SimulatedDisk());
+    assertAllHave(1L);
+  }
+
+  /** More entries than the library keeps, and it trims them just after a restart. */
+  @Test
+  void aMemberThatMissedManyChangesServesAsSoonAsItIsNeeded() {
+    world.separate("r3", ALL);
+    for (long number = 0; number < 45_000; number++) {
+      CompletableFuture<Outcome> last =
+          world.log("o1").propose(Tally.KIND, Tally.change(number, Long.BYTES));
+      if (number % 500 == 499) {
+        world.finish(last).orThrow();
+      }
+      if (number == 39_499) {
+        List.of("r1", "r2").forEach(world::start);
+        world.runUntil(5_000, () -> world.log("r1").caughtUp());
+      }
+    }
+    world.run(1_000);
+    world.kill(world.leader());
+    world.heal();
+    long faultMs = world.nowMs;
+    commit(-1);
+    assertThat(world.nowMs - faultMs).isLessThan(3_000);
+    world.runUntil(1_000, () -> world.numbers("r3").size() == 45_001);
+  }
+
+  @Test
+  void aNewClusterStartsInAnyOrder() {
+    for (int seed = 0; seed < 100; seed++) {
+      world = new LogWorld(seed);
+      List<String> order = new ArrayList<>(ALL);
+      Collections.shuffle(order, world.random);
+      for (String id : order) {
+        world.start(id);
+        world.run(world.random.nextInt(3) * (long) world.random.nextInt(1_000));
+      }
+      assertAllHave();
+    }
+  }
+
+  @Test
+  void aChangeThatAPartCannotReadStopsNobody() {
+    assertThat(world.finish(world.log("o1").propose(Tally.KIND, new byte[1])))
+        .isEqualTo(new Outcome.Refused("no number"));
+    assertThat(world.finish(world.log("o1").propose(Tally.KIND, new byte[1 << 20])))
+        .isInstanceOf(Outcome.Refused.class);
+    commit(1);
+    assertAllHave(1L);
+  }
+}

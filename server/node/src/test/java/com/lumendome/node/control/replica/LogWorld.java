@@ -1,0 +1,291 @@
+package com.lumendome.node.control.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.node.Causes;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.Tally;
+import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogHost;
+import com.lumendome.node.http.HttpError;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Members and followers in virtual time, on a network that delays, reorders, loses and is cut. */
+final class LogWorld {
+  static final List<String> MEMBERS = List.of("r1", "r2", "r3");
+  static final List<String> FOLLOWERS = List.of("o1", "s1", "s2");
+  static final List<String> ALL = Stream.concat(MEMBERS.stream(), FOLLOWERS.stream()).toList();
+
+  private record Event(long atMs, long order, Runnable task) {}
+
+  final Random random;
+  final Map<String, SimulatedDisk> disks = new HashMap<>();
+  List<String> members = MEMBERS;
+  double lossShare;
+  int mostDelayMs = 3;
+  long nowMs = 1_000_000;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
+  private final Map<String, Run> running = new TreeMap<>();
+  private final Set<List<String>> cuts = new HashSet<>();
+  private final Set<String> mute = new HashSet<>();
+  private long order;
+
+  LogWorld(long seed) {
+    random = new Random(seed);
+  }
+
+  /** All nodes, caught up with a new log. */
+  static LogWorld founded(long seed) {
+    LogWorld world = new LogWorld(seed);
+    ALL.forEach(world::start);
+    world.runUntil(5_000, () -> ALL.stream().allMatch(id -> world.log(id).caughtUp()));
+    return world;
+  }
+
+  void start(String id) {
+    Run run = new Run(id);
+    SimulatedDisk disk = disks.computeIfAbsent(id, _ -> new SimulatedDisk());
+    List<PartKind<?>> kinds = List.of(Tally.KIND);
+    List<String> relays = FOLLOWERS.stream().filter(other -> !other.equals(id)).toList();
+    run.log =
+        FOLLOWERS.contains(id)
+            ? new LogFollower(id, run, disk, disk.load().history(), kinds, () -> relays)
+            : new LogMember(id, run, disk, disk.load(), kinds);
+    running.put(id, run);
+    run.after(0, run.log::start);
+  }
+
+  void kill(String id) {
+    running.remove(id);
+  }
+
+  /** Restarts a node on another disk. */
+  void restartOn(String id, SimulatedDisk disk) {
+    kill(id);
+    disks.put(id, disk);
+    start(id);
+  }
+
+  boolean isUp(String id) {
+    return running.containsKey(id);
+  }
+
+  void pause(String id, long forMs) {
+    running.get(id).pausedUntilMs = nowMs + forMs;
+  }
+
+  /** Loses what one sends to the other. */
+  void cut(String from, String to) {
+    cuts.add(List.of(from, to));
+  }
+
+  void separate(String id, List<String> others) {
+    others.forEach(other -> cut(id, other));
+    others.forEach(other -> cut(other, id));
+  }
+
+  /** The node still answers requests, but can make none. */
+  void forbidToDial(String id) {
+    mute.add(id);
+  }
+
+  void heal() {
+    cuts.clear();
+    mute.clear();
+  }
+
+  LogReplica log(String id) {
+    return running.get(id).log;
+  }
+
+  List<Long> numbers(String id) {
+    return List.copyOf(log(id).part(Tally.KIND).numbers);
+  }
+
+  String leader() {
+    return members.stream()
+        .filter(id -> isUp(id) && log(id).health().leads())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Outcome propose(String at, long number) {
+    return finish(log(at).propose(Tally.KIND, Tally.change(number, Long.BYTES)));
+  }
+
+  String rebuild(LogCall.Rebuild asked) {
+    return finish(running.get("o1").ask(members.getFirst(), LogCall.REBUILD, asked, 30_000));
+  }
+
+  <T> T finish(CompletableFuture<T> future) {
+    runUntil(30_000, future::isDone);
+    return future.join();
+  }
+
+  void runUntil(long withinMs, BooleanSupplier done) {
+    for (long untilMs = nowMs + withinMs; !done.getAsBoolean(); run(1)) {
+      assertThat(nowMs).as(this::toString).isLessThan(untilMs);
+    }
+  }
+
+  void run(long forMs) {
+    long untilMs = nowMs + forMs;
+    while (!events.isEmpty() && events.peek().atMs() <= untilMs) {
+      Event event = events.poll();
+      nowMs = event.atMs();
+      event.task().run();
+    }
+    nowMs = untilMs;
+  }
+
+  void later(long delayMs, Runnable task) {
+    events.add(new Event(nowMs + Math.max(0, delayMs), order++, task));
+  }
+
+  private void carry(String from, String to, Runnable arrival) {
+    if (!cuts.contains(List.of(from, to)) && random.nextDouble() >= lossShare) {
+      later(1 + random.nextInt(mostDelayMs), arrival);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return running.values().stream()
+        .map(run -> run.id + " " + run.log.health())
+        .collect(Collectors.joining("\n"));
+  }
+
+  /** One process of a node, from its start to its death. */
+  private final class Run implements LogHost {
+    private final String id;
+    private final List<String> ownMembers = members;
+    private final Map<LogCall<?, ?>, Function<Object, CompletableFuture<?>>> handlers =
+        new HashMap<>();
+    private LogReplica log;
+    private long pausedUntilMs;
+
+    Run(String id) {
+      this.id = id;
+    }
+
+    @Override
+    public long nowMs() {
+      return nowMs;
+    }
+
+    @Override
+    public void after(long delayMs, Runnable task) {
+      later(
+          delayMs,
+          () -> {
+            if (nowMs < pausedUntilMs) {
+              after(pausedUntilMs - nowMs, task);
+            } else if (equals(running.get(id))) {
+              task.run();
+            }
+          });
+    }
+
+    @Override
+    public <Q, A> CompletableFuture<A> ask(
+        String node, LogCall<Q, A> call, Q question, int timeoutMs) {
+      CompletableFuture<A> answer = new CompletableFuture<>();
+      after(timeoutMs, () -> answer.completeExceptionally(new IOException(node + " is silent")));
+      if (mute.contains(id)) {
+        return answer;
+      }
+      BiConsumer<Object, Throwable> reply =
+          (value, failure) ->
+              carry(
+                  node,
+                  id,
+                  () ->
+                      after(
+                          0,
+                          () -> {
+                            if (failure == null) {
+                              answer.complete(call.answer().cast(value));
+                            } else {
+                              answer.completeExceptionally(
+                                  new HttpError(503, Causes.describe(failure)));
+                            }
+                          }));
+      carry(
+          id,
+          node,
+          () -> {
+            Run target = running.get(node);
+            if (target == null) {
+              reply.accept(null, new IOException("cannot connect"));
+            } else {
+              target.after(0, () -> target.handlers.get(call).apply(question).whenComplete(reply));
+            }
+          });
+      return answer;
+    }
+
+    @Override
+    public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
+      handlers.put(call, question -> handler.apply(call.question().cast(question)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> offload(DiskWork work) {
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      after(
+          random.nextInt(20),
+          () -> {
+            try {
+              work.run();
+              done.complete(true);
+            } catch (IOException e) {
+              done.completeExceptionally(e);
+            }
+          });
+      return done;
+    }
+
+    @Override
+    public Random random() {
+      return random;
+    }
+
+    @Override
+    public List<String> members() {
+      return ownMembers;
+    }
+
+    @Override
+    public boolean groupWasChanged() {
+      return !ownMembers.equals(MEMBERS);
+    }
+
+    @Override
+    public List<String> origins() {
+      return FOLLOWERS.subList(0, 1);
+    }
+
+    @Override
+    public List<String> sites() {
+      return FOLLOWERS.subList(1, 3);
+    }
+  }
+}
