@@ -46,6 +46,9 @@ A mark in `/dev/shm` with the file's length would close that gap. It was not bui
 - The library ends itself after a failed write, and throws only on some paths. A member that missed this went on calling itself the leader. The simulation found it in its second seed.
 - A member at first fed followers whenever it heard the leader. An independent model tester let one be dialed but not dial. It heard heartbeats and got no entries, and its site missed revocations for the whole cut. A member now sends followers away once it has lagged for 0.4 s, and the simulation has that fault.
 
+Two empty members and one empty origin could at first found a log, so that a new cluster would work with a node missing. The same tester emptied three such nodes behind a cut. They founded a second cluster, and the intact nodes then told the operator to empty their folders.
+Emptiness proves nothing, so founding now needs every node's answer, or a mark that only a new cluster's own keys folder has. Keeping the cluster's id with the keys was not chosen, because nodes cannot write to the operator's copy.
+
 ## Measurements
 
 Three registrars as processes with TLS, and one origin's follower that proposed, shared three cores of a busy machine and its one disk. These are from one run. The code was still being compiled during its first rows.

@@ -17,6 +17,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
+import com.lumendome.node.keys.NewClusterMark;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +47,7 @@ public final class ControlServer extends ThreadHost {
 
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
+  private boolean sawCommit;
   private volatile LogHealth health = new LogHealth(0, false, false, null, false, null);
 
   private ControlServer(Node node) {
@@ -120,9 +122,18 @@ public final class ControlServer extends ThreadHost {
     Gauge.builder("lumen.control.hears.leader", () -> health.hearsLeader() ? 1 : 0)
         .register(node.metrics());
     Gauge.builder("lumen.control.leads", () -> health.leads() ? 1 : 0).register(node.metrics());
+    replica.onChange(() -> noteCommit(replica));
+    after(0, () -> noteCommit(replica));
     after(0, replica::start);
     after(0, () -> keepReporting(replica));
     return replica;
+  }
+
+  private void noteCommit(ControlLog log) {
+    if (!sawCommit && !log.clusterId().isEmpty()) {
+      sawCommit = true;
+      NewClusterMark.remove(node.cluster().settings().keys());
+    }
   }
 
   private void keepReporting(LogReplica replica) {

@@ -8,6 +8,7 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.FirstRegistrars;
+import com.lumendome.node.keys.NewClusterMark;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -103,6 +104,11 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
   @Override
   public boolean groupWasChanged() {
     return FirstRegistrars.lastChange(cluster.get()).isPresent();
+  }
+
+  @Override
+  public boolean isProvablyNew() {
+    return NewClusterMark.isIn(cluster.get().settings().keys());
   }
 
   @Override

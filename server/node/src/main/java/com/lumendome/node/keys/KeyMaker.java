@@ -144,6 +144,7 @@ public final class KeyMaker {
     try {
       if (Files.notExists(authorityKey)) {
         writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
+        NewClusterMark.make(keys.folder());
       }
       if (Files.notExists(signing)) {
         new TicketKeys(keys, clock).create();

@@ -11,12 +11,14 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +64,9 @@ class ControlServerTest {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
+      Path keysFolder = cluster.file.settings().keys();
+      FileUtils.copyDirectory(keysFolder.toFile(), folder.resolve("copy").toFile());
+      assertThat(NewClusterMark.isIn(folder.resolve("copy"))).isFalse();
       ControlLog origin = start(cluster, "origin1", nodes);
       start(cluster, "registrar1", nodes);
       start(cluster, "registrar2", nodes);
@@ -70,6 +75,7 @@ class ControlServerTest {
         await().atMost(PATIENCE).until(() -> proposeNonsense(operator) instanceof Outcome.Refused);
       }
       long index = origin.index();
+      assertThat(NewClusterMark.isIn(keysFolder)).isFalse();
 
       ControlLog site = start(cluster, "s1", nodes);
       ControlLog third = start(cluster, "registrar3", nodes);

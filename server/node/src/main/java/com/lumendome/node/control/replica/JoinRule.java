@@ -4,6 +4,7 @@ import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,8 @@ final class JoinRule {
 
   private static final String REBUILD = ". Run 'lumen control rebuild'";
 
-  private static final String OR_EMPTY =
-      ", or empty that node's folder if it is from another cluster";
+  private static final String OR_SET_ASIDE =
+      ", or set that node's folder aside if it is from another cluster";
 
   private JoinRule() {}
 
@@ -41,7 +42,7 @@ final class JoinRule {
     LogCensus kin = members.where(other -> !other.last().isForeignTo(own.last()));
     if (kin.clusters() > 1 || (members.clusters() > 1 && kin.count() == 1)) {
       return new Wait(
-          "the folders of %s are not all from one cluster; this one is from '%s'. Empty any that is from another, and restart its registrar"
+          "the folders of %s are not all from one cluster; this one is from '%s'. Set aside any that was brought from another cluster, or run 'lumen control rebuild --from NODE' with a node of the right one"
               .formatted(members.names(), own.last().cluster()));
     }
     LogStanding best = kin.of(kin.best());
@@ -67,23 +68,31 @@ final class JoinRule {
       LogCensus followers, String self, LogHost host, LogCensus members) {
     LogStanding best = members.of(members.best());
     List<String> silentOrigins = followers.silentOf(host.origins());
-    if (best.last().cluster().isEmpty() && silentOrigins.equals(host.origins())) {
-      return new Wait("it waits for an origin to say whether the cluster is new");
-    }
+
     LogCensus all = members.and(followers.where(other -> !other.last().isForeignTo(best.last())));
     LogStanding newest = all.of(all.best());
     String first = host.members().getFirst();
     Verdict renumber = self.equals(first) ? new Renumber() : new Wait("it waits for " + first);
     if (!isOfThisGroup(newest, host)) {
       if (!host.groupWasChanged()) {
-        return new Wait(all.best() + " has the log of other registrars" + REBUILD + OR_EMPTY);
+        return new Wait(all.best() + " has the log of other registrars" + REBUILD + OR_SET_ASIDE);
       }
       return silentOrigins.isEmpty()
           ? renumber
           : new Wait("it waits for " + String.join(" and ", silentOrigins));
     }
     if (newest.last().compareTo(best.last()) > 0) {
-      return new Wait(all.best() + " has changes that the registrars lack" + REBUILD + OR_EMPTY);
+      return new Wait(
+          all.best() + " has changes that the registrars lack" + REBUILD + OR_SET_ASIDE);
+    }
+    List<String> silent =
+        all.silentOf(
+            Stream.of(host.members(), host.origins(), host.sites()).flatMap(List::stream).toList());
+    if (best.last().index() == 0 && !silent.isEmpty() && !host.isProvablyNew()) {
+      return new Wait(
+          "it founds no log while "
+              + String.join(", ", silent)
+              + " may hold one. If they are gone for good, run 'lumen control rebuild --skip-silent'");
     }
     LogCensus lost = members.where(other -> other.trust() == DiskTrust.LOST);
     if (best.unused() || lost.count() < 2) {

@@ -30,8 +30,7 @@ record LogCensus(Map<String, LogStanding> answers) {
                     if (failure == null) {
                       answers.put(node, standing);
                     } else if (failure instanceof HttpError error
-                        && error.status() == NO_SUCH_PATH
-                        && !host.members().contains(node)) {
+                        && error.status() == NO_SUCH_PATH) {
                       answers.put(node, LogStanding.EMPTY);
                     }
                   });

@@ -367,7 +367,9 @@ public final class LogMember extends LogReplica {
           "the nodes' folders are from several clusters. Name a node of the right one with --from");
     }
     String source = asked.from() == null ? all.best() : asked.from();
-    if (!all.answers().containsKey(source) || all.of(source).last().cluster().isEmpty()) {
+    // With no copy anywhere, the operator's word founds the log.
+    if (!all.answers().containsKey(source)
+        || (asked.from() != null && all.of(source).last().cluster().isEmpty())) {
       throw new BadInputException(source + " offers no copy of the control log");
     }
     return source;

@@ -129,8 +129,8 @@ public abstract class LogReplica implements ControlLog {
   void refuse(LogPosition log) {
     refusal =
         log.isForeignTo(state.at())
-            ? "its data folder is from the cluster %s, and this is %s. Empty the folder, and restart the node"
-                .formatted(clusterId(), log.cluster())
+            ? "its data folder is from the cluster %s, and the registrars hold %s. If it was brought from another cluster, set it aside and restart the node. If the registrars are wrong, run 'lumen control rebuild --from %s'"
+                .formatted(clusterId(), log.cluster(), self)
             : "it has changes that the registrars have lost. Run 'lumen control rebuild --from %s'"
                 .formatted(self);
     changed();

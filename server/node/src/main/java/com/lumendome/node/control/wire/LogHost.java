@@ -44,6 +44,9 @@ public interface LogHost {
   /** Whether the operator has ever replaced the first group of registrars. */
   boolean groupWasChanged();
 
+  /** Whether the keys prove that no log has run in this cluster. */
+  boolean isProvablyNew();
+
   List<String> origins();
 
   List<String> sites();

@@ -166,6 +166,40 @@ class LogStoriesTest {
     assertThat(world.log("r2").clusterId()).isEqualTo(cluster);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"r1 r2 o1", "r1 r2 r3 o1 s1"})
+  void emptiedNodesThatAreCutOffFoundNoSecondLog(String ids) {
+    commit(1);
+    world.run(100);
+    List<String> emptied = List.of(ids.split(" "));
+    for (String id : emptied) {
+      world.separate(id, ALL.stream().filter(other -> !emptied.contains(other)).toList());
+      world.restartOn(id, new SimulatedDisk());
+    }
+    assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("s2 may hold one");
+
+    world.heal();
+    assertLogIsDown();
+    world.rebuild(FROM_THE_BEST);
+    assertAllHave(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withASilentNodeALogIsFoundedByNewKeysOrTheOperatorsWord(boolean newKeys) {
+    world = new LogWorld(1);
+    world.provablyNew = newKeys;
+    List.of("r1", "r2", "r3", "o1", "s1").forEach(world::start);
+    if (!newKeys) {
+      assertLogIsDown();
+      world.rebuild(new LogCall.Rebuild(null, true));
+    }
+    commit(1);
+    world.start("s2");
+    assertAllHave(1L);
+  }
+
   @Test
   void threeEmptyMembersFoundNoSecondLog() {
     commit(1);
@@ -238,7 +272,10 @@ class LogStoriesTest {
 
     assertThat(world.log(id).caughtUp()).isFalse();
     assertThat(world.log(id).health().refuses()).isTrue();
-    assertThat(world.log(id).health().trouble()).contains("cluster").contains("Empty");
+    assertThat(world.log(id).health().trouble())
+        .contains("cluster")
+        .contains("aside")
+        .contains("rebuild --from");
     world.restartOn(id, new SimulatedDisk());
     assertAllHave(1L);
   }

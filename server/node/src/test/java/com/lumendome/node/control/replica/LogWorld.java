@@ -37,6 +37,7 @@ final class LogWorld {
   final Random random;
   final Map<String, SimulatedDisk> disks = new HashMap<>();
   List<String> members = MEMBERS;
+  boolean provablyNew;
   double lossShare;
   int mostDelayMs = 3;
   long nowMs = 1_000_000;
@@ -276,6 +277,11 @@ final class LogWorld {
     @Override
     public boolean groupWasChanged() {
       return !ownMembers.equals(MEMBERS);
+    }
+
+    @Override
+    public boolean isProvablyNew() {
+      return provablyNew;
     }
 
     @Override
