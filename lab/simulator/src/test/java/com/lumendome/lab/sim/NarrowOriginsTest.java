@@ -6,12 +6,14 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +42,14 @@ class NarrowOriginsTest {
 
     assertThat(meanDbs).isSorted();
     assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
+  }
+
+  @Test
+  @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
+  void norDoesAnybodyStallOnDemandWithLittleToSpare() throws IOException {
+    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2).quality().stallS())
+        .as("stalled")
+        .isZero();
   }
 
   private Report play(String timing, int shows, double originMbps) throws IOException {

@@ -15,6 +15,7 @@ import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Payload;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -187,7 +188,7 @@ class FetchingTest {
     }
 
     assertThat(rig.waitMs(() -> show.base(60))).isLessThan(5);
-    assertThat(tiles()).as("the window is full").hasSizeBetween(128, 1_800);
+    assertThat(tiles()).as("the window is full").hasSize(421);
   }
 
   @Test
@@ -284,7 +285,8 @@ class FetchingTest {
     Show show = rig.open();
     rig.origin1.dead = true;
 
-    assertThat(rig.waitMs(() -> show.base(segment))).isLessThan(Remotes.PATIENCE_MS + 3 * 150);
+    assertThat(rig.waitMs(() -> show.base(segment)))
+        .isLessThanOrEqualTo(Remotes.PATIENCE_MS + 2 * 150 + 3 * 25);
   }
 
   @Test
@@ -311,6 +313,39 @@ class FetchingTest {
 
     assertThat(IntStream.range(0, 100)).allMatch(segment -> show.base(segment) != null);
     assertThat(rig.origin1.mostPings).as("with a probe beside them").isBetween(96, 97);
+  }
+
+  @Test
+  void aSharpTileThatWouldBeLateIsDroppedFromTheQueue() {
+    Show show = rig.open();
+    IntStream.range(0, 50).forEach(segment -> rig.soon(() -> show.index(segment)));
+    rig.bothOrigins(origin -> origin.readMs = () -> 1_000);
+    for (int i = 0; i < 3_600; i++) {
+      show.tile(i / 72, i % 72, 5);
+      rig.pass(i % 20 == 0 ? 1 : 0);
+    }
+    Counter dropped = rig.meters.counter("lumen.cache.fetches.dropped");
+    int asked = tiles().size();
+    rig.pass(300);
+    assertThat(dropped.count()).isZero();
+    rig.pass(2_000);
+
+    assertThat(dropped.count()).isPositive();
+    assertThat(tiles()).hasSize(asked);
+  }
+
+  @Test
+  void readingAheadLeavesAQuarterOfTheWindow() {
+    // The first window then holds eight base layers.
+    CacheRig narrow = new CacheRig(false, 0, 2_000 * 4 * 8 * 17_000.0);
+    Show show = narrow.open();
+    show.playing(99);
+    narrow.pass(1_100);
+    narrow.bothOrigins(origin -> origin.readMs = () -> 1_000);
+    IntStream.range(0, 20).forEach(segment -> show.hasBase(segment, 60_000_000));
+    narrow.pass(10);
+
+    assertThat(narrow.underWay).hasSize(6);
   }
 
   private List<Stripes> stripesOf(int segment) {

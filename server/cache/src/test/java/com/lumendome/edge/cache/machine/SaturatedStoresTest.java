@@ -143,7 +143,7 @@ class SaturatedStoresTest {
       rig.pass(1_000);
     }
 
-    assertThat(rig.nowMs).as("it was paced").isGreaterThan(4 * 1_200);
+    assertThat(rig.nowMs).as("it was paced").isEqualTo(13_000);
     assertThat(ends).hasSize(100).hasOnlyElementsOfType(Long.class);
   }
 

@@ -123,7 +123,7 @@ final class Rehearsal {
     try (Cache cache =
         new Cache(
             folder,
-            new CacheLimits(32 << 20, 8 << 20, 0, VIEWERS, 0),
+            new CacheLimits(32 << 20, 8 << 20, 0, VIEWERS, WIRE_BYTES_PER_SECOND),
             outbox::afterWrites,
             meters,
             new HealthPort() {})) {

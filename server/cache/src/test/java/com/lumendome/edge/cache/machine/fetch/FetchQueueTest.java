@@ -6,9 +6,11 @@ import com.lumendome.edge.cache.TestShow;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class FetchQueueTest {
@@ -50,6 +52,30 @@ class FetchQueueTest {
 
     assertThat(queue.add(due)).isSameAs(last);
     assertThat(queue.first(NOW_MS)).isSameAs(due);
+  }
+
+  @Test
+  void aFetchThatOvertookAnotherIsNotHeldOnceItHasLeft() {
+    Fetch<?> first = add(SHARP, Need.SOME_TIME);
+    WeakReference<Fetch<?>> overtaker = overtake();
+    Awaitility.await()
+        .until(
+            () -> {
+              System.gc();
+              return overtaker.refersTo(null);
+            });
+
+    assertThat(takeAll(NOW_MS)).containsExactly(first);
+  }
+
+  private WeakReference<Fetch<?>> overtake() {
+    Fetch<?> fetch = add(SHARP, Need.SOME_TIME);
+    queue.remove(fetch);
+    fetch.need = Need.NOW;
+    queue.add(fetch);
+    assertThat(queue.first(NOW_MS)).isSameAs(fetch);
+    queue.remove(fetch);
+    return new WeakReference<>(fetch);
   }
 
   private Fetch<?> add(Wanted wanted, Need need) {
