@@ -11,7 +11,7 @@
 - When a site said that it was short of CPU, the player kept only its oldest other dial, which could be to a dead site. It now keeps one that has reached its site.
 - Both players let home go at another site's first piece, though home's was just behind. They now wait until the segment is whole.
 
-Seeds 8,000,638 and 8,008,914 passed by these. Since [fetches have classes](../narrow-origins.md), the first is 114 ms late again, and 4,009,728 passes. Both race a dropout, and the cause of the change was not traced. Of the first nine, one was [the simulator's fault](simulator-drops-message-to-crashed-site.md), and two had passed before.
+Seeds 8,000,638 and 8,008,914 pass by these. The first passes partly by luck, as does 4,009,728: [a change to the cache](../narrow-origins.md#costs) that acts seconds before the viewer joins flips either. Of the first nine, one was [the simulator's fault](simulator-drops-message-to-crashed-site.md), and two had passed before.
 
 ## What was tried
 

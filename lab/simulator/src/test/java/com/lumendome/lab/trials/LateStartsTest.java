@@ -18,6 +18,7 @@ class LateStartsTest {
       longs = {
         7_003_462,
         4_008_206,
+        8_000_638,
         4_009_728,
         8_008_914,
         73_000_216,
@@ -32,7 +33,7 @@ class LateStartsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2, 6_002_920, 8_000_638, 71_001_324})
+  @ValueSource(longs = {2, 6_002_920, 71_001_324})
   @KnownBug(journal = "fault-in-first-seconds", failsWith = "base_deadline: broken")
   void theViewerShouldStartInTime(long seed) {
     assertPasses(seed);

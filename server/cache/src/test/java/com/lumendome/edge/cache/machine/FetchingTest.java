@@ -24,8 +24,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is fetched, and from whom. */
 class FetchingTest {
@@ -188,7 +186,7 @@ class FetchingTest {
     }
 
     assertThat(rig.waitMs(() -> show.base(60))).isLessThan(5);
-    assertThat(tiles()).as("the window is full").hasSize(421);
+    assertThat(tiles()).as("the window is full").hasSize(481);
   }
 
   @Test
@@ -210,7 +208,7 @@ class FetchingTest {
     rig.cache.prepare(ID, 42);
     rig.pass(100);
 
-    assertThat(stripesOf(42)).singleElement().extracting(Stripes::stripeBytes).isEqualTo(14_000);
+    assertThat(stripesOf(42)).extracting(Stripes::stripeBytes).containsExactly(14_000, 14_000);
     rig.pass(100);
     assertThat(stripesOf(43)).containsExactly(Stripes.NONE);
   }
@@ -226,7 +224,7 @@ class FetchingTest {
     rig.cache.prepare(ID, 42);
     rig.pass(100);
 
-    assertThat(stripesOf(42)).singleElement().extracting(Stripes::stripeBytes).isEqualTo(14_000);
+    assertThat(stripesOf(42)).extracting(Stripes::stripeBytes).containsExactly(14_000, 14_000);
   }
 
   @Test
@@ -277,16 +275,14 @@ class FetchingTest {
         .isLessThan(Remotes.PATIENCE_MS + 3 * 150);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {10, 11, 12, 13})
-  void aViewerWhoWaitsLosesOneRoundTripAndAMomentToADeadFarOrigin(int segment) {
+  @Test
+  void aQuietSiteAsksTwoFarOriginsAtOnceForAViewerWhoWaits() {
     rig.bothOrigins(origin -> origin.delayMs = 150);
     rig.pass(3_200);
     Show show = rig.open();
     rig.origin1.dead = true;
 
-    assertThat(rig.waitMs(() -> show.base(segment)))
-        .isLessThanOrEqualTo(Remotes.PATIENCE_MS + 2 * 150 + 3 * 25);
+    assertThat(List.of(10, 51)).allMatch(segment -> rig.waitMs(() -> show.base(segment)) < 180);
   }
 
   @Test
@@ -337,7 +333,7 @@ class FetchingTest {
   @Test
   void readingAheadLeavesAQuarterOfTheWindow() {
     // The first window then holds eight base layers.
-    CacheRig narrow = new CacheRig(false, 0, 2_000 * 4 * 8 * 17_000.0);
+    CacheRig narrow = new CacheRig(false, 0, 2_000 * 8 * 17_000.0 / 0.3);
     Show show = narrow.open();
     show.playing(99);
     narrow.pass(1_100);

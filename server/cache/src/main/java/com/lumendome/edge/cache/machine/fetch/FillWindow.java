@@ -16,8 +16,9 @@ final class FillWindow {
   /** Answers are on the heap from their first byte until they are checked. */
   static final long MOST_BYTES = 128 << 20;
 
-  // In seconds of what a full site sends one viewer. All sites may begin in the same instant.
-  private static final double FIRST_S = 0.25;
+  // In seconds of what a full site sends one viewer. All sites may begin in the same instant,
+  // so the first window holds just one base layer with its index.
+  private static final double FIRST_S = 0.3;
   private static final double LEAST_S = 0.06;
 
   /** For each windowful that meets a queue. It is mild, since one base layer can make a queue. */

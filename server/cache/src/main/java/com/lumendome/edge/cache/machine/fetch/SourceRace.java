@@ -117,6 +117,19 @@ public final class SourceRace {
       overdue(source);
     } else if (source != null && mayAsk() && seemsDead(source) && next(false) != null) {
       askNext();
+    } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
+      askSecondIfCheap();
+    }
+  }
+
+  /** From afar a viewer has no time for a second try. */
+  private void askSecondIfCheap() {
+    Remote second = next(false);
+    if (second != null
+        && mayAsk()
+        && !second.isNeighbor()
+        && remotes.pinger(second).idleConnections() > 0) {
+      ask(second);
     }
   }
 

@@ -115,17 +115,22 @@ final class SourceRequests {
    * stripes: a cache makes all requests for a file that it lacks wait for the first.
    */
   private Stripes stripes(Remote remote, Fetch<?> fetch) {
-    // They come in one burst, which a narrow link drops, and TCP then takes seconds.
-    boolean worthTheRisk =
-        window.bytes() >= BURSTS_A_WINDOW * (long) fetch.bytes
-            || remotes.roundTripMs() > VERY_FAR_MS;
-    return fetch.isUrgent(time.nowMs())
-            && remote.kind == Remote.Kind.ORIGIN
-            && remotes.areFar()
-            && worthTheRisk
-            && !window.isCrowded()
+    return remote.kind == Remote.Kind.ORIGIN && mayRush(fetch)
         ? Stripes.over(remotes.pinger(remote).idleConnections() / 2, fetch.bytes)
         : Stripes.NONE;
+  }
+
+  /**
+   * Whether to spend bytes and bursts to save round trips. A narrow link drops a burst, and TCP
+   * then takes seconds, so the path must have shown its width, or be so long that there is no
+   * choice.
+   */
+  boolean mayRush(Fetch<?> fetch) {
+    return fetch.isUrgent(time.nowMs())
+        && remotes.areFar()
+        && !window.isCrowded()
+        && (window.bytes() >= BURSTS_A_WINDOW * (long) fetch.bytes
+            || remotes.roundTripMs() > VERY_FAR_MS);
   }
 
   /** Whether it has waited in a queue: on the path, as pings show, or at the source. */

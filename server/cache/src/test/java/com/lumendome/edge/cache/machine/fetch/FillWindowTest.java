@@ -7,7 +7,7 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import org.junit.jupiter.api.Test;
 
 class FillWindowTest {
-  private static final long FIRST_BYTES = 250_000;
+  private static final long FIRST_BYTES = 300_000;
 
   private final CacheTime time = new CacheTime(0);
   private final FillWindow window = newWindow();
