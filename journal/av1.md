@@ -21,7 +21,7 @@ luma PSNR, here at about 36 dB for the moving picture and 39.5 dB for the still.
 | preset 8 | 6.64 | 1.98 | 1.50 |
 | preset 6 | 11.50 | 2.08 | 1.57 |
 
-x264 now has the partitions and `subme=4`, the two that cost little. The latter gives up to 0.9 dB less at the same rate factor, so the ladder's finest factors went down by 1. AV1 has preset 8, where the curve bends.
+x264 now has the partitions and `subme=4`, the two that cost little. The latter gives up to 0.9 dB less at the same rate factor, so the ladder's finest factors went down by 1. Publishing 4 s of the mosaic on four cores of a shared machine went from 35 and 33 s to 42 and 47, which is more than the rows above suggest. AV1 has preset 8, where the curve bends.
 
 The ladder still counts in x264's rate factor, which `SvtAv1` maps to its own by a straight line. SVT-AV1 needs pictures of 64 pixels, so a small film is enlarged to 768. With a key frame every frame it wrote only the first as one, so a film of one frame a second is refused.
 
@@ -54,7 +54,10 @@ AV1 has eight reference pictures, and SVT-AV1 uses most of them for one tile, so
 | 1,920 | 43.58 | 43.75 |
 | No limit | 43.58 | 44.92 |
 
-So on a slow device AV1 is the worse choice. The cause is that a full site sends a segment's tiles just before it begins. A bid that asked for them half a second sooner should win most of that back, but the protocol has no field for it. That is the next thing to try.
+Chromium's software decoder is fast enough. In two runs of [the turning script](three-decoders.md#in-chromium) over the footage in AV1, it drew 30 frames a second, and a turn was sharp after a median of 277 and 237 ms.
+The p90 was 829 and 391 ms, worse than with H.264's mosaic, and was not looked into. A tile's delay had a median of 30 and 36 ms, and a p95 of 72 and 68.
+
+On a slow device AV1 is the worse choice. The cause is that a full site sends a segment's tiles just before it begins. A bid that asked for them half a second sooner should win most of that back, but the protocol has no field for it. That is the next thing to try.
 
 ## Not built: a title in both codecs
 
