@@ -1,0 +1,39 @@
+# Tests that were replaced for version 0.6.0
+
+**Problem.** The control log, the cache's redesign and the new test runner changed or deleted over a hundred tests. A rewritten test can pass because it asks less. So a model that had not written the changes read the difference from 0.5.0 of every test, scenario and checker, and broke the product on purpose.
+
+## What was replaced, and why
+
+| Tests of | Why they changed | What holds their promise |
+|---|---|---|
+| Gossip, receipts, dated sales and recalled clocks | The mechanisms are gone | `AccessTest`, `LaggingOriginTest`, `OldAccessMergeTest`, `LogStoriesTest` |
+| Stamps and removal flags | The catalogue is in the log | `UnseenCopyTest`, `RepublishIT`, `OddBucketIT`, `ShowCatalogueTest` |
+| Fetch lanes | One queue and a window replace them | `FetchQueueTest`, `FillWindowTest` |
+| Counts of viewers on real processes | They depended on timing | `CrashCountsTest` counts in the simulator, and `CrashedSite` checks a real run against its record |
+| Nodes older than 0.5.0 beside new ones | That code is gone | Nothing. Their stored data is still tested |
+
+Of the eleven expected failures for lost data and wrong answers, two pass as they were, or stricter. Eight became tests of the new mechanism or of its refusal. The eleventh, [two players at sites that nothing connects](bugs/cut-off-sites-play-one-link.md), is not fixed: it is a stated limit, and its test now checks only that no grant is given twice.
+
+## Breaking the product
+
+Each of fourteen faults was put into the product, such as a site that trusts its saved clocks after a reboot, a store that joins two histories, and a bucket's prefix that is used again. The tests named for them caught twelve. The other two:
+
+- A sale that skipped its read of the log passed both tests that stand for "a ticket sold after a revocation works", since the origin had the revocation anyway. Only the test with two members down noticed. `LaggingOriginTest` now holds the revocation back.
+- A `publish` that asked no site passed, since the test's site followed the log. `RepublishIT` now has one that does not.
+
+## What reading found
+
+- Three tests let a site admit a revoked ticket while it caught up. They no longer do, and it does not.
+- The fuzzer's check of a show's date could not fail. Restored, it found that the latest possible date made the next `publish` throw. Such a date now counts as damaged.
+- The upgrade's test counted one revocation, without asking whose. It now has that viewer refused.
+- The new cache had slowed a viewer whose far origin is dead, and the test's limit had gone from 180 to 650 ms. A seed that passed had been filed under a known bug. The cache was mended, and both are as they were.
+- Regional faults had replaced a sixth of the 200 random schedules. They now run beside them.
+- No test asked the log's feed for a credential, or checked that the new queue lets go of a fetch. Both have one.
+
+**What is weaker.** `unpublish` no longer reads storage itself, so a copy that no origin ever saw is kept off sale and named, not deleted. A site that has not heard of a show's return sends new tickets on, where it admitted them. The demo's test on real processes asks only that somebody failed over. No test in the suite sets a whole node's clock wrong across a revocation: the history check does, and is run by hand.
+
+## The simulator and the runner
+
+The origins' figures agree with sums made by hand. Three like sites took 3.0 copies, and warm ones nothing. Two full links of 4 Mbps sent 18.45 MB of a possible 18.6. A site that was cut off got no more once it had given up. A neighbor that served base layers sent 3.8 MB more. A real run differs in one way: it counts an abandoned answer whole.
+
+Every test method in the source had a result in a full run. The runner failed, as it should, on a failed property or architecture rule, a failed tear-down, a test that ends its JVM with 0 and, with `--ci`, a skip.
