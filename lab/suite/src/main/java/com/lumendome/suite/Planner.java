@@ -43,8 +43,9 @@ final class Planner {
     return linter(
         "lint-java",
         4,
-        180,
-        "mvn -B -q -Daether.connector.resumeDownloads=false --fail-at-end -T1C -Plint test-compile");
+        120,
+        "mvn -B -Dorg.slf4j.simpleLogger.defaultLogLevel=warn" // --quiet would hide the findings.
+            + " -Daether.connector.resumeDownloads=false --fail-at-end -T1C -Plint test-compile");
   }
 
   List<Job> scriptLinters() {
