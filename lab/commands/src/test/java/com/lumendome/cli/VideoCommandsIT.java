@@ -6,8 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commands that take a video, as a user types them. */
 class VideoCommandsIT {
@@ -20,24 +24,19 @@ class VideoCommandsIT {
     return Files.move(folder.resolve("decoded"), folder.resolve("-my film: 100%d.mp4"));
   }
 
-  @Test
-  void aScenarioPlaysAVideoAndKeepsThePromises() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"viewers=3, h264", "viewers=3 codec=av1, av1"})
+  void aScenarioPlaysAVideoAndKeepsThePromises(String keys, String codec) throws Exception {
     Path film = film(folder);
-    Launched.lumen(
-            folder,
-            "generate",
-            "--out=s",
-            "--duration=6",
-            "--expand",
-            "viewers=3",
-            "codec=av1",
-            "video=" + film.getFileName())
-        .exitsWith(0);
+    List<String> generate =
+        new ArrayList<>(List.of(("generate --out=s --duration=6 --expand " + keys).split(" ")));
+    generate.add("video=" + film.getFileName());
+    Launched.lumen(folder, generate.toArray()).exitsWith(0);
     assertThat(Launched.lumen(folder, "simulate", "s/scenario.yaml", "--out=out").exitsWith(0))
         .contains("Publishing show1 from " + film.toRealPath(), "Every promise held.");
 
     Path scenario = folder.resolve("s/scenario.yaml");
-    assertThat(scenario).content().contains("codec: av1");
+    assertThat(scenario).content().contains("codec: " + codec);
     Files.writeString(
         scenario, Files.readString(scenario).replace("byte_scale: 1.0", "byte_scale: 0.5"));
     assertThat(Launched.lumen(folder, "run", scenario, "--out=scaled").exitsWith(2))
