@@ -81,3 +81,16 @@ the fix, what was tried in vain, and its test.
 | [Fair bench](fair-bench.md) | Mix predictors and allocators, repeat over seeds, and play fewer links |
 | [Making `compare` faster](compare-speed.md) | Small auctions, a pruned planner and huge pages, with the same results |
 | [Browser video](browser-video.md) | Decode in a worker, never mix two instants, and port the predictor whole |
+| [Control log](control-log.md) | MicroRaft in the first registrars, and how a member with an old or empty disk is kept from voting |
+| [Revocations in the log](revocations-in-the-log.md) | A sale waits for a read; the numbering for the upgrade; dropping revocations under wrong clocks |
+| [Catalogue in the log](catalogue-in-the-log.md) | A copy is known by its date, and a new prefix fences a paused deleter |
+| [Checking the log from outside](control-history-check.md) | Histories of real processes under faults, and what they found |
+| [Narrow origins](narrow-origins.md) | Classes of fetches, a window that follows the delay, and a price for missing tiles |
+| [Refuges](refuges.md) | Sites in other regions, their ranking, and the player's order |
+| [Grey site](grey-site.md) | A site counts the ticks that it skips |
+| [Waiting line](waiting-line.md) | A free place goes to whoever has waited longest |
+| [Three decoders](three-decoders.md) | Tiles take turns in one H.264 stream, rather than in a pool |
+| [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |
+| [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
+| [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
+| [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
