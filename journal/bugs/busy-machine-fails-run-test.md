@@ -9,3 +9,5 @@
 **Fix.** The four tests that count who plays where at a crash run alone. Their scenarios and limits are unchanged.
 
 **Wrong guesses.** The step from two and four to three and three is only just worth steering's margin, so a guest that returns during the join, a wrongly measured detour and declined proposals were suspected in turn. Simulations of each still ended with three, as did eleven real runs, some beside busy loops.
+
+**Since then** the exact counts are [asserted in the simulator](../test-lanes.md#counts), and no longer on real processes.

@@ -12,3 +12,5 @@
 
 **Fix.** `StageIT` and `BrowserViewerIT` now run alone. So do the tests that passed but demand a real run without a stall or a late base layer: `OperatorIT`, `FarOriginAndSlowDiskIT`, two of `RunIT` and one of `UpgradeIT`.
 No scenario, limit or assertion has changed. The whole suite takes some minutes longer.
+
+**Since then** such tests run side by side, [each on four cores of its own](../test-lanes.md).
