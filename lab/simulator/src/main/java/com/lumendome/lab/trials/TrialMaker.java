@@ -85,8 +85,8 @@ final class TrialMaker {
     strains = new SplittableRandom(Long.reverse(seed)).split();
     asReleased = seed >= 500_000 && seed < 510_000;
     formerLimits = seed >= 500_000 && seed < 10_000_000;
-    // Tests and the journal name seeds from 71 to 75 million too.
-    boolean named = formerLimits || (seed >= 71_000_000 && seed < 75_000_000);
+    // Tests and the journal name the first seeds too, and those from 71 to 75 million.
+    boolean named = formerLimits || seed < 1_000 || (seed >= 71_000_000 && seed < 75_000_000);
     regional = !named && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
     crowded = strained(4);
     lopsided =

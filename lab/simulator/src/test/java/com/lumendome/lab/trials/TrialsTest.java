@@ -29,6 +29,18 @@ class TrialsTest {
     assertThat(folder).isEmptyDirectory();
   }
 
+  @Test
+  void andInThirtyInWhichWholeRegionsFail() {
+    Trials trials = new Trials(new LumenPolicy(), folder);
+    LongStream regional =
+        LongStream.range(1_000, 2_000)
+            .filter(seed -> Trial.of(seed).scenario().sites().size() >= 9);
+
+    assertThat(regional.limit(30).mapToObj(seed -> trials.run(seed, 1, _ -> {})))
+        .hasSize(30)
+        .allSatisfy(it -> assertThat(it.failures()).as(it.summary()).isEmpty());
+  }
+
   /** The viewer's only hope is a site that crashes just before it is asked, and then returns. */
   @Test
   void anAskThatMeetsACrashedSiteIsRepeatedUntilThatResetsIt() {
