@@ -18,4 +18,9 @@ The true capacity alone was not enough. At an equal rate a grey site's viewers s
 
 **Not kept.** Steering believes a shortage over 3 s. To let the second factor skip that wait left 9 and 8 viewers there after 10 s, against 12 and 11, but gave 38.88 and 38.91 dB from 25 to 30 s, against 38.91 and 38.99.
 
+On real processes, 30 s into the same fault, the site's audience saw level 2.48 and the others 2.41, and it kept 2 of its 14 viewers.
+
+**Cost.** The simulator gives the same summary before and after for `cold-join`, `twice-too-many` and a crash among four full sites of one core. That says little, since its edges are short of CPU without skipping ticks for long. Those were not played at full size on real processes.
+A site that is paused again and again now says that it is short of CPU, and players then call off their other dials.
+
 **Tests.** `CapacityTest` and `FleetStoriesTest`.

@@ -103,3 +103,7 @@ So no rule of the player's or the site's wins more than a few. Dials that ask wo
 
 **The compiler decides.** An edge's first viewer sets off 12 s of compiling, which takes a third to a half of one core just when most viewers join. Without it none of the slow schedules above failed, and of the twelve only 182, 2132, 2496 and 2672 did.
 That is no fix yet. The simulator does not make code slower until it is compiled, so only real edges can show whether a compiler that gives way to handshakes gains more than it costs. That has not been tried.
+
+## With refuges
+
+Seeds 6,008,420, 2,006,374 and 71,002,672 pass since players have [refuges](../refuges.md) and rank poor sites in another order. They were not traced again, and that is probably chance: of 1,600 fresh schedules 5 still start late, four of them on cores that are over 100 times slower and in version 0.5.0 too.
