@@ -34,7 +34,7 @@ def _judge(story: str, folder: Path) -> bool:
     history = events.read(folder / "history.jsonl")
     judges = [linear.revocations, linear.catalogue, service.steps]
     judges += [service.one_down] * (story == "one-down")
-    judges += [service.two_down] * (story in ("two-down", "lost-disks"))
+    judges += [service.two_down] * (story in ("two-down", "lost-disks", "lost-rack"))
     verdicts = {judge.__name__: judge(history) for judge in judges}
     if verdicts["steps"].held and (folder / "record").exists():
         seen = case.read(folder / "cluster.yaml", folder / "record", folder / "judged")

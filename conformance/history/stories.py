@@ -121,6 +121,19 @@ def lost_disks(trial: Trial) -> None:
             time.sleep(2)
 
 
+def lost_rack(trial: Trial) -> None:
+    """Two members and an origin start on empty folders, cut off. They must found no second log."""
+    with _under_load(trial, watched=False):
+        rack = [*REGISTRARS[:2], ORIGINS[0]]
+        trial.harm("wipe", *rack)
+        trial.harm("cut", *rack)
+        trial.bed.start(*rack)
+        with trial.outage("a rack is lost", 2, ORIGINS[0]):
+            time.sleep(20)
+        _rebuild(trial, silent=[])
+        trial.recover()
+
+
 def _rebuild(trial: Trial, silent: list[str]) -> None:
     trial.revive()
     trial.wait_for("status asks for a rebuild", lambda: "rebuild" in trial.status())
@@ -227,5 +240,7 @@ def upgrade(trial: Trial, new: Path) -> None:
 
 STORIES = {
     story.__name__.replace("_", "-"): story
-    for story in (one_down, two_down, chaos, chaos_bucket, lost_disks, foreign, waits, amnesia)
+    for story in (
+        one_down, two_down, chaos, chaos_bucket, lost_disks, lost_rack, foreign, waits, amnesia,
+    )
 }
