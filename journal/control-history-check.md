@@ -26,4 +26,50 @@ The control log has its own simulator and checker, by the same hand as the log. 
 - **Nodes share one loopback, and the firewall tells them apart by group id.** With an address for each, a command could never be sure that a node is stopped, so the promise that a stopped node catches up would go untested.
 - **The checker is tested three ways:** on hand-made histories that it must accept or reject, against trying every order on 300 random ones, and on a real cluster whose disks are all rolled back.
 
-Not covered: reboots and power cuts, a file system that is rolled back in place, passes, the dropping of old revocations, snapshots of a large state, and origins with folders of their own.
+Not covered: reboots and power cuts, a file system that is rolled back in place, passes, the dropping of old revocations, snapshots of a large state, origins with folders of their own, and commands amid an upgrade, which were tried only by hand.
+
+## Findings
+
+1. **A site got no changes while one member could not dial.** That member still heard the leader, so the site went on following it, and admitted revoked tickets until the cut ended after 8 s. The commands named the site, so the history was linearizable. It has not come back since the fix, though it depends on whom a site happens to follow.
+2. **One silent member added 8.1 to 8.5 s to `publish`,** which waited for every node's health twice. After the fix it adds at most 0.7 s.
+3. **Two members and an origin founded a second log,** when they started on empty folders and were cut off from the rest (e5857c56). The history was not linearizable. Afterwards the intact sites admitted nobody, `control rebuild` saw no need to act, and the status said to empty the only folders that held the revocations.
+   The stories had missed it, since none took more than one kind of node's disk amid a cut. It was found by reading the manual's rule for founding a log. Founding now waits for every node, and `lost-rack` holds.
+4. **Revoking amid an upgrade gave wrong answers,** each in 3 of 3 tries (e5857c56). After the new command, an old origin sold tickets that were dead. After the old command, a new origin's earlier tickets worked on. Both commands exited with 3, but said that they had revoked.
+   The new command now changes nothing while an old origin answers, and that run is linearizable on df8cf171. The old command cannot be ordered, so the manual says to repeat it.
+
+## Mistakes of the check
+
+- **The control did not fail at first.** A site that already has a connection of the viewer may say goodbye to the new one, which the check took for no verdict. That hid the lost revocation, and 838 answers in all. Such a goodbye now counts as an admission. Judged again, the earlier histories held, and the control failed.
+- It first asked only that a change commit while one member is down, and so passed finding 1, which was seen by reading the record. It now asks that every well node confirm it.
+- One run asked an origin for a pack, which the operator may not have, and so never saw the end. Another was first judged by an older version of the check than had recorded it, which reported stops that were not there.
+- Two stories at once on three cores starved the commands, which then took up to 20 s. All of the first five runs but `one-down` were made so.
+
+## Runs
+
+Each ran on three cores of a shared machine. The columns count calls: sales, tickets shown to sites, and changes by their outcome. Only the first five runs lack the revocations over HTTP. The runs by hand for findings 3 and 4 are not listed.
+
+| Commit | Story | Seed | Sales | Shown | Committed | Denied | Unknown | Result |
+|---|---|---|---|---|---|---|---|---|
+| f8ab8ebd | `one-down` | 1 | 1,698 | 2,557 | 94 | 2 | 0 | Finding 1 |
+| f8ab8ebd | `chaos` | 1 | 1,463 | 2,007 | 34 | 8 | 0 | Held |
+| f8ab8ebd | `lost-disks` | 1 | 2,007 | 3,714 | 56 | 29 | 6 | Held |
+| f8ab8ebd | `two-down` | 1 | 1,017 | 1,864 | 30 | 23 | 2 | Held |
+| f8ab8ebd | `upgrade-folder` | 1 | 769 | 910 | 30 | 0 | 0 | Held |
+| 83868186 | `waits` | 1 | 15 | 5 | 15 | 0 | 0 | Finding 2 |
+| 83868186 | `one-down` | 1 | 2,163 | 3,145 | 278 | 2 | 66 | Held |
+| 83868186 | `upgrade-bucket` | 1 | 823 | 940 | 63 | 0 | 0 | Held |
+| 83868186 | `foreign` | 1 | 1,123 | 1,413 | 154 | 0 | 15 | Held |
+| 83868186 | `amnesia` | 1 | 14 | 14 | 4 | 0 | 0 | The loss went unseen |
+| 83868186 | `lost-disks` | 1 | 2,001 | 3,038 | 187 | 11 | 210 | Cut short by a mistake in the check; linearizable so far |
+| e5857c56 | `amnesia` | 2 | 14 | 14 | 4 | 0 | 0 | The loss was seen |
+| e5857c56 | `chaos-bucket` | 2 | 1,775 | 2,546 | 182 | 13 | 145 | Held |
+| e5857c56 | `chaos` | 2 | 1,806 | 2,492 | 195 | 8 | 136 | Held |
+| e5857c56 | `lost-disks` | 2 | 1,949 | 3,197 | 193 | 12 | 229 | Held |
+| e5857c56 | `two-down` | 2 | 1,354 | 2,060 | 147 | 23 | 156 | Held |
+| df8cf171 | `waits` | 3 | 15 | 5 | 15 | 0 | 0 | Held |
+| df8cf171 | `foreign` | 3 | 1,180 | 1,454 | 154 | 0 | 18 | Held |
+| df8cf171 | `chaos` | 3 | 1,743 | 2,364 | 164 | 9 | 124 | Held |
+| 14031901 | `lost-rack` | 4 | 290 | 437 | 19 | 4 | 63 | Held |
+| 14031901 | `upgrade-folder` | 4 | 954 | 1,094 | 82 | 0 | 0 | Held |
+| 14031901 | `one-down` | 4 | 2,094 | 3,062 | 270 | 0 | 65 | Held |
+| 14031901 | `upgrade-bucket` | 4 | 823 | 925 | 61 | 0 | 1 | Held |
