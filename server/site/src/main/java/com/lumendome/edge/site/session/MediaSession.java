@@ -162,8 +162,8 @@ public final class MediaSession implements Bidder {
     if (!session.mayCauseFetch(nowUs)) {
       return Long.MAX_VALUE;
     }
-    // The first piece proves the site, so it cannot wait long, however full the buffer is.
-    return base.started() ? baseSlackUs() : Math.min(baseSlackUs() / 2, PROOF_US);
+    // A newcomer waits for its first piece. For a viewer with a full buffer, it proves the site.
+    return base.started() ? baseSlackUs() : Math.clamp(baseSlackUs() - PROOF_US, 0, PROOF_US);
   }
 
   /** How long ago the viewer last gained a segment of base layer. */

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.media.Grid;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 
 /**
@@ -31,6 +32,7 @@ public final class SecondSourceGate {
   public boolean mayFetchFor(Session session, long nowUs) {
     return !closed
         || session.hello.need() == Hello.Need.NEWCOMER
+        || session.hello.can(Ability.STEER) // this is its home
         || bufferedMs(session.hello) > THIN_BUFFER_MS
         || nowUs - session.openedAtUs >= HOLD_US;
   }
