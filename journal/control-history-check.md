@@ -36,6 +36,7 @@ Not covered: reboots and power cuts, a file system that is rolled back in place,
    The stories had missed it, since none took more than one kind of node's disk amid a cut. It was found by reading the manual's rule for founding a log. Founding now waits for every node, and `lost-rack` holds.
 4. **Revoking amid an upgrade gave wrong answers,** each in 3 of 3 tries (e5857c56). After the new command, an old origin sold tickets that were dead. After the old command, a new origin's earlier tickets worked on. Both commands exited with 3, but said that they had revoked.
    The new command now changes nothing while an old origin answers, and that run is linearizable on df8cf171. The old command cannot be ordered, so the manual says to repeat it.
+5. **Open: one `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. The cause was not looked into.
 
 ## Mistakes of the check
 
@@ -73,3 +74,6 @@ Each ran on three cores of a shared machine. The columns count calls: sales, tic
 | 14031901 | `upgrade-folder` | 4 | 954 | 1,094 | 82 | 0 | 0 | Held |
 | 14031901 | `one-down` | 4 | 2,094 | 3,062 | 270 | 0 | 65 | Held |
 | 14031901 | `upgrade-bucket` | 4 | 823 | 925 | 61 | 0 | 1 | Held |
+| 14031901 | `lost-disks` | 4 | 1,890 | 3,071 | 181 | 19 | 216 | Held |
+| 14031901 | `two-down` | 4 | 1,316 | 1,976 | 141 | 19 | 157 | Held |
+| 14031901 | `amnesia` | 4 | 14 | 14 | 4 | 0 | 0 | The loss was seen |
