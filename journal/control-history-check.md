@@ -36,7 +36,7 @@ Not covered: reboots and power cuts, a file system that is rolled back in place,
    The stories had missed it, since none took more than one kind of node's disk amid a cut. It was found by reading the manual's rule for founding a log. Founding now waits for every node, and `lost-rack` holds.
 4. **Revoking amid an upgrade gave wrong answers,** each in 3 of 3 tries (e5857c56). After the new command, an old origin sold tickets that were dead. After the old command, a new origin's earlier tickets worked on. Both commands exited with 3, but said that they had revoked.
    The new command now changes nothing while an old origin answers, and that run is linearizable on df8cf171. The old command cannot be ordered, so the manual says to repeat it.
-5. **Open: one `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. The cause was not looked into.
+5. **Open: one `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. An `unpublish` of the title ran at the same time and deleted that draft, so only the message is at fault.
 
 ## Mistakes of the check
 
