@@ -54,7 +54,7 @@ public final class StarterFile {
       data: data            # a folder for each node
       shows: shows          # what origins serve; 'lumen publish' writes here
       security: %-11s # tls, or plain (no TLS; loopback only), which lets a browser watch
-      ticket_life_s: 3600   # a connected viewer's ticket is renewed half-way through
+      ticket_life_s: 3600   # how long after its sale a ticket can begin a viewing
       byte_scale: %s         # below 1, shrinks every tile and link alike, for trials
 
       # Every node also takes 'listen' (if it binds another address than others dial) and 'data'.
