@@ -8,6 +8,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoCodec;
+import com.lumendome.node.Causes;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
@@ -201,7 +202,7 @@ public final class PublishCommand implements Callable<Integer> {
               .run(publication, done -> progress.show(done, show.seconds()));
     } catch (IOException e) {
       throw new IOException(
-          e.getMessage() + "; run the command again to resume, or unpublish " + show.id(), e);
+          Causes.describe(e) + "; run the command again to resume, or unpublish " + show.id(), e);
     }
     spec.commandLine()
         .getErr()
