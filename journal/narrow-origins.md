@@ -97,9 +97,15 @@ Simulated. The small premiere has one seed, and the other two have seeds of thei
 
 On real processes, before the last changes, the small premiere stalled for 225 s at 1.3 times, and not at all at 1.9.
 
+The sweep, and the figures above it, precede one fix: the gate had also held viewers at their own home. Without that, the 300 viewers stall for 97 s at 2 times, and the 32 on demand for 129 s at 1.3. Both were measured with five stripes on untried paths, which gained nothing and was dropped.
+
+Three real sites with four viewers each played from one MinIO bucket, which was also the origins' storage, over 16 Mbps (4 times). Nobody stalled in 30 s, at a mean level of 2.4. The old cache was not played there.
+
 ## Costs
 
 - A cold site must find its sources' rate. `far-origin-on-demand` fell from 36.57 to 36.21 dB, all in its first seconds. Seven other ordinary scenarios stayed within 0.01 dB, measured before the last changes.
+- In a real rush of 630 viewers at two cold one-core sites, at byte scale 0.02, the median viewer was ready after 246 ms with the old cache, and after 696 to 1,061 ms with the new. The window had shrunk with the scale to 4 kB, which made a request of each tile. With at least 32 kB it is 413 ms; the rest was not traced.
+- Random schedules 1,254, 1,268 and 1,348 now start a viewer 2 to 231 ms late. Two have narrow origins, which are new. In 1,268 they are wide and 81 ms away, where an untried path no longer gets stripes.
 - Behind stores, a cold crowd's first four segments have level 1.
 - Two of `LateStartsTest`'s seeds depend on luck. With a first window of 0.25 or 0.26 s, 8,000,638 is 114 ms late; with 0.3 s it passes, though that viewer joins 8 s later and never waits for the cache. The value was chosen knowing this.
 

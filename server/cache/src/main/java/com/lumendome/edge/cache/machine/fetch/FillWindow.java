@@ -21,6 +21,9 @@ final class FillWindow {
   private static final double FIRST_S = 0.3;
   private static final double LEAST_S = 0.06;
 
+  /** Two indexes. Neither they nor the cost of a request shrink with the byte scale. */
+  private static final int SMALLEST_BYTES = 32 << 10;
+
   /** For each windowful that meets a queue. It is mild, since one base layer can make a queue. */
   private static final double NARROWING = 0.1;
 
@@ -64,8 +67,8 @@ final class FillWindow {
 
   FillWindow(CacheLimits limits, CacheTime time) {
     this.time = time;
-    firstBytes = FIRST_S * limits.viewerBytesPerSecond();
-    leastBytes = LEAST_S * limits.viewerBytesPerSecond();
+    firstBytes = Math.max(SMALLEST_BYTES, FIRST_S * limits.viewerBytesPerSecond());
+    leastBytes = Math.max(SMALLEST_BYTES, LEAST_S * limits.viewerBytesPerSecond());
     bytes = firstBytes;
     tickedAtMs = time.nowMs();
   }
