@@ -13,3 +13,5 @@
 | Few reports from a second crowd | Viewing ids came from the scenario's seed, so sites took them for old ones | On a real cluster they are random |
 
 **Tests.** `FleetStateTest`, `DashboardPageIT`, `ViewingsTest` and `SimulatedViewerTest`.
+
+**A fault of the fix.** To fit three notices in a row on a laptop, the page hid its chart of neighbors, also with two sites, and so just in a failover with a firework. `DashboardIT` failed on that once in two whole runs. Two sites now keep the chart, which `twoSitesKeepTheirChartOnALaptopHoweverManyNoticesTheyHave` requires.

@@ -138,6 +138,20 @@ class DashboardPageIT {
   }
 
   @Test
+  void twoSitesKeepTheirChartOnALaptopHoweverManyNoticesTheyHave() throws IOException {
+    start(2, "s");
+    browser.resize(1280, 800);
+    sites.partners.put("s2", List.of(new Dealings("s1", 16, 0, 16, 0, 0, null, null)));
+    sites.warnings.put("s1", List.of("it lacks a key"));
+    browser.open(dashboard.link());
+    browser.awaitText("#rows [data-site=s1] .badge", "16 away");
+    sites.uncertainStalls = 2;
+    browser.await(() -> assertThat(browser.texts("#rows [data-site=s1] .badge")).hasSize(3));
+    assertThat(browser.texts("#layers span")).containsExactlyInAnyOrder("s1", "s2");
+    assertThat(overflows("html, #fleet .scroll")).isFalse();
+  }
+
+  @Test
   void showsNothingBeforeSignInKeepsTextAsTextAndOwnsUpToOldFigures() throws IOException {
     start(1, "s");
     sites.problems.put("s1", "<b id=bold>disk</b> & co");
