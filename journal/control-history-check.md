@@ -38,8 +38,12 @@ Not covered: reboots and power cuts, a file system that is rolled back in place,
    The new command now changes nothing while an old origin answers, and that run is linearizable on df8cf171. The old command cannot be ordered, so the manual says to repeat it.
 5. **Open: one `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. An `unpublish` of the title ran at the same time and deleted that draft, so only the message is at fault.
 
+Seed 5, on 9d9bd87b and beside other load, found one more: **an origin that had just started left published shows out of a listing,** in `chaos-bucket` and `upgrade-bucket`. A read that had only reached the manifest stood among the finished ones, where it meant that the copy was unfinished. It no longer does, and `LargeBucketTest` stages that race.
+In the same run `waits` failed twice, by 0.1 and 2.2 s, though it asks for idle cores and its commands varied from 1.5 to 5.5 s with no fault. The seven other stories held.
+
 ## Mistakes of the check
 
+- **The control was a race.** It bought its tickets while it revoked, so with seed 5 none came before the revocation, and nothing could be lost. It now buys first.
 - **The control did not fail at first.** A site that already has a connection of the viewer may say goodbye to the new one, which the check took for no verdict. That hid the lost revocation, and 838 answers in all. Such a goodbye now counts as an admission. Judged again, the earlier histories held, and the control failed.
 - It first asked only that a change commit while one member is down, and so passed finding 1, which was seen by reading the record. It now asks that every well node confirm it.
 - One run asked an origin for a pack, which the operator may not have, and so never saw the end. Another was first judged by an older version of the check than had recorded it, which reported stops that were not there.

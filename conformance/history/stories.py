@@ -190,10 +190,11 @@ def amnesia(trial: Trial) -> None:
     trial.found(NODES, 1)
     for node in NODES:
         trial.bed.back_up(node)
-    trial.workload.revoke()
-    trial.workload.stop()
+    sale = trial.clients.sell(ORIGINS[0], "ann", LASTING[0])
+    trial.clients.revoke("ann")
     trial.harm("roll back", *NODES)
     trial.recover()
+    trial.clients.show(SITES[0], sale)
     trial.settle()
 
 

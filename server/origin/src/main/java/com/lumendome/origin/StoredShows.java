@@ -58,6 +58,9 @@ final class StoredShows {
   private final FailingParts parts;
   private final Map<String, Reading> readings = new ConcurrentHashMap<>();
 
+  /** Known before the rest of a reading, which may fail. Half a reading would pass for no copy. */
+  private final Map<String, String> titles = new ConcurrentHashMap<>();
+
   /** A copy with a read that is overdue is not waited for again until that read ends. */
   private final Map<String, Long> readingSinceUs = new ConcurrentHashMap<>();
 
@@ -128,6 +131,7 @@ final class StoredShows {
   /** Has each copy read again before it is next sold. */
   void forgetReadings() {
     readings.clear();
+    titles.clear();
   }
 
   /** Lists the storage and reads what is new, which in a bucket the catalogue tells. */
@@ -156,6 +160,7 @@ final class StoredShows {
 
   void forget(String folder) {
     readings.remove(folder);
+    titles.remove(folder);
     parts.works(part(folder));
   }
 
@@ -231,8 +236,8 @@ final class StoredShows {
 
   private Reading failed(String folder, String why) {
     Optional<Reading> last = reading(folder);
-    return new Reading(
-        last.map(Reading::whole).orElse(null), last.map(Reading::title).orElse(""), why, true);
+    String title = titles.getOrDefault(folder, last.map(Reading::title).orElse(""));
+    return new Reading(last.map(Reading::whole).orElse(null), title, why, true);
   }
 
   private Reading readNow(String folder) throws IOException {
@@ -240,7 +245,7 @@ final class StoredShows {
     readingSinceUs.putIfAbsent(folder, MachineLoop.nowUs());
     try {
       Manifest manifest = copy.manifest();
-      readings.putIfAbsent(folder, new Reading(null, manifest.title(), null, false));
+      titles.put(folder, manifest.title());
       Optional<Instant> date = copy.date();
       if (date.isEmpty()) {
         return new Reading(null, manifest.title(), "its time of publishing cannot be read", false);

@@ -1,6 +1,7 @@
 package com.lumendome.origin;
 
 import static com.lumendome.origin.OriginRig.WAIT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
@@ -14,8 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What an origin asks of a bucket does not grow with the catalogue. */
 class LargeBucketTest {
   private final Queue<String> calls = new ConcurrentLinkedQueue<>();
+  private final Map<String, Runnable> onceAt = new ConcurrentHashMap<>();
 
   @Test
   void aStartReadsNoKnownShowAndASaleReadsOnlyItsOwn(@TempDir Path folder) throws IOException {
@@ -49,6 +56,42 @@ class LargeBucketTest {
       assertThat(calls)
           .filteredOn(call -> !call.contains("news"))
           .containsOnly("read " + ids.get(2) + "/manifest", "read " + ids.get(2) + "/published");
+    }
+  }
+
+  /** The listing pauses at a show that the bucket lacks, and the sale begins just then. */
+  @Test
+  void aShowIsListedWhileItsFirstSaleIsReadingIt(@TempDir Path folder) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String sold = OriginRig.publish(rig.shows, "encore", 1);
+      String lacking = OriginRig.publish(rig.shows, "matinee", 1);
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).hasSize(2);
+      rig.stop("origin1");
+      Files.move(rig.shows.resolve(lacking), folder.resolve("elsewhere"));
+      rig.start("origin1", asBucket(rig.shows));
+      CompletableFuture<Boolean> halfRead = new CompletableFuture<>();
+      CompletableFuture<Boolean> listed = new CompletableFuture<>();
+      FutureTask<?> sale = new FutureTask<>(() -> rig.sell("origin1", sold));
+      onceAt.put(
+          "read " + lacking + "/manifest",
+          () -> {
+            Thread.startVirtualThread(sale);
+            halfRead.join();
+          });
+      onceAt.put(
+          "read " + sold + "/published",
+          () -> {
+            halfRead.complete(true);
+            listed.join();
+          });
+
+      byte[] listing = rig.operator.call("origin1", "GET", "/v1/shows", new byte[0]);
+      listed.complete(true);
+
+      assertThat(halfRead).isDone();
+      assertThat(new String(listing, UTF_8)).contains(sold).doesNotContain(lacking);
+      assertThat(sale).succeedsWithin(WAIT);
     }
   }
 
@@ -113,7 +156,9 @@ class LargeBucketTest {
                 return true;
               }
               if (arguments != null) {
-                calls.add(method.getName() + " " + arguments[0]);
+                String call = method.getName() + " " + arguments[0];
+                calls.add(call);
+                Optional.ofNullable(onceAt.remove(call)).ifPresent(Runnable::run);
               }
               try {
                 return method.invoke(new FolderStorage(shows), arguments);
