@@ -36,10 +36,11 @@ Not covered: reboots and power cuts, a file system that is rolled back in place,
    The stories had missed it, since none took more than one kind of node's disk amid a cut. It was found by reading the manual's rule for founding a log. Founding now waits for every node, and `lost-rack` holds.
 4. **Revoking amid an upgrade gave wrong answers,** each in 3 of 3 tries (e5857c56). After the new command, an old origin sold tickets that were dead. After the old command, a new origin's earlier tickets worked on. Both commands exited with 3, but said that they had revoked.
    The new command now changes nothing while an old origin answers, and that run is linearizable on df8cf171. The old command cannot be ordered, so the manual says to repeat it.
-5. **Open: one `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. An `unpublish` of the title ran at the same time and deleted that draft, so only the message is at fault.
+5. **One `publish` to a bucket failed with a bare path for its cause,** that of its draft's manifest (14031901, `upgrade-bucket`). It exited with 3, said to run it again, and the history was linearizable. An `unpublish` of the title ran at the same time and deleted that draft, so only the message was at fault. It now says that the file is missing.
 
 Seed 5, on 9d9bd87b and beside other load, found one more: **an origin that had just started left published shows out of a listing,** in `chaos-bucket` and `upgrade-bucket`. A read that had only reached the manifest stood among the finished ones, where it meant that the copy was unfinished. It no longer does, and `LargeBucketTest` stages that race.
 In the same run `waits` failed twice, by 0.1 and 2.2 s, though it asks for idle cores and its commands varied from 1.5 to 5.5 s with no fault. The seven other stories held.
+After the fix, seed 5 held in all ten stories on idle cores, with a longest stop of 2.2 s, and the control failed as it must. A review of the fix then found a narrower race of the same kind, two look-ups of one reading, which is now one.
 
 ## Mistakes of the check
 

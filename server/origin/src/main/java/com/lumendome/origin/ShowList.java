@@ -127,9 +127,10 @@ final class ShowList {
 
   private boolean holds(ShowEntry show) {
     String folder = stored.folderOf(show);
-    return stored.isWhole(folder)
-        || (stored.reading(folder).isEmpty()
-            && stored.listed().getOrDefault(show.id(), List.of()).contains(folder));
+    return stored
+        .reading(folder)
+        .map(reading -> reading.whole() != null)
+        .orElseGet(() -> stored.listed().getOrDefault(show.id(), List.of()).contains(folder));
   }
 
   private Stream<String> foldersOf(String idOrTitle) {
