@@ -27,6 +27,8 @@ It loses no packets, so it is now kinder than real TCP, where it had been harshe
 
 The goals were 37 dB, and within 1 and 0.7 dB of the controls. All three are missed. The means are 35.8, 39.4 and 35.5 dB; the worst seconds are mostly those in which viewers join.
 
+On df034a64, with eight cores to each run, the small premiere scored 32.2 dB on real processes, and the simulated premiere and long tail 36.4 and 33.2. None stalled.
+
 ## The design
 
 - **Classes and deadlines** (`FetchClass`, `FetchQueue`). The site tells the cache each base layer's slack.

@@ -48,3 +48,11 @@ Real runs no longer assert how many viewers steering had put on a site. `Crashed
 At first 20 of 54 stories differed, most by one tick. The causes were in the comparison: the browser hashes media on other threads, the players tick after different messages, and either may hold a bid back for 20 ms after the last. The replay now waits for the hashes, ticks both after every message, and compares the playing site and not the first bid. So it cannot see a difference in which messages cause a tick. With the browser's limit of silence changed from 1.75 beats to 2, nine of the 78 stories fail. 300 random stories showed no difference. It leaves out bids, sharp tiles, seeks, rival players, refuges and the line of waiting viewers.
 
 **The first run as an ordinary user on two cores** was stopped after 25 of 318 jobs, the longest ones, in about 45 minutes. One test failed: in `RunIT.aFullSiteSteersViewersToItsNeighbor...`, two steered viewers left their host before it could grant. Its crash comes at a fixed second, so a late move may have met it; that was not traced.
+
+**Whole runs on fresh clones.**
+
+| Commit | Cores | Minutes | Result |
+|---|---|---|---|
+| e5857c56 | 32 | 7.6 | The runner started `KnownBugTest`'s specimens |
+| 0dba640b | 23 | 9.7 | `DashboardIT` found [a chart that the page hid](bugs/dashboard-misleads.md) |
+| df034a64 | 32 | 6.5 | All 3,804 passed |
