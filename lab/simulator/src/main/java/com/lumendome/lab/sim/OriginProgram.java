@@ -2,7 +2,7 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.scenario.Fault;
@@ -56,7 +56,7 @@ final class OriginProgram implements Program, PeerMachine {
   }
 
   private void count(Wanted wanted, Answer answer) {
-    String file = StoredFile.Name.of(wanted).toString();
+    String file = SegmentKey.of(wanted).toString();
     DistinctBytes fetched = world.fetchedFromOrigins();
     if (answer instanceof Answer.ShowFiles) {
       fetched.add(file, 0, answer.bytes());

@@ -3,8 +3,8 @@ package com.lumendome.lab.sim;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
-import com.lumendome.edge.cache.machine.port.StoredFile.Name;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.media.Catalog;
@@ -26,8 +26,8 @@ final class PhantomDisk {
   private static final Answer NO_FILE = new Answer.Failed(Answer.Reason.MISSING, "no such file");
 
   private final World world;
-  private final Map<Fault, Map<Name, StoredFile>> backups = new HashMap<>();
-  private Map<Name, StoredFile> files = new LinkedHashMap<>();
+  private final Map<Fault, Map<SegmentKey, StoredFile>> backups = new HashMap<>();
+  private Map<SegmentKey, StoredFile> files = new LinkedHashMap<>();
 
   PhantomDisk(World world) {
     this.world = world;
@@ -38,7 +38,7 @@ final class PhantomDisk {
     all.set(0, Pieces.IN_SEGMENT);
     long bytes = SegmentIndex.BYTES + (long) show.catalog().manifest().bitrates().segmentBytes();
     for (int segment = 0; segment < show.segments(); segment++) {
-      put(new StoredFile(new Name(show.id(), segment), bytes, all));
+      put(new StoredFile(new SegmentKey(show.id(), segment), bytes, all));
     }
     put(showFiles(show.catalog()));
   }
@@ -98,7 +98,7 @@ final class PhantomDisk {
     }
 
     @Override
-    public void touch(Name name, Runnable done) {
+    public void touch(SegmentKey name, Runnable done) {
       queue(
           0,
           () -> {
@@ -108,7 +108,7 @@ final class PhantomDisk {
     }
 
     @Override
-    public void delete(Name name) {
+    public void delete(SegmentKey name) {
       queue(0, () -> files.remove(name));
     }
 
@@ -123,7 +123,7 @@ final class PhantomDisk {
   }
 
   private Answer find(Wanted wanted) {
-    StoredFile file = files.get(Name.of(wanted));
+    StoredFile file = files.get(SegmentKey.of(wanted));
     if (file == null) {
       return NO_FILE;
     }
@@ -141,7 +141,7 @@ final class PhantomDisk {
   private StoredFile append(Wanted.Tiles where) {
     StoredFile before =
         files.getOrDefault(
-            Name.of(where), new StoredFile(Name.of(where), SegmentIndex.BYTES, null));
+            SegmentKey.of(where), new StoredFile(SegmentKey.of(where), SegmentIndex.BYTES, null));
     BitSet held = (BitSet) piecesOf(before).clone();
     long bytes = before.bytes();
     for (int piece : where.which().numbers()) {
@@ -162,6 +162,6 @@ final class PhantomDisk {
 
   private static StoredFile showFiles(Catalog catalog) {
     return new StoredFile(
-        Name.ofShow(catalog.manifest().id()), new Answer.ShowFiles(catalog).bytes(), null);
+        SegmentKey.ofShow(catalog.manifest().id()), new Answer.ShowFiles(catalog).bytes(), null);
   }
 }

@@ -3,8 +3,8 @@ package com.lumendome.edge.cache;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
-import com.lumendome.edge.cache.machine.port.StoredFile.Name;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -42,7 +42,7 @@ record CacheFolder(Path root) {
 
   private record Found(StoredFile file, FileTime changed) {}
 
-  Path segment(Name name) {
+  Path segment(SegmentKey name) {
     return folder(name.show()).resolve(name.segment() + ".segment");
   }
 
@@ -70,11 +70,11 @@ record CacheFolder(Path root) {
     long bytes =
         write(show, Part.MANIFEST, catalog.manifest().encode())
             + write(show, Part.CATALOG, catalog.encode());
-    return new StoredFile(Name.ofShow(show), bytes, null);
+    return new StoredFile(SegmentKey.ofShow(show), bytes, null);
   }
 
   StoredFile write(Wanted.Tiles where, List<Payload> pieces) throws IOException {
-    Path file = segment(Name.of(where));
+    Path file = segment(SegmentKey.of(where));
     try {
       return SegmentFile.write(file, where, pieces);
     } catch (NoSuchFileException e) {
@@ -84,13 +84,13 @@ record CacheFolder(Path root) {
   }
 
   /** A failure only lets the file go a little early. */
-  void touch(Name name) {
+  void touch(SegmentKey name) {
     if (attributes(segment(name)) != null) {
       segment(name).toFile().setLastModified(System.currentTimeMillis());
     }
   }
 
-  void delete(Name name) {
+  void delete(SegmentKey name) {
     Path folder = folder(name.show());
     if (name.isSegment()) {
       deleteFile(segment(name));
@@ -106,7 +106,7 @@ record CacheFolder(Path root) {
     names(folder(show)).stream()
         .filter(name -> SEGMENT.matcher(name).matches())
         .forEach(name -> deleteFile(folder(show).resolve(name)));
-    delete(Name.ofShow(show));
+    delete(SegmentKey.ofShow(show));
   }
 
   /** Throws {@link UncheckedIOException} if a file of the show is there, or may be. */
@@ -161,14 +161,14 @@ record CacheFolder(Path root) {
       boolean ours = segment.matches() || SHOW_FILES.contains(name);
       BasicFileAttributes file = ours ? attributes(folder(show).resolve(name)) : null;
       if (file != null && segment.matches()) {
-        Name stored = new Name(show, Integer.parseInt(segment.group(1)));
+        SegmentKey stored = new SegmentKey(show, Integer.parseInt(segment.group(1)));
         found.add(new Found(new StoredFile(stored, file.size(), null), file.lastModifiedTime()));
       } else if (file != null) {
         showBytes += file.size();
       }
     }
     if (showBytes > 0) {
-      StoredFile showFiles = new StoredFile(Name.ofShow(show), showBytes, null);
+      StoredFile showFiles = new StoredFile(SegmentKey.ofShow(show), showBytes, null);
       found.add(new Found(showFiles, FileTime.fromMillis(0)));
     }
   }

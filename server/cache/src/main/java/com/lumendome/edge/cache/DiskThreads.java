@@ -3,6 +3,7 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
@@ -54,7 +55,7 @@ final class DiskThreads implements DiskPort, AutoCloseable {
 
   @Override
   public void read(Wanted wanted, Consumer<Answer> reply) {
-    StoredFile.Name name = StoredFile.Name.of(wanted);
+    SegmentKey name = SegmentKey.of(wanted);
     run(
         wanted instanceof Wanted.Tiles some && some.which().sharp() ? sharpReaders : baseReaders,
         () ->
@@ -82,19 +83,19 @@ final class DiskThreads implements DiskPort, AutoCloseable {
     } catch (IOException e) {
       long bytes = SegmentFile.HEAD_BYTES + (long) where.which().bytes(where.index());
       Reason reason = folder.lacksRoomFor(bytes) ? Reason.DISK_FULL : Reason.REFUSED;
-      folder.delete(StoredFile.Name.of(where)); // what is left of it would not be counted
+      folder.delete(SegmentKey.of(where)); // what is left of it would not be counted
       return new Answer.Failed(reason, e.toString());
     }
   }
 
   @Override
-  public void touch(StoredFile.Name name, Runnable done) {
+  public void touch(SegmentKey name, Runnable done) {
     CompletableFuture.runAsync(() -> folder.touch(name), writer)
         .thenRun(() -> machine.execute(done));
   }
 
   @Override
-  public void delete(StoredFile.Name name) {
+  public void delete(SegmentKey name) {
     writer.execute(() -> folder.delete(name));
   }
 

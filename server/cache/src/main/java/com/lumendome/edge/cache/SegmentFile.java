@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
@@ -43,7 +44,7 @@ final class SegmentFile implements Closeable {
   }
 
   /** The index, and the base layer if that is there and right. */
-  static Answer.Head readHead(Path path, StoredFile.Name name) throws IOException {
+  static Answer.Head readHead(Path path, SegmentKey name) throws IOException {
     try (SegmentFile file = new SegmentFile(FileChannel.open(path))) {
       SegmentIndex index = SegmentIndex.decode(file.readHead());
       Payload base = null;
@@ -83,7 +84,7 @@ final class SegmentFile implements Closeable {
           file.channel.write(head, head.position());
         }
       }
-      return file.describe(StoredFile.Name.of(where));
+      return file.describe(SegmentKey.of(where));
     }
   }
 
@@ -149,7 +150,7 @@ final class SegmentFile implements Closeable {
     return bytes;
   }
 
-  private StoredFile describe(StoredFile.Name name) throws IOException {
+  private StoredFile describe(SegmentKey name) throws IOException {
     BitSet pieces = new BitSet();
     for (int piece = 0; piece < offsets.length; piece++) {
       pieces.set(piece, offsets[piece] >= HEAD_BYTES);

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.show.BaseBackfill;
@@ -67,8 +67,8 @@ class BaseBackfillTest {
     }
 
     assertThat(rig.cache.fetchedBytes() - beforeBytes).isGreaterThan(6 << 20);
-    assertThat(rig.files).doesNotContainKey(new StoredFile.Name(ID, 0));
-    assertThat(between(40, 100)).allMatch(n -> rig.files.containsKey(new StoredFile.Name(ID, n)));
+    assertThat(rig.files).doesNotContainKey(new SegmentKey(ID, 0));
+    assertThat(between(40, 100)).allMatch(n -> rig.files.containsKey(new SegmentKey(ID, n)));
   }
 
   @Test
@@ -81,7 +81,7 @@ class BaseBackfillTest {
 
     assertThat(rig.neighbor.asked)
         .isNotEmpty()
-        .allMatch(it -> StoredFile.Name.of(it).segment() < 20 + ReadAhead.BASE_SEGMENTS);
+        .allMatch(it -> SegmentKey.of(it).segment() < 20 + ReadAhead.BASE_SEGMENTS);
   }
 
   private static void watch(CacheRig rig, int from, int seconds) {
@@ -94,7 +94,7 @@ class BaseBackfillTest {
   private static List<Integer> heads(CacheRig rig) {
     return rig.fromOrigins().stream()
         .filter(Wanted.Head.class::isInstance)
-        .map(head -> StoredFile.Name.of(head).segment())
+        .map(head -> SegmentKey.of(head).segment())
         .toList();
   }
 

@@ -10,9 +10,9 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.StoredFile;
-import com.lumendome.edge.cache.machine.port.StoredFile.Name;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource;
@@ -88,7 +88,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   final Far neighbor = new Far();
   final Far store = new Far();
   final MeterRegistry meters = new SimpleMeterRegistry();
-  final Map<Name, StoredFile> files = new LinkedHashMap<>();
+  final Map<SegmentKey, StoredFile> files = new LinkedHashMap<>();
   final List<Wanted> diskReads = new ArrayList<>();
   final Map<String, String> failing = new TreeMap<>();
   final CacheMachine cache;
@@ -118,7 +118,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     BitSet all = new BitSet();
     all.set(0, Pieces.IN_SEGMENT);
     for (int segment = -1; warm && segment < SHOW.indexes.size(); segment++) {
-      put(new StoredFile(new Name(ID, segment), 200_000, all));
+      put(new StoredFile(new SegmentKey(ID, segment), 200_000, all));
     }
     Consumer<Runnable> inbox = task -> after(1, task);
     cache =
@@ -251,12 +251,12 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     diskReads.add(wanted);
     after(
         diskDelayMs,
-        () -> reply.accept(files.containsKey(Name.of(wanted)) ? truth(wanted) : DENIED));
+        () -> reply.accept(files.containsKey(SegmentKey.of(wanted)) ? truth(wanted) : DENIED));
   }
 
   @Override
   public void write(Catalog catalog, Consumer<Answer> reply) {
-    after(diskDelayMs, () -> reply.accept(put(new StoredFile(Name.ofShow(ID), 4_000, null))));
+    after(diskDelayMs, () -> reply.accept(put(new StoredFile(SegmentKey.ofShow(ID), 4_000, null))));
   }
 
   @Override
@@ -264,17 +264,17 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     BitSet held = new BitSet();
     Arrays.stream(where.which().numbers()).forEach(held::set);
     StoredFile file =
-        new StoredFile(Name.of(where), SegmentIndex.BYTES + Pieces.bytes(pieces), held);
+        new StoredFile(SegmentKey.of(where), SegmentIndex.BYTES + Pieces.bytes(pieces), held);
     after(diskDelayMs, () -> reply.accept(put(file)));
   }
 
   @Override
-  public void touch(Name name, Runnable done) {
+  public void touch(SegmentKey name, Runnable done) {
     after(diskDelayMs, done);
   }
 
   @Override
-  public void delete(Name name) {
+  public void delete(SegmentKey name) {
     after(diskDelayMs, () -> files.remove(name));
   }
 

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.site.session.TileSource.Show;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +20,6 @@ class DiskTruthTest {
       show.base(segment);
     }
 
-    assertThat(rig.files).containsKey(new StoredFile.Name(ID, 99));
+    assertThat(rig.files).containsKey(new SegmentKey(ID, 99));
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
@@ -231,7 +231,7 @@ class FetchingTest {
   void baseLayersThatHangDoNotHoldUpAnother() {
     Show show = rig.open();
     List.of(rig.origin1, rig.origin2, rig.neighbor)
-        .forEach(it -> it.hangsOn = wanted -> StoredFile.Name.of(wanted).segment() < 90);
+        .forEach(it -> it.hangsOn = wanted -> SegmentKey.of(wanted).segment() < 90);
     IntStream.range(0, 80).forEach(show::base);
     rig.pass(10);
 

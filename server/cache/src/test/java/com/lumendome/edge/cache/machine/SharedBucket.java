@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Grid;
@@ -52,7 +52,7 @@ final class SharedBucket {
     List<Transfer> needs = new ArrayList<>();
     long pollMs = STEP_MS;
     for (int level : Arrays.stream(pieces(wanted)).map(Pieces::level).distinct().toArray()) {
-      Pack pack = new Pack(cache, StoredFile.Name.of(wanted).segment(), level);
+      Pack pack = new Pack(cache, SegmentKey.of(wanted).segment(), level);
       pollMs = packs.containsKey(pack) && packs.get(pack).leftBytes > 0 ? LOCK_POLL_MS : pollMs;
       needs.add(packs.computeIfAbsent(pack, _ -> transfer(Grid.sphereBytes(level))));
     }

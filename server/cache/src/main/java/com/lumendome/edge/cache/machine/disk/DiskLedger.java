@@ -2,8 +2,8 @@ package com.lumendome.edge.cache.machine.disk;
 
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
-import com.lumendome.edge.cache.machine.port.StoredFile.Name;
 import com.lumendome.media.Digest;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
@@ -26,7 +26,7 @@ public final class DiskLedger {
 
   private static final int BLOCK_BYTES = 4_096;
 
-  private final LinkedHashMap<Name, StoredFile> files = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<SegmentKey, StoredFile> files = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Digest, BitSet> bases = new HashMap<>();
   private final Map<Digest, Long> showBytes = new HashMap<>();
   private final DiskPort disk;
@@ -52,9 +52,9 @@ public final class DiskLedger {
   }
 
   /** Asking counts as using it, and its show's own files, which must outstay its segments. */
-  @Nullable StoredFile use(Name name) {
+  @Nullable StoredFile use(SegmentKey name) {
     StoredFile file = files.get(name);
-    files.get(Name.ofShow(name.show()));
+    files.get(SegmentKey.ofShow(name.show()));
     return file;
   }
 
@@ -82,7 +82,7 @@ public final class DiskLedger {
   void recheck(Runnable done) {
     disk.list(
         found -> {
-          Set<Name> there = found.stream().map(StoredFile::name).collect(Collectors.toSet());
+          Set<SegmentKey> there = found.stream().map(StoredFile::name).collect(Collectors.toSet());
           files.keySet().stream()
               .filter(name -> !there.contains(name))
               .toList()
@@ -108,7 +108,7 @@ public final class DiskLedger {
   }
 
   /** The file has gone. */
-  void remove(Name name) {
+  void remove(SegmentKey name) {
     count(files.remove(name), -1);
   }
 
@@ -130,7 +130,7 @@ public final class DiskLedger {
         count(file, 1);
       }
     }
-    found.forEach(file -> files.get(Name.ofShow(file.name().show())));
+    found.forEach(file -> files.get(SegmentKey.ofShow(file.name().show())));
     shrinkTo(limitBytes);
   }
 

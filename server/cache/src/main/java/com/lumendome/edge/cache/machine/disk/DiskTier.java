@@ -9,8 +9,8 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.PartHealth;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.StoredFile;
-import com.lumendome.edge.cache.machine.port.StoredFile.Name;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remotes;
@@ -175,7 +175,7 @@ public final class DiskTier {
 
   /** A fetch's pieces are all on disk, or none is. */
   public boolean mayHold(Wanted wanted) {
-    StoredFile file = ledger.use(Name.of(wanted));
+    StoredFile file = ledger.use(SegmentKey.of(wanted));
     if (file == null) {
       return used && !ledger.isListed() && !(wanted instanceof Wanted.Tiles);
     }
@@ -184,13 +184,13 @@ public final class DiskTier {
 
   /** Which of a segment's pieces are known to be there. The caller must not change it. */
   public BitSet piecesOf(Digest show, int segment) {
-    StoredFile file = ledger.use(new Name(show, segment));
+    StoredFile file = ledger.use(new SegmentKey(show, segment));
     return file == null || file.pieces() == null ? new BitSet(0) : file.pieces();
   }
 
   /** Whether the base layer can be had from here in good time, as far as is known. */
   public boolean securesBase(Digest show, int segment) {
-    StoredFile file = ledger.use(new Name(show, segment));
+    StoredFile file = ledger.use(new SegmentKey(show, segment));
     return !isSlow() && file != null && (file.pieces() == null || has(file, Pieces.BASE));
   }
 
@@ -213,7 +213,7 @@ public final class DiskTier {
 
   private void judge(Wanted wanted, Answer answer, boolean onTime) {
     if (answer instanceof Failed failed && failed.reason() != Reason.MISSING) {
-      reading.failed(Name.of(wanted).brief() + ": " + failed.cause());
+      reading.failed(SegmentKey.of(wanted).brief() + ": " + failed.cause());
     } else if (onTime) {
       reading.worked();
     } else {
@@ -258,7 +258,7 @@ public final class DiskTier {
   public void played(Digest show, int segment) {
     if (basesOf(show).get(segment) && takesBackfill() && touches < MOST_TOUCHES) {
       touches++;
-      disk.touch(new Name(show, segment), () -> touches--);
+      disk.touch(new SegmentKey(show, segment), () -> touches--);
     }
   }
 
@@ -268,7 +268,7 @@ public final class DiskTier {
 
   private void write(
       Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
-    if (ledger.use(Name.ofShow(where.show())) == null) {
+    if (ledger.use(SegmentKey.ofShow(where.show())) == null) {
       store(catalog);
     }
     disk.write(where, pieces, queued(Pieces.bytes(pieces), waiter));
@@ -302,13 +302,13 @@ public final class DiskTier {
 
   /** What could not be read is fetched elsewhere, and then written again. */
   private void distrust(Wanted wanted, Reason reason) {
-    Name name = Name.of(wanted);
+    SegmentKey name = SegmentKey.of(wanted);
     StoredFile file = ledger.use(name);
     if (reason == Reason.MISSING) {
       // Somebody has emptied the folder, so the show's own files need writing again too.
       ledger.remove(name);
       if (file != null) {
-        ledger.remove(Name.ofShow(name.show()));
+        ledger.remove(SegmentKey.ofShow(name.show()));
         recheckSoon();
       }
     } else if (file != null && file.pieces() != null && wanted instanceof Wanted.Tiles tiles) {

@@ -7,7 +7,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Answer.Failed;
 import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.CacheTime;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
@@ -415,7 +415,7 @@ public final class SourceRace {
     }
     if (from != null && !from.isNeighbor()) {
       for (Remote denier : deniers) {
-        String what = StoredFile.Name.of(fetch.wanted).brief();
+        String what = SegmentKey.of(fetch.wanted).brief();
         denier.health.failed("it denies " + what + ", which " + from.name + " has: " + denial);
       }
     }
@@ -427,7 +427,7 @@ public final class SourceRace {
   }
 
   private Failed verdict() {
-    StoredFile.Name what = StoredFile.Name.of(fetch.wanted);
+    SegmentKey what = SegmentKey.of(fetch.wanted);
     return isDenied()
         ? new Failed(Reason.MISSING, "no origin has " + what)
         : new Failed(Reason.REFUSED, "cannot fetch " + what + " (" + lastFailure + ")");

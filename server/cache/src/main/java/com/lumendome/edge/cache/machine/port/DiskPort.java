@@ -19,9 +19,9 @@ public interface DiskPort {
   void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply);
 
   /** Makes a segment's file the newest in a later start's list. */
-  void touch(StoredFile.Name name, Runnable done);
+  void touch(SegmentKey name, Runnable done);
 
-  void delete(StoredFile.Name name);
+  void delete(SegmentKey name);
 
   /** Every file of the show, listed or not. */
   void delete(Digest show);

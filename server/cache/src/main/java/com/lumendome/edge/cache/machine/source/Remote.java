@@ -6,7 +6,7 @@ import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.PartHealth;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -105,7 +105,7 @@ public final class Remote {
       // It may only be waiting for the same origins. Its ping says whether it is failing itself.
       letDown(askedAtMs);
     } else {
-      health.failed(StoredFile.Name.of(wanted).brief() + ": " + failed.cause());
+      health.failed(SegmentKey.of(wanted).brief() + ": " + failed.cause());
       if (failed.reason() != Reason.REFUSED || ++refusals >= MOST_REFUSALS_IN_A_ROW) {
         letDown(askedAtMs);
       } else {

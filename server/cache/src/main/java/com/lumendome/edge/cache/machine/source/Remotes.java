@@ -2,7 +2,7 @@ package com.lumendome.edge.cache.machine.source;
 
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
-import com.lumendome.edge.cache.machine.port.StoredFile;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote.Kind;
 import java.util.Collection;
@@ -166,7 +166,7 @@ public final class Remotes {
    * showing's segment does not fill one link and leave the others idle.
    */
   public @Nullable Remote first(Wanted wanted, boolean forCrowd, Predicate<Remote> suits) {
-    long key = StoredFile.Name.of(wanted).segment() + wanted.show().word0();
+    long key = SegmentKey.of(wanted).segment() + wanted.show().word0();
     Comparator<Remote> byRank = Comparator.comparingLong(remote -> remote.rank(key));
     List<Remote> ranked = stores.stream().sorted(byRank).collect(Collectors.toList());
     Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
