@@ -221,9 +221,9 @@ final class SiteProgram implements Program, SiteLog {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     if (log != null) {
-      log.tick(fromUs, untilUs, baseBytes, grantedBytes);
+      log.tick(fromUs, untilUs, baseBytes, grantedBytes, peerBytes);
     }
   }
 

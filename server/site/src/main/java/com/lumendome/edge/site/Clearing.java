@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.auction.Allocator;
 import com.lumendome.auction.Market;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.session.BaseDemand;
 import com.lumendome.edge.site.session.BaseSchedule;
@@ -23,12 +24,19 @@ final class Clearing implements Market {
   private final BaseSchedule base;
   private final BaseDemand demand;
   private final Capacity capacity;
+  private final PeerShare peers;
   private long withheldBytes;
   private long nowUs;
   private long droppedTiles;
   private int rotation;
 
-  Clearing(LinkBudget budget, Allocator allocator, Capacity capacity, BaseDemand demand) {
+  Clearing(
+      LinkBudget budget,
+      Allocator allocator,
+      Capacity capacity,
+      BaseDemand demand,
+      PeerShare peers) {
+    this.peers = peers;
     this.demand = demand;
     this.capacity = capacity;
     this.budget = budget;
@@ -60,6 +68,7 @@ final class Clearing implements Market {
     long dueBytes = (long) (LEAST_BASE_PACE * playedBytes);
     long keptBytes = Math.clamp(budget.left() - dueBytes, 0, withheldBytes);
     base.sendDue(streams, keptBytes, capacity.limit() == Capacity.Limit.CPU, nowUs);
+    budget.spendOnPeers(peers.takeBeforeSale(budget.left()));
     // If the tick runs out among the tiles under way, the next one starts with other viewers.
     rotation = streams.isEmpty() ? 0 : (rotation + streams.size() / 3 + 1) % streams.size();
     for (int i = 0; i < streams.size(); i++) {
@@ -67,7 +76,8 @@ final class Clearing implements Market {
     }
     allocator.clear(this);
     base.readAhead(bytesLeft(), nowUs);
-    capacity.sent(budget.baseBytes() + budget.grantedBytes());
+    budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
+    capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
   }
 
   long droppedTiles() {

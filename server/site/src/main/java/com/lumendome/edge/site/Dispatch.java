@@ -53,7 +53,12 @@ final class Dispatch {
       log.grant(holder.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
     }
     loggedGrants = budget.grants();
-    log.tick(budget.fromUs(), budget.untilUs(), budget.baseBytes(), budget.grantedBytes());
+    log.tick(
+        budget.fromUs(),
+        budget.untilUs(),
+        budget.baseBytes(),
+        budget.grantedBytes(),
+        budget.peerBytes());
     // The link needs the whole tick to carry the bursts, so turning heads go first.
     flush(prompted, nowUs);
     flush(others, nowUs);

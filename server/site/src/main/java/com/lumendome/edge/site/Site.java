@@ -120,7 +120,9 @@ public final class Site implements PeerMachine {
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     shared =
         new Session.Shared(budget, seats, agenda, counts, new BaseDemand(), new SecondSourceGate());
-    clearing = new Clearing(budget, ports.allocator(), capacity, shared.baseDemand());
+    clearing =
+        new Clearing(
+            budget, ports.allocator(), capacity, shared.baseDemand(), ports.library().peerShare());
     paces = new Paces(ports.library());
     dispatch = new Dispatch(budget, ports.log(), siteLists, traces, paces);
     standbys = new Standbys(config.id(), this::room, paces);

@@ -9,8 +9,9 @@ public interface SiteLog {
    * A tick's grants are ready, and none of its bursts has been sent yet.
    *
    * @param baseBytes its allotment for the base layer
+   * @param peerBytes what it lets the cache send to other sites
    */
-  default void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {}
+  default void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {}
 
   /** A viewer was admitted; as overload if the site was past even its limit for a failover. */
   default void admitted(String viewer, boolean overload, int viewers, long nowUs) {}

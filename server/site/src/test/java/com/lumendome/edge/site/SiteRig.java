@@ -2,6 +2,7 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * played by the test.
  */
 public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
+  /** Of each tick. */
+  double peersTake;
+
   static final double WIRE_BYTES_PER_SECOND = 50e6 / 8;
   static final int SEGMENTS = 600;
 
@@ -255,7 +259,17 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+  public PeerShare peerShare() {
+    return new PeerShare() {
+      @Override
+      public long takeBeforeSale(long leftBytes) {
+        return (long) (leftBytes * peersTake);
+      }
+    };
+  }
+
+  @Override
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     ticks.add(new Tick(fromUs, untilUs, baseBytes + grantedBytes));
   }
 

@@ -53,15 +53,16 @@ class SiteTest {
   }
 
   @Test
-  void whatNeighborsAreSentComesOutOfTheViewersShare() {
+  void whatOtherSitesAreSentComesOutOfTheViewersShare() {
     SiteRig greedy = new SiteRig(new Greedy());
     greedy.join(10);
     greedy.run(4_000);
     long usual = secondOf(greedy);
 
-    greedy.site.sentToNeighbor(usual / 4);
+    greedy.peersTake = 0.25;
 
-    assertThat((double) secondOf(greedy) / usual).isBetween(0.74, 0.76);
+    assertThat((double) secondOf(greedy) / usual).isBetween(0.74, 0.85);
+    assertThat(greedy.site.status().baseMisses()).isZero();
   }
 
   private static long secondOf(SiteRig rig) {

@@ -61,7 +61,7 @@ final class SiteFigures implements SiteLog {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     if (timed) {
       long tookUs = nowUs() - tickStartUs;
       clearings.add(tookUs);
@@ -69,7 +69,7 @@ final class SiteFigures implements SiteLog {
     } else {
       clearings.skip();
     }
-    record.tick(fromUs, untilUs, baseBytes, grantedBytes);
+    record.tick(fromUs, untilUs, baseBytes, grantedBytes, peerBytes);
   }
 
   @Override

@@ -76,7 +76,7 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes) {
+  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     List<Grant> granted = grants;
     grants = new ArrayList<>(granted.size());
     if (baseBytes == 0 && granted.isEmpty()) {

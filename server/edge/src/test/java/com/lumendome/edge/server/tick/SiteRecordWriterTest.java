@@ -19,10 +19,10 @@ class SiteRecordWriterTest {
     try (SiteRecordWriter record = SiteRecordWriter.inBackground(folder, "s1", -1)) {
       assertThat(file).hasContent(HEAD);
 
-      record.tick(75, 100, 0, 0);
+      record.tick(75, 100, 0, 0, 0);
       record.grant("v17", 1, 100, 125, 412);
       record.grant("Zoë B\n", 2, 100, 150, 16);
-      record.tick(100, 125, 7_500, 428);
+      record.tick(100, 125, 7_500, 428, 0);
 
       await().untilAsserted(() -> assertThat(file).hasContent(HEAD + TICK));
     }

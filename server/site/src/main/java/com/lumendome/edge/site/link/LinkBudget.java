@@ -39,6 +39,7 @@ public final class LinkBudget {
   private long repaid;
   private long baseBytes;
   private long grantedBytes;
+  private long peerBytes;
   private long grants;
 
   public LinkBudget(double wireBytesPerSecond) {
@@ -70,6 +71,7 @@ public final class LinkBudget {
     left = bytes - repaid;
     baseBytes = 0;
     grantedBytes = 0;
+    peerBytes = 0;
     return true;
   }
 
@@ -86,6 +88,12 @@ public final class LinkBudget {
   void spendOnGrant(int bytes) {
     spend(bytes);
     grantedBytes += bytes;
+  }
+
+  /** For other sites; see {@link PeerShare}. */
+  public void spendOnPeers(long bytes) {
+    spend(bytes);
+    peerBytes += bytes;
   }
 
   /** Framing, control messages and retransmissions are known only later, so the next tick pays. */
@@ -141,7 +149,11 @@ public final class LinkBudget {
     return grantedBytes;
   }
 
-  private void spend(int bytes) {
+  public long peerBytes() {
+    return peerBytes;
+  }
+
+  private void spend(long bytes) {
     if (bytes > left) {
       throw new IllegalStateException("the link would be overbooked");
     }

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.auction.Bidder;
+import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -27,6 +28,10 @@ public interface TileSource {
    */
   default boolean lacksSource(Digest id) {
     return false;
+  }
+
+  default PeerShare peerShare() {
+    return PeerShare.NONE;
   }
 
   /** Whether answers from the sources have met a queue lately. */
