@@ -11,29 +11,46 @@ import java.util.Objects;
  * as 32 zero bytes. A short proof ties one leaf, at one position, to the root.
  */
 public final class HashTree {
-  /**
-   * Row after row, from the leaves to the root, each padded with zeros to an even length. One
-   * array, since a cache holds many thousands of trees and the collector would visit every node.
-   */
+  /** Row after row, from the leaves to the root, each padded with zeros to an even length. */
   private final ByteBuffer nodes;
 
+  private final int start;
   private final int leafCount;
 
   public HashTree(List<Digest> leaves) {
+    byte[] rows = new byte[bytes(leaves.size())];
+    nodes = ByteBuffer.wrap(rows);
+    start = 0;
     leafCount = leaves.size();
+    leaves.forEach(leaf -> leaf.write(nodes));
+    hashRows(rows, 0, leafCount);
+  }
+
+  /** A view of nodes that have been hashed, and lie in the buffer from {@code start} on. */
+  HashTree(ByteBuffer nodes, int start, int leafCount) {
+    this.nodes = nodes;
+    this.start = start;
+    this.leafCount = leafCount;
+  }
+
+  /** What the nodes of a tree of this many leaves take. */
+  static int bytes(int leaves) {
     int count = 1;
-    for (int width = leafCount; width > 1; width = above(width)) {
+    for (int width = leaves; width > 1; width = above(width)) {
       count += 2 * above(width);
     }
-    nodes = ByteBuffer.allocate(count * Digest.BYTES);
-    leaves.forEach(leaf -> leaf.write(nodes));
-    int row = 0;
-    for (int width = leafCount; width > 1; width = above(width)) {
-      int end = row + 2 * above(width);
-      ((Buffer) nodes).position(end * Digest.BYTES);
-      for (; row < end; row += 2) {
-        Digest.of(ByteBuffer.wrap(nodes.array(), row * Digest.BYTES, 2 * Digest.BYTES))
-            .write(nodes);
+    return count * Digest.BYTES;
+  }
+
+  /** Fills in the rows above the leaves, which lie at {@code start} with zeros after them. */
+  static void hashRows(byte[] nodes, int start, int leaves) {
+    ByteBuffer out = ByteBuffer.wrap(nodes);
+    int at = start;
+    for (int width = leaves; width > 1; width = above(width)) {
+      int end = at + 2 * above(width) * Digest.BYTES;
+      ((Buffer) out).position(end);
+      for (; at < end; at += 2 * Digest.BYTES) {
+        Digest.of(ByteBuffer.wrap(nodes, at, 2 * Digest.BYTES)).write(out);
       }
     }
   }
@@ -62,7 +79,7 @@ public final class HashTree {
   }
 
   public Digest root() {
-    return node(nodes.capacity() / Digest.BYTES - 1);
+    return node(bytes(leafCount) / Digest.BYTES - 1);
   }
 
   public List<Digest> leaves() {
@@ -121,7 +138,7 @@ public final class HashTree {
   }
 
   private Digest node(int number) {
-    int at = number * Digest.BYTES;
+    int at = start + number * Digest.BYTES;
     return new Digest(
         nodes.getLong(at), nodes.getLong(at + 8), nodes.getLong(at + 16), nodes.getLong(at + 24));
   }
