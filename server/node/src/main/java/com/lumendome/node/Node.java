@@ -7,6 +7,7 @@ import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpConnection;
 import com.lumendome.node.http.NodeClient;
+import com.lumendome.node.http.PacedLink;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.keys.CertificateEnd;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -169,6 +171,11 @@ public final class Node implements AutoCloseable {
 
   public NodeClient client() {
     return client;
+  }
+
+  /** For a node that serves shows. It has one at most. */
+  public PacedLink pacedLink(DoubleSupplier bytesPerSecond) {
+    return new PacedLink(network, routes(), metrics(), bytesPerSecond);
   }
 
   public MachineLoop loop() {

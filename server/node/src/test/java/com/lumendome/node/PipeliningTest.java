@@ -2,6 +2,7 @@ package com.lumendome.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpPool;
 import com.lumendome.node.http.NodeClient;
@@ -62,7 +63,7 @@ class PipeliningTest {
 
   @Test
   void nothingWaitsBehindBulkRequests() {
-    IntStream.range(0, MANY).forEach(n -> client.getBulk("origin1", "/held/" + n, PATIENT_MS));
+    IntStream.range(0, MANY).forEach(n -> getBulk("/held/" + n));
 
     assertThat(
             IntStream.range(0, MANY)
@@ -74,11 +75,9 @@ class PipeliningTest {
   @Test
   void bulkRequestsDoNotPileUpOnOneConnectionWhileTheRestAreBusy() {
     IntStream.range(0, MANY).forEach(n -> client.get("origin1", "/held/" + n, PATIENT_MS));
-    client.getBulk("origin1", "/held/bulk", PATIENT_MS);
+    getBulk("/held/bulk");
 
-    assertThat(client.getBulk("origin1", "/free", PATIENT_MS).join())
-        .asString()
-        .isEqualTo("free\n");
+    assertThat(getBulk("/free").join()).asString().isEqualTo("free\n");
   }
 
   @Test
@@ -91,5 +90,9 @@ class PipeliningTest {
     gate.complete("");
 
     assertThat(client.get("origin1", "/free", PATIENT_MS).join()).asString().isEqualTo("free\n");
+  }
+
+  private CompletableFuture<byte[]> getBulk(String path) {
+    return client.fetch("origin1", path, "", Urgency.unstated(true), true, PATIENT_MS);
   }
 }

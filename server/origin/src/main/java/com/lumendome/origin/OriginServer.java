@@ -5,11 +5,13 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
+import com.lumendome.node.fill.SendQueue;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.BodyStream;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.http.PacedLink;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.tickets.NodeAccess;
@@ -23,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves stored shows to the cluster's nodes, and tickets to its operator. */
 public final class OriginServer {
@@ -53,12 +56,22 @@ public final class OriginServer {
   /** Stays in a core's cache between the read and TLS. */
   private static final int PIECE_BYTES = 256 << 10;
 
+  private static final long UNKNOWN_FILE_BYTES = 16 << 10;
+
   private final ShowStorage storage;
   private final StorageThreads threads;
   private final NodeAccess access;
   private final StoredShows stored;
   private final ShowList shows;
   private final StorageWatch watch;
+  private final PacedLink link;
+
+  /**
+   * The size of the last file of each name, such as "index". The next is queued before it is
+   * opened.
+   */
+  private final Map<String, Long> usualBytes = new ConcurrentHashMap<>();
+
   private final Counter sentBytes;
   private final Counter missing;
 
@@ -71,6 +84,11 @@ public final class OriginServer {
     access.reportWorkLeftWith(unpublisher::workLeft);
     watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
     shows = new ShowList(storage, threads, stored, watch::awaitFirstScan);
+    link =
+        node.pacedLink(
+            () ->
+                SendQueue.usableBytesPerSecond(
+                    node.membership().self().linkMbps() * node.cluster().settings().byteScale()));
     sentBytes = node.metrics().counter("lumen.origin.sent.bytes");
     missing = node.metrics().counter("lumen.origin.missing");
   }
@@ -191,7 +209,20 @@ public final class OriginServer {
     String show = show(request);
     List<Span> spans =
         new PackRanges(request.query("of").orElse("")).in(show + "/" + request.pathInt("segment"));
-    ByteBuffer bytes = ByteBuffer.allocate(spans.stream().mapToInt(Span::length).sum());
+    int length = spans.stream().mapToInt(Span::length).sum();
+    return link.send(
+        request,
+        isSharp(spans.getFirst().path()),
+        length,
+        () -> readRanges(request, show, spans, length));
+  }
+
+  private static boolean isSharp(String path) {
+    return path.endsWith(".pack") && !path.endsWith("/0.pack");
+  }
+
+  private Response readRanges(Request request, String show, List<Span> spans, int length) {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
     return counted(
         spans,
         Response.ranged(
@@ -201,7 +232,19 @@ public final class OriginServer {
   private Response file(Request request, String name) {
     String show = show(request);
     String path = show + "/" + name;
+    long bytes =
+        ByteRange.lengthWithin(
+            request, usualBytes.getOrDefault(lastName(path), UNKNOWN_FILE_BYTES));
+    return link.send(request, isSharp(path), bytes, () -> openFile(request, show, path));
+  }
+
+  private static String lastName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  private Response openFile(Request request, String show, String path) {
     OpenRange open = read(show, path, () -> storage.open(path, ByteRange.asked(request)));
+    usualBytes.put(lastName(path), open.range().total());
     Span span = new Span(path, open.range().start(), (int) open.range().length());
     return counted(List.of(span), Response.ranged(open.range(), new FileBody(show, path, open)));
   }

@@ -70,6 +70,7 @@ public final class ScenarioReader {
         "trace_groups",
         "origin_rtt_ms",
         "origin_mbps",
+        "origin_mbps_stated",
         "cache");
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     String name = root.get("name").text();

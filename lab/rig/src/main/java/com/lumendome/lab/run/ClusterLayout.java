@@ -30,6 +30,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
             settings(),
             backend.origins().stream()
                 .map(id -> member(id, Role.ORIGIN, places.apply(id)))
+                .map(origin -> origin.withLinkMbps(backend.originLink().statedMbps()))
                 .toList(),
             groups(backend.registrars(), Role.REGISTRAR, places),
             groups(backend.traceStores(), Role.TRACES, places),

@@ -6,11 +6,12 @@ import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.sim.ConnectionPool.Connection;
 import com.lumendome.lab.sim.Outages.Way;
+import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class OriginPath implements SourcePort {
   private static final long PROGRESS_EVERY_US = STALL_US / 6;
 
   private static final Answer SILENCE = new Answer.Failed(Answer.Reason.UNREACHABLE, "no answer");
-  private static final Answer PONG = new Answer.Tiles(List.of());
+  private static final Answer PONG = new Answer.Pong(SourceLoad.UNKNOWN);
 
   private final World world;
   private final Host site;
@@ -39,31 +40,29 @@ final class OriginPath implements SourcePort {
   }
 
   @Override
-  public void ask(String source, Wanted wanted, Stripes stripes, Consumer<Answer> reply) {
+  public void ask(
+      String source, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply) {
     Host host = world.host(source);
     boolean neighbor = world.edges().containsKey(source);
-    boolean sharp = wanted instanceof Wanted.Tiles tiles && tiles.which().sharp();
+    boolean bulk = urgency.kind().isBulk();
     Request request =
         new Request(
-            host, false, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, sharp, reply);
+            host, false, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, bulk, reply);
     request.send(
         neighbor
             ? back -> world.edge(source).serve(wanted, back)
-            : back -> world.origin(source).serve(host, wanted, request, back));
+            : back -> world.origin(source).serve(host, wanted, urgency, request, back));
   }
 
   @Override
-  public void ping(String source, boolean apart, Consumer<Optional<String>> reply) {
+  public void ping(String source, boolean apart, Consumer<Answer> reply) {
     Host host = world.host(source);
-    Consumer<Answer> pong =
-        answer -> reply.accept(answer.equals(PONG) ? Optional.empty() : Optional.of("no answer"));
+
     boolean neighbor = world.edges().containsKey(source);
     Request request =
-        new Request(host, apart, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, pong);
+        new Request(host, apart, neighbor ? 0 : rttUs(), 1, Stripes.NONE, false, reply);
     request.send(
-        neighbor
-            ? back -> back.accept(PONG)
-            : back -> world.origin(source).send(PONG, request, back));
+        neighbor ? back -> back.accept(PONG) : back -> world.origin(source).pong(request, back));
   }
 
   private long rttUs() {

@@ -9,6 +9,8 @@ import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +21,10 @@ import java.util.function.Consumer;
 final class OriginProgram implements Program, PeerMachine {
   private static final Answer NO_SHOW = new Answer.Failed(Answer.Reason.MISSING, "404");
 
+  private static final Answer CROWDED_OUT = new Answer.Failed(Answer.Reason.CROWDED_OUT, "429");
+
   private final World world;
+  private final List<QueuedLink> queues = new ArrayList<>();
   private final List<OriginUplink> starts = new ArrayList<>();
   private final Set<Fault> stockedAt = new HashSet<>();
   private boolean stocked = true;
@@ -29,25 +34,42 @@ final class OriginProgram implements Program, PeerMachine {
   }
 
   /** On the origin's lane. The answer is handed over when its last byte leaves. */
-  void serve(Host host, Wanted wanted, OriginUplink.Receiver to, Consumer<Answer> reply) {
+  void serve(
+      Host host, Wanted wanted, Urgency urgency, OriginUplink.Receiver to, Consumer<Answer> reply) {
     host.countMessage();
     PhantomShow show = stocked ? world.published().get(wanted.show()) : null;
     Answer answer = show == null ? NO_SHOW : show.answer(wanted);
-    host.runAt(
-        host.disk().doneAtUs(answer.bytes(), host.lane().nowUs()),
-        () ->
-            send(
-                answer,
-                to,
-                _ -> {
-                  count(wanted, answer);
-                  reply.accept(answer);
-                }));
+    Consumer<Answer> sent =
+        _ -> {
+          count(wanted, answer);
+          reply.accept(answer);
+        };
+    queues
+        .getLast()
+        .send(
+            urgency,
+            answer.bytes(),
+            to,
+            () ->
+                host.runAt(
+                    host.disk().doneAtUs(answer.bytes(), host.lane().nowUs()),
+                    () -> send(answer, to, sent)),
+            () -> send(CROWDED_OUT, to, reply));
+  }
+
+  void pong(OriginUplink.Receiver to, Consumer<Answer> reply) {
+    send(new Answer.Pong(queues.getLast().load()), to, reply);
   }
 
   /** Whatever an origin says waits for its link. */
-  void send(Answer answer, OriginUplink.Receiver to, Consumer<Answer> reply) {
-    starts.getLast().send(to, answer.bytes(), () -> reply.accept(answer));
+  private void send(Answer answer, OriginUplink.Receiver to, Consumer<Answer> reply) {
+    starts
+        .getLast()
+        .sendAt(
+            queues.getLast().queue.bytesPerSecond(),
+            to,
+            answer.bytes(),
+            () -> reply.accept(answer));
   }
 
   /** Answers that were cut short count as far as they went. */
@@ -85,6 +107,8 @@ final class OriginProgram implements Program, PeerMachine {
     Scenario scenario = world.scenario();
     starts.add(
         new OriginUplink(host, scenario.backend().originLink().mbps() * scenario.byteScale()));
+    double statedMbps = scenario.backend().originLink().statedMbps() * scenario.byteScale();
+    queues.add(new QueuedLink(host, SendQueue.usableBytesPerSecond(statedMbps)));
     return this;
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.viewer.Line;
+import com.lumendome.node.fill.SendQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -55,6 +56,19 @@ final class OriginUplink {
     } else {
       waiting.add(new Transfer(to, bytes, left));
       takeTurns();
+    }
+  }
+
+  /** The same for an answer that the origin hands over at a rate, which may be infinite. */
+  void sendAt(double bytesPerSecond, Receiver to, long bytes, Runnable left) {
+    long burstBytes = SendQueue.burstBytes(bytesPerSecond);
+    if (bytes <= burstBytes) {
+      send(to, bytes, left);
+    } else {
+      send(to, burstBytes, to::progress);
+      host.runAt(
+          host.lane().nowUs() + (long) (burstBytes * 1e6 / bytesPerSecond),
+          () -> sendAt(bytesPerSecond, to, bytes - burstBytes, left));
     }
   }
 

@@ -29,13 +29,13 @@ class NarrowOriginsTest {
 
   /** A site needs one stream of base layers for a premiere, and on demand one for each viewer. */
   @ParameterizedTest
-  @CsvSource({"aligned, 1, 4, 1.3, 35.5", "scattered, 8, 32, 1.5, 38"})
+  @CsvSource({"aligned, 1, 4, 1.3, 35.5", "scattered, 8, 32, 1.3, 38"})
   void nobodyStallsAndThePictureImprovesWithTheOriginsRate(
       String timing, int shows, int streams, double leastTimes, double leastDbAtEightTimes)
       throws IOException {
     List<Double> meanDbs = new ArrayList<>();
     for (double times : List.of(leastTimes, 3.0, 8.0)) {
-      Report report = play(timing, shows, times * streams * BASE_MBPS / 2);
+      Report report = play(timing, shows, times * streams * BASE_MBPS / 2, true);
       assertThat(report.quality().stallS()).as("stalled at %s times", times).isZero();
       meanDbs.add(report.quality().view().meanDb());
     }
@@ -46,13 +46,14 @@ class NarrowOriginsTest {
 
   @Test
   @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
-  void norDoesAnybodyStallOnDemandWithLittleToSpare() throws IOException {
-    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2).quality().stallS())
+  void norDoesAnybodyStallBehindOriginsThatDoNotKnowTheirRate() throws IOException {
+    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2, false).quality().stallS())
         .as("stalled")
         .isZero();
   }
 
-  private Report play(String timing, int shows, double originMbps) throws IOException {
+  private Report play(String timing, int shows, double originMbps, boolean stated)
+      throws IOException {
     String yaml =
         String.format(
             Locale.ROOT,
@@ -62,10 +63,12 @@ class NarrowOriginsTest {
             duration_s: 25
             origin_rtt_ms: 60
             origin_mbps: %.2f
+            origin_mbps_stated: %b
             generate: {viewers: 32, sites: 4, site_link_mbps: [100], shows: %d, show_seconds: 600,
                        timing: %s, join_over_s: 8, rtt_ms: [10, 60], history: 0}
             """,
             originMbps,
+            stated,
             shows,
             timing);
     Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), yaml));

@@ -3,6 +3,7 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
+import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,12 +12,20 @@ import java.util.List;
  *
  * @param path within the show's folder: the file, or the segment that the ranges are of
  */
-public record Part(Digest show, String path, List<Range> ranges) {
+public record Part(Digest show, String path, List<Range> ranges, Urgency urgency) {
   static final String MANIFEST = "manifest";
   static final String CATALOG = "catalog";
 
   /** Bytes of one level's pack. */
   public record Range(int level, int offset, int length) {}
+
+  public Part(Digest show, String path, List<Range> ranges) {
+    this(show, path, ranges, Urgency.AT_ONCE);
+  }
+
+  Part with(Urgency stated) {
+    return new Part(show, path, ranges, stated);
+  }
 
   static Part whole(Digest show, String file) {
     return new Part(show, file, List.of());

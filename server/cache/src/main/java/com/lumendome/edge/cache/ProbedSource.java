@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.node.fill.SourceLoad;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,12 +20,12 @@ public record ProbedSource(Source usual, Source apart) implements Source {
   }
 
   @Override
-  public CompletableFuture<?> ping() {
+  public CompletableFuture<SourceLoad> ping() {
     return usual.ping();
   }
 
   @Override
-  public CompletableFuture<?> probe() {
+  public CompletableFuture<SourceLoad> probe() {
     return apart.ping();
   }
 }

@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.fill.SourceLoad;
 import java.util.concurrent.CompletableFuture;
 
 /** Somewhere to fetch from: a store, an origin or a neighbor. Nothing that it says is trusted. */
@@ -24,15 +25,15 @@ public interface Source {
    * The cheapest request that there is, by which the cache keeps connections open. A {@link
    * Refusal} is as good an answer as any.
    */
-  default CompletableFuture<?> ping() {
-    return get(Part.whole(Digest.ZERO, Part.MANIFEST));
+  default CompletableFuture<SourceLoad> ping() {
+    return get(Part.whole(Digest.ZERO, Part.MANIFEST)).thenApply(_ -> SourceLoad.UNKNOWN);
   }
 
   /**
    * A ping that measures the path. It must wait neither behind a fetch nor for a handshake, or the
    * cache takes that for a queue.
    */
-  default CompletableFuture<?> probe() {
+  default CompletableFuture<SourceLoad> probe() {
     return ping();
   }
 }

@@ -7,11 +7,12 @@ import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.fill.Urgency;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -46,29 +47,33 @@ final class SourceClient implements SourcePort, AutoCloseable {
   }
 
   @Override
-  public void ask(String name, Wanted wanted, Stripes stripes, Consumer<Answer> reply) {
-    get(source(name), wanted, stripes)
+  public void ask(
+      String name, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply) {
+    get(source(name), wanted, stripes, urgency)
         .exceptionally(SourceClient::failed)
         .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
   }
 
   @Override
-  public void ping(String name, boolean apart, Consumer<Optional<String>> reply) {
+  public void ping(String name, boolean apart, Consumer<Answer> reply) {
     (apart ? source(name).probe() : source(name).ping())
-        .handle(
-            (_, failure) ->
-                Optional.ofNullable(failure)
-                    .filter(it -> !(Failures.causeOf(it) instanceof Refusal))
-                    .map(Failures::describe))
-        .thenAccept(failure -> machine.execute(() -> reply.accept(failure)));
+        .<Answer>thenApply(Answer.Pong::new)
+        .exceptionally(
+            failure ->
+                Failures.causeOf(failure) instanceof Refusal
+                    ? new Answer.Pong(SourceLoad.UNKNOWN)
+                    : failed(failure))
+        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
   }
 
-  private CompletableFuture<Answer> get(Source source, Wanted wanted, Stripes stripes) {
+  private CompletableFuture<Answer> get(
+      Source source, Wanted wanted, Stripes stripes, Urgency urgency) {
     BiFunction<String, Integer, CompletableFuture<byte[]>> file =
         (path, count) ->
             count == 1
-                ? source.get(Part.whole(wanted.show(), path))
-                : source.getStriped(Part.whole(wanted.show(), path), count, stripes.stripeBytes());
+                ? source.get(Part.whole(wanted.show(), path).with(urgency))
+                : source.getStriped(
+                    Part.whole(wanted.show(), path).with(urgency), count, stripes.stripeBytes());
     return switch (wanted) {
       case Wanted.ShowFiles(Digest show) ->
           file.apply(Part.MANIFEST, 1)
@@ -88,7 +93,7 @@ final class SourceClient implements SourcePort, AutoCloseable {
           file.apply(tiles.segment() + "/0.pack", stripes.ofLargeFile())
               .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), baseVerifiers);
       case Wanted.Tiles tiles -> {
-        Part part = Part.of(tiles);
+        Part part = Part.of(tiles).with(urgency);
         Executor verifier = tiles.which().sharp() ? sharpVerifiers : baseVerifiers;
         yield source
             .get(part)
@@ -107,7 +112,7 @@ final class SourceClient implements SourcePort, AutoCloseable {
   private static Answer failed(Throwable failure) {
     Reason reason =
         switch (Failures.causeOf(failure)) {
-          case Refusal _ -> Refusal.isMissing(failure) ? Reason.MISSING : Reason.REFUSED;
+          case Refusal refusal -> refusal.reason;
           case BadInputException _ -> Reason.WRONG_BYTES;
           default -> Reason.UNREACHABLE;
         };

@@ -2,6 +2,7 @@ package com.lumendome.edge.cache;
 
 import com.lumendome.edge.cache.StoreClient.Reply;
 import com.lumendome.media.Grid;
+import com.lumendome.node.fill.SourceLoad;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -54,10 +55,11 @@ record StoreSource(
 
   /** Has no body, and asks for nothing that a cache would have to fetch from behind it. */
   @Override
-  public CompletableFuture<?> ping() {
+  public CompletableFuture<SourceLoad> ping() {
     return client
         .send(base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build())
-        .thenApply(answer -> answer.status() / 100 == 3 ? answer : accepted(answer));
+        .thenApply(answer -> answer.status() / 100 == 3 ? answer : accepted(answer))
+        .thenApply(_ -> SourceLoad.UNKNOWN);
   }
 
   private static boolean isNear(Part.Range one, Part.Range next) {

@@ -71,7 +71,7 @@ final class ClusterReader {
   }
 
   private ClusterFile cluster(YamlValue root) {
-    List<Member> origins = members(some(root, "origins"), Role.ORIGIN);
+    List<Member> origins = some(root, "origins").stream().map(this::origin).toList();
     List<List<Member>> registrars = groups(some(root, "registrar_groups"), Role.REGISTRAR);
     List<List<Member>> traces = groups(some(root, "trace_groups"), Role.TRACES);
     List<YamlValue> entries = root.items("sites");
@@ -105,6 +105,14 @@ final class ClusterReader {
     return entries.stream()
         .map(entry -> member(entry.only("id", "address", "listen", "data"), role))
         .toList();
+  }
+
+  private Member origin(YamlValue entry) {
+    Member origin = member(entry.only("id", "address", "listen", "data", "link_mbps"), Role.ORIGIN);
+    return entry
+        .find("link_mbps")
+        .map(mbps -> origin.withLinkMbps(mbps.number(0.1, 1e6)))
+        .orElse(origin);
   }
 
   private Member member(YamlValue entry, Role role) {

@@ -96,6 +96,9 @@ final class ClusterWriter {
     if (member.data() != null) {
       entry.put("data", path(member.data()));
     }
+    if (Double.isFinite(member.linkMbps())) {
+      entry.put("link_mbps", member.linkMbps());
+    }
     return entry;
   }
 

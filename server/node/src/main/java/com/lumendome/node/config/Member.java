@@ -11,16 +11,26 @@ import org.jspecify.annotations.Nullable;
  * @param address where other nodes and the operator reach it
  * @param listen what it binds, which differs from {@code address} behind a NAT or a relay
  * @param data its folder, if not the one that {@link ClusterFile#dataFolder} picks
+ * @param linkMbps an origin's wire rate, before the byte scale; infinite if it is not stated
  */
-public record Member(String id, Role role, Address address, Address listen, @Nullable Path data) {
+public record Member(
+    String id, Role role, Address address, Address listen, @Nullable Path data, double linkMbps) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Member {
     checkId(id);
   }
 
+  public Member(String id, Role role, Address address, Address listen, @Nullable Path data) {
+    this(id, role, address, listen, data, Double.POSITIVE_INFINITY);
+  }
+
   public Member(String id, Role role, Address address) {
     this(id, role, address, address, null);
+  }
+
+  public Member withLinkMbps(double mbps) {
+    return new Member(id, role, address, listen, data, mbps);
   }
 
   /** Ids name files and appear in certificates and logs, so they are plain. */

@@ -121,7 +121,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
         return member;
       }
       Member old = running.member(id);
-      return new Member(id, old.role(), member.address(), old.listen(), old.data());
+      return new Member(
+          id, old.role(), member.address(), old.listen(), old.data(), member.linkMbps());
     }
 
     private SiteSpec own(SiteSpec site) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.http;
 
+import com.lumendome.node.fill.SendQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Writes a response's body from a handler's thread. It blocks while the client is behind, so that a
@@ -26,6 +28,8 @@ public final class BodyStream extends OutputStream {
 
   private final Channel channel;
   private ChannelFuture previous;
+  private double bytesPerSecond = Double.POSITIVE_INFINITY;
+  private long nextAtNs = System.nanoTime();
 
   BodyStream(Channel channel) {
     this.channel = channel;
@@ -60,10 +64,26 @@ public final class BodyStream extends OutputStream {
     }
   }
 
+  void paceAt(double rate) {
+    bytesPerSecond = rate;
+  }
+
   private void send(ByteBuf piece) throws IOException {
-    ChannelFuture before = previous;
-    previous = channel.writeAndFlush(new DefaultHttpContent(piece));
-    await(before);
+    int burstBytes = SendQueue.burstBytes(bytesPerSecond);
+    try {
+      while (piece.isReadable()) {
+        int bytes = Math.min(burstBytes, piece.readableBytes());
+        while (nextAtNs - System.nanoTime() > 0) {
+          LockSupport.parkNanos(nextAtNs - System.nanoTime());
+        }
+        nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
+        ChannelFuture before = previous;
+        previous = channel.writeAndFlush(new DefaultHttpContent(piece.readRetainedSlice(bytes)));
+        await(before);
+      }
+    } finally {
+      piece.release();
+    }
   }
 
   static void await(ChannelFuture written) throws IOException {

@@ -29,9 +29,23 @@ public record ByteRange(long start, long length, long total, boolean partial) {
     return of(asked(request), total);
   }
 
+  /** How much a request would get of a body of this length. */
+  public static long lengthWithin(Request request, long total) {
+    try {
+      return of(request, total).length();
+    } catch (HttpError outside) {
+      return 0;
+    }
+  }
+
   /** The request's header, or "" if it has none that is heeded. */
   public static String asked(Request request) {
     return request.header("range").filter(ONE_RANGE.asMatchPredicate()).orElse("");
+  }
+
+  /** The header that asks for so many bytes. */
+  public static String asking(long offset, int length) {
+    return "bytes=" + offset + "-" + (offset + length - 1);
   }
 
   String header() {

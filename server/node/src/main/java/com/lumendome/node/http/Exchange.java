@@ -124,6 +124,9 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
       fail("sent a malformed answer");
       return;
     }
+    if (part instanceof HttpResponse head ? head.status().code() < 200 : status == 0) {
+      return; // News that the answer is being worked on.
+    }
     if (part instanceof HttpResponse head) {
       long length = HttpUtil.getContentLength(head, -1L);
       if (length < 0 || length > MAX_BODY_BYTES) {

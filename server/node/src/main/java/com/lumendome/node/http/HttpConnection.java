@@ -1,6 +1,7 @@
 package com.lumendome.node.http;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.net.Hangup;
 import com.lumendome.node.net.Membership;
 import io.netty.buffer.ByteBufUtil;
@@ -8,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -27,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +42,22 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private record Work(Callable<Response> response, Executor threads) {
     Work(Response ready) {
       this(() -> ready, Thread::startVirtualThread);
+    }
+  }
+
+  /** A client of version 0.5.0 would take status 102 for the answer. */
+  private record Client(Channel channel, boolean takesNews) implements Request.Caller {
+    @Override
+    public boolean hasHungUp() {
+      return !channel.isActive();
+    }
+
+    @Override
+    public void reassure() {
+      if (takesNews && channel.isWritable()) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.PROCESSING));
+      }
     }
   }
 
@@ -84,7 +103,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     channel.config().setAutoRead(unanswered < 2);
     lastAnswer =
         lastAnswer
-            .thenRunAsync(() -> answer(channel, work.response, withBody), work.threads)
+            .thenComposeAsync(_ -> answer(channel, work, withBody), work.threads)
             .thenRunAsync(() -> channel.config().setAutoRead(--unanswered < 2), context.executor());
   }
 
@@ -99,7 +118,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       Routes.Match route = routes.find(request.method().name(), uri.rawPath());
       Callers.authorize(route.access(), membership.get(), channel, request.headers());
       byte[] body = ByteBufUtil.getBytes(request.content());
-      Request admitted = new Request(route.pathParts(), uri.parameters(), request.headers(), body);
+      Request.Caller caller = new Client(channel, request.headers().contains(Urgency.HEADER));
+      Request admitted =
+          new Request(route.pathParts(), uri.parameters(), request.headers(), body, caller);
       return new Work(() -> route.handler().handle(admitted), route.threads());
     } catch (IllegalArgumentException e) {
       return new Work(Response.text(400, "the request's path is badly encoded"));
@@ -128,9 +149,20 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
-  private static void answer(Channel channel, Callable<Response> work, boolean withBody) {
+  private static CompletableFuture<@Nullable Void> answer(
+      Channel channel, Work work, boolean withBody) {
+    Response response = run(work.response);
+    if (response.body() instanceof Response.Later(CompletableFuture<Callable<Response>> next)) {
+      return next.thenComposeAsync(
+          rest -> answer(channel, new Work(rest, work.threads), withBody),
+          next.isDone() ? Runnable::run : work.threads);
+    }
+    write(channel, response, withBody);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private static void write(Channel channel, Response response, boolean withBody) {
     boolean whole = false;
-    Response response = run(work);
     try (Closeable _ = response.body()::release) {
       HttpResponse head =
           new DefaultHttpResponse(

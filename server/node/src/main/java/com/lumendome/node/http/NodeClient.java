@@ -1,6 +1,7 @@
 package com.lumendome.node.http;
 
 import com.lumendome.node.config.Member;
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.net.Hangup;
 import com.lumendome.node.net.Network;
 import io.netty.buffer.Unpooled;
@@ -47,16 +48,27 @@ public final class NodeClient {
     return send(node, request(HttpMethod.GET, path, new byte[0]), false, stallMs);
   }
 
-  /** For what may be slow in coming, since no other kind of request ever waits behind it. */
-  public CompletableFuture<byte[]> getBulk(String node, String path, int stallMs) {
-    return send(node, request(HttpMethod.GET, path, new byte[0]), true, stallMs);
+  /**
+   * Gets a part of a show.
+   *
+   * @param range a Range header, or "" for all
+   * @param bulk whether it may be slow in coming. No other kind of request ever waits behind it
+   */
+  public CompletableFuture<byte[]> fetch(
+      String node, String path, String range, Urgency urgency, boolean bulk, int stallMs) {
+    FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
+    request.headers().set(Urgency.HEADER, urgency.header());
+    if (!range.isEmpty()) {
+      request.headers().set("range", range);
+    }
+    return send(node, request, bulk, stallMs);
   }
 
   /** Gets {@code length} bytes from {@code offset} on. */
   public CompletableFuture<byte[]> get(
       String node, String path, long offset, int length, int stallMs) {
     FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
-    request.headers().set("range", "bytes=" + offset + "-" + (offset + length - 1));
+    request.headers().set("range", ByteRange.asking(offset, length));
     return send(node, request, false, stallMs);
   }
 

@@ -13,9 +13,29 @@ public record Request(
     Map<String, String> pathParts,
     Map<String, List<String>> query,
     HttpHeaders headers,
-    byte[] body) {
+    byte[] body,
+    Caller caller) {
+  /** Who waits for the answer. Any thread may use it. */
+  public interface Caller {
+    Caller NOBODY = new Caller() {};
+
+    default boolean hasHungUp() {
+      return false;
+    }
+
+    /** Tells a site that its fetch is being worked on. It must come before the answer. */
+    default void reassure() {}
+  }
 
   private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,9}");
+
+  public Request(
+      Map<String, String> pathParts,
+      Map<String, List<String>> query,
+      HttpHeaders headers,
+      byte[] body) {
+    this(pathParts, query, headers, body, Caller.NOBODY);
+  }
 
   /** The decoded text that stood for {@code {name}} in the route. */
   public String path(String name) {

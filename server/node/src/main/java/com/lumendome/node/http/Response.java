@@ -7,6 +7,8 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What a handler answers.
@@ -27,6 +29,19 @@ public record Response(int status, Map<String, String> headers, long length, Bod
   /** Writes a body of unknown length. If it throws, the client sees a body that is cut short. */
   public interface Writer {
     void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Stands for the answer that {@code next} will give. */
+  record Later(CompletableFuture<Callable<Response>> next) implements Body {
+    @Override
+    public void writeTo(BodyStream out) {
+      throw new IllegalStateException("the answer is not known yet");
+    }
+  }
+
+  /** Holds no thread until {@code next} is known, which is then called as the handler was. */
+  static Response after(CompletableFuture<Callable<Response>> next) {
+    return new Response(200, Map.of(), -1, new Later(next));
   }
 
   public static Response bytes(String contentType, byte[] bytes) {
@@ -64,6 +79,23 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
     return new Response(status, more, length, body);
+  }
+
+  Response pacedAt(double bytesPerSecond) {
+    Body paced =
+        new Body() {
+          @Override
+          public void writeTo(BodyStream out) throws IOException {
+            out.paceAt(bytesPerSecond);
+            body.writeTo(out);
+          }
+
+          @Override
+          public void release() throws IOException {
+            body.release();
+          }
+        };
+    return new Response(status, headers, length, paced);
   }
 
   /** {@code body} writes just the range. */

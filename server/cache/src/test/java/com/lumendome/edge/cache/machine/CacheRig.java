@@ -22,6 +22,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
@@ -33,7 +35,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -69,6 +70,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
     LongSupplier readMs = () -> 0;
     int pings;
     int mostPings;
+    SourceLoad load = SourceLoad.UNKNOWN;
     boolean dead;
     Predicate<Wanted> hangsOn = _ -> false;
     Function<Wanted, Answer> answers = CacheRig::truth;
@@ -194,7 +196,8 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   }
 
   @Override
-  public void ask(String name, Wanted wanted, Stripes stripes, Consumer<Answer> reply) {
+  public void ask(
+      String name, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply) {
     Far source = Objects.requireNonNull(sources.get(name));
     source.asked.add(wanted);
     underWay.add(wanted);
@@ -213,7 +216,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   }
 
   @Override
-  public void ping(String name, boolean apart, Consumer<Optional<String>> reply) {
+  public void ping(String name, boolean apart, Consumer<Answer> reply) {
     Far source = Objects.requireNonNull(sources.get(name));
     boolean answers = !source.dead;
     source.mostPings = Math.max(source.mostPings, ++source.pings);
@@ -221,7 +224,7 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
         answers ? source.delayMs : STALL_MS,
         () -> {
           source.pings--;
-          reply.accept(answers ? Optional.empty() : Optional.of("no route"));
+          reply.accept(answers ? new Answer.Pong(source.load) : SILENCE);
         });
   }
 

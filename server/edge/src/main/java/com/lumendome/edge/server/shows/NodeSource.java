@@ -7,9 +7,11 @@ import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.ProbedSource;
 import com.lumendome.edge.cache.Refusal;
 import com.lumendome.edge.cache.Source;
-import com.lumendome.media.Grid;
+import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.NodeClient;
+import com.lumendome.node.http.PacedLink;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +53,7 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
     for (int i = 0; i < count; i++) {
       int length = i < count - 1 ? stripeBytes : Integer.MAX_VALUE;
       CompletableFuture<byte[]> stripe =
-          client
-              .get(node, path, (long) i * stripeBytes, length, STALL_MS)
+          fetch(file, path, ByteRange.asking((long) i * stripeBytes, length))
               .exceptionallyCompose(NodeSource::emptyIfPastTheEnd);
       all = all.thenCompose(out -> stripe.thenAccept(out::writeBytes).thenApply(_ -> out));
     }
@@ -66,24 +67,25 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
   }
 
   @Override
-  public CompletableFuture<?> ping() {
-    return client.get(node, "/health", STALL_MS).exceptionallyCompose(NodeSource::translated);
+  public CompletableFuture<SourceLoad> ping() {
+    return client
+        .get(node, PacedLink.LOAD_PATH, STALL_MS)
+        .thenApply(SourceLoad::decode)
+        .exceptionallyCompose(NodeSource::translated);
   }
 
-  private static CompletableFuture<byte[]> translated(Throwable failure) {
+  private static <T> CompletableFuture<T> translated(Throwable failure) {
     return CompletableFuture.failedFuture(translate(Failures.causeOf(failure)));
   }
 
   private CompletableFuture<byte[]> ask(String folder, Part part) {
     if (part.isWhole()) {
-      return client.get(node, folder + part.path(), STALL_MS);
+      return fetch(part, folder + part.path(), "");
     }
     if (origin) {
       StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
       part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
-      return part.ranges().getFirst().level() == Grid.BASE_LEVEL
-          ? client.get(node, ranges.toString(), STALL_MS)
-          : client.getBulk(node, ranges.toString(), STALL_MS);
+      return fetch(part, ranges.toString(), "");
     }
     CompletableFuture<ByteArrayOutputStream> all =
         CompletableFuture.completedFuture(new ByteArrayOutputStream(part.length()));
@@ -92,18 +94,26 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
       all =
           all.thenCompose(
               out ->
-                  client
-                      .get(node, pack, range.offset(), range.length(), STALL_MS)
+                  fetch(part, pack, ByteRange.asking(range.offset(), range.length()))
                       .thenAccept(out::writeBytes)
                       .thenApply(_ -> out));
     }
     return all.thenApply(ByteArrayOutputStream::toByteArray);
   }
 
+  private CompletableFuture<byte[]> fetch(Part part, String path, String range) {
+    boolean bulk = part.urgency().kind().isBulk();
+    return client.fetch(node, path, range, part.urgency(), bulk, STALL_MS);
+  }
+
   private static Throwable translate(Throwable failure) {
     if (failure instanceof HttpError error) {
       String cause = error.status() + " " + error.getMessage();
-      return error.status() == 404 ? Refusal.missing(cause) : Refusal.unavailable(cause);
+      return switch (error.status()) {
+        case 404 -> Refusal.missing(cause);
+        case PacedLink.CROWDED_OUT -> Refusal.crowdedOut(cause);
+        default -> Refusal.unavailable(cause);
+      };
     }
     return failure;
   }

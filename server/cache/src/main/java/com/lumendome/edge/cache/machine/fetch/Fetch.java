@@ -4,6 +4,8 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.node.fill.FetchClass;
+import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,6 +42,9 @@ public final class Fetch<T> {
 
   long queuedAtMs;
 
+  /** At which it was bought, in the sources' unit. */
+  float price;
+
   /** Orders fetches that have one deadline. */
   long number;
 
@@ -54,7 +59,17 @@ public final class Fetch<T> {
   }
 
   public FetchClass classAt(long nowMs) {
-    return FetchClass.of(sharp, need, nowMs);
+    if (sharp) {
+      return need.hasDeadline() ? FetchClass.SHARP : FetchClass.BACKGROUND;
+    }
+    return FetchClass.ofBase(need.dueAtMs() - nowMs);
+  }
+
+  Urgency urgency(long nowMs) {
+    // What is wanted at once has no time of its own, and must not pass what has long been due.
+    long dueAtMs = need.dueAtMs() == Need.NOW.dueAtMs() ? queuedAtMs : need.dueAtMs();
+    return new Urgency(
+        classAt(nowMs), Math.clamp(dueAtMs - nowMs, Integer.MIN_VALUE, Integer.MAX_VALUE), price);
   }
 
   boolean isUrgent(long nowMs) {

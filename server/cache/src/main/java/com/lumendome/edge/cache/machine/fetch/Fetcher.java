@@ -8,6 +8,7 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.node.fill.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,14 +73,7 @@ public final class Fetcher {
     SourceRequests requests = new SourceRequests(ports, remotes, time, window);
     shared =
         new SourceRace.Shared(
-            requests,
-            new ExtraRequests(),
-            remotes,
-            disk,
-            supply,
-            window,
-            time,
-            this::queueForSources);
+            requests, new ExtraRequests(), remotes, disk, supply, time, this::queueForSources);
     dropped = ports.meters().counter("lumen.cache.fetches.dropped");
   }
 
@@ -110,6 +104,7 @@ public final class Fetcher {
   /** The fetch never ends within this call. */
   public void submit(Fetch<?> fetch) {
     fetch.number = numbers++;
+    fetch.price = price.relative();
     fetch.queuedAtMs = time.nowMs();
     if (!disk.isSlow() && disk.mayHold(fetch.wanted)) {
       queue(forDisk, fetch);
@@ -138,8 +133,8 @@ public final class Fetcher {
     baseBytesPerSecond = viewersBaseBytesPerSecond;
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
     window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
-    crowded = window.isCrowded();
-    price.tick(bytesPerSecond(), forSources.pressingBytes());
+    crowded = shared.requests().isCrowded();
+    price.tick(bytesPerSecond(), forSources.pressingBytes(), remotes.price());
     supply.tick(!isShort());
     forSources.withdrawSharp(this::isPastItsUse).forEach(fetch -> drop(fetch, "it would be late"));
     List.copyOf(running.values()).forEach(SourceRace::tick);

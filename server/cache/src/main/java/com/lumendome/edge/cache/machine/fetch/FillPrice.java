@@ -2,6 +2,7 @@ package com.lumendome.edge.cache.machine.fetch;
 
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.node.fill.SourceLoad;
 
 /**
  * What a byte from a source costs, in the auction's unit: a fall in MSE times seconds in view. It
@@ -13,9 +14,6 @@ public final class FillPrice {
   private static final double USUAL_PRICE = 3e-5;
 
   private static final double USUAL_BYTES_PER_SECOND = 625_000;
-
-  /** A level more costs 2.3 times the bytes, and is worth a fifth as much for each. */
-  private static final double ELASTICITY = 0.55;
 
   /** Of the supply. The rest lets the queue drain. */
   private static final double SOLD_SHARE = 0.85;
@@ -49,6 +47,7 @@ public final class FillPrice {
   /** As so many viewers who share no tile. */
   private double demand = 1;
 
+  private float relative;
   private long sharpBytes;
   private long tickedAtMs;
   private volatile Quote quote = Quote.FREE;
@@ -85,7 +84,7 @@ public final class FillPrice {
     sharpBytes += bytes;
   }
 
-  void tick(double supplyBytesPerSecond, long queuedBytes) {
+  void tick(double supplyBytesPerSecond, long queuedBytes, double sourcesPrice) {
     double weight = Math.min(1, (time.nowMs() - tickedAtMs) / SMOOTHING_MS);
     double forSharp =
         Math.max(LEAST_SHARE * viewerBytesPerSecond, SOLD_SHARE * supplyBytesPerSecond);
@@ -96,16 +95,20 @@ public final class FillPrice {
     tickedAtMs = time.nowMs();
     double backlog = Math.max(1, queuedBytes / (forSharp * USUAL_BACKLOG_S));
     double supplied = forSharp / viewerBytesPerSecond / (backlog * backlog);
-    quote =
-        supplied > FREE_VIEWERS * demand
-            ? Quote.FREE
-            : new Quote(priceFor(supplied / demand), priceFor(supplied));
+    boolean plenty = supplied > FREE_VIEWERS * demand;
+    relative = (float) Math.max(sourcesPrice, plenty ? 0 : priceFor(supplied / demand));
+    // Smaller tiles cost more for a byte.
+    double unit = USUAL_PRICE * USUAL_BYTES_PER_SECOND / viewerBytesPerSecond;
+    quote = new Quote(unit * relative, plenty ? 0 : unit * priceFor(supplied));
   }
 
-  /** At which a viewer buys so many times its usual share. Smaller tiles cost more for a byte. */
-  private double priceFor(double shares) {
-    return USUAL_PRICE
-        * Math.pow(shares, -1 / ELASTICITY)
-        * (USUAL_BYTES_PER_SECOND / viewerBytesPerSecond);
+  /** The price in the unit of {@link SourceLoad#price}. */
+  float relative() {
+    return relative;
+  }
+
+  /** At which a viewer buys so many times its usual share. */
+  private static double priceFor(double shares) {
+    return Math.pow(shares, -1 / SourceLoad.ELASTICITY);
   }
 }

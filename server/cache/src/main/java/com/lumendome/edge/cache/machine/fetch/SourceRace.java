@@ -51,7 +51,6 @@ public final class SourceRace {
       Remotes remotes,
       DiskTier disk,
       SourceSupply supply,
-      FillWindow window,
       CacheTime time,
       Consumer<Fetch<?>> queue) {}
 
@@ -175,7 +174,7 @@ public final class SourceRace {
     long nowMs = time.nowMs();
     return !source.isNeighbor()
         && (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
-            || shared.window().isCrowded())
+            || shared.requests().isCrowded())
         && !source.isSilentSince(nowMs - CROWDED_SILENCE_MS - remotes.roundTripMs());
   }
 
@@ -394,7 +393,7 @@ public final class SourceRace {
     if (over) {
       return;
     }
-    if (!(answer instanceof Failed)) {
+    if (!(answer instanceof Failed failed)) {
       win(from, answer);
     } else if (fetch.wanted instanceof Wanted.ShowFiles && isDenied()) {
       // A neighbor's copy would only bring a deleted show back.
@@ -402,8 +401,21 @@ public final class SourceRace {
     } else if (fetch.isOptional() && time.nowMs() - fetch.queuedAtMs >= LAST_HOPE_MS) {
       // Its segment has been played.
       end(verdict());
+    } else if (from != null && failed.reason() == Reason.CROWDED_OUT) {
+      crowdedOut(from, failed);
     } else if (awaited == from || owed.isEmpty()) {
       askNext();
+    }
+  }
+
+  /** Tiles for viewers are bought anew, at the price that now holds. All else asks again. */
+  private void crowdedOut(Remote by, Failed failed) {
+    if (!fetch.isOptional()) {
+      asked.remove(by);
+      awaited = null;
+      dueAtMs = time.nowMs() + PATIENCE_MS;
+    } else if (owed.isEmpty()) {
+      end(failed);
     }
   }
 

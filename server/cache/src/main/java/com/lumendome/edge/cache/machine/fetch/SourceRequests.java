@@ -41,6 +41,11 @@ final class SourceRequests {
     rejected = ports.meters().counter("lumen.cache.rejected");
   }
 
+  /** Whether answers have met a queue lately, on their way or at a source. */
+  boolean isCrowded() {
+    return window.isCrowded() || remotes.wereBusySince(time.nowMs() - FillWindow.CROWDED_MS);
+  }
+
   int unanswered() {
     return unanswered;
   }
@@ -55,6 +60,7 @@ final class SourceRequests {
         remote.name,
         fetch.wanted,
         stripes,
+        fetch.urgency(askedAtMs),
         given -> {
           remote.connections -= connections;
           count(remote, fetch, -1);
@@ -88,7 +94,7 @@ final class SourceRequests {
         answer.bytes(),
         askedAtMs,
         telling && !remote.isNeighbor() && remote.delay.isQueued(time.nowMs()),
-        telling && isLate(remote, fetch, askedAtMs));
+        telling && !remote.delay.wasBusySince(askedAtMs) && isLate(remote, fetch, askedAtMs));
   }
 
   /** {@code sign} is 1 for a request that begins, and -1 for one that ends. */
@@ -128,7 +134,7 @@ final class SourceRequests {
   boolean mayRush(Fetch<?> fetch) {
     return fetch.isUrgent(time.nowMs())
         && remotes.areFar()
-        && !window.isCrowded()
+        && !isCrowded()
         && (window.bytes() >= BURSTS_A_WINDOW * (long) fetch.bytes
             || remotes.roundTripMs() > VERY_FAR_MS);
   }

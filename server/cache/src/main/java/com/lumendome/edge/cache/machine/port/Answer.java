@@ -4,6 +4,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.fill.SourceLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public sealed interface Answer {
   /** To {@link Wanted.Tiles}. */
   record Tiles(List<Payload> pieces) implements Answer {}
 
+  /** To a ping. */
+  record Pong(SourceLoad load) implements Answer {}
+
   /** To a write. */
   record Written(StoredFile file) implements Answer {}
 
@@ -35,7 +39,7 @@ public sealed interface Answer {
     MISSING,
     /** The source is alive, and a later try may succeed. */
     REFUSED,
-    /** No source was asked, since other fetches came first. */
+    /** Other fetches came first, here or at the source. */
     CROWDED_OUT,
     WRONG_BYTES,
     UNREACHABLE,
@@ -48,7 +52,7 @@ public sealed interface Answer {
       case ShowFiles files -> (long) files.catalog().manifest().segments() * Digest.BYTES;
       case Head head -> SegmentIndex.BYTES + (head.base() == null ? 0L : head.base().length());
       case Tiles tiles -> Pieces.bytes(tiles.pieces());
-      case Written _, Failed _ -> 0;
+      case Pong _, Written _, Failed _ -> 0;
     };
   }
 }

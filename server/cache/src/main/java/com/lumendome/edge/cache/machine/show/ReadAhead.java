@@ -1,6 +1,5 @@
 package com.lumendome.edge.cache.machine.show;
 
-import com.lumendome.edge.cache.machine.fetch.FetchClass;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
@@ -9,6 +8,7 @@ import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
+import com.lumendome.node.fill.FetchClass;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,6 @@ package com.lumendome.edge.cache.machine.show;
 
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetch;
-import com.lumendome.edge.cache.machine.fetch.FetchClass;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
@@ -21,6 +20,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.fill.FetchClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

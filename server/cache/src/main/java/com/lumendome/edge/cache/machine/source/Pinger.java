@@ -1,8 +1,9 @@
 package com.lumendome.edge.cache.machine.source;
 
+import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
-import java.util.Optional;
+import com.lumendome.node.fill.SourceLoad;
 
 /**
  * The pings to one source, which measure it and keep connections to it open. A neighbor gets them
@@ -10,6 +11,9 @@ import java.util.Optional;
  */
 public final class Pinger {
   private static final long IDLE_EVERY_MS = 1_000;
+
+  /** While the source has a price, which its pongs bring. */
+  private static final long PRICED_EVERY_MS = 200;
 
   /** While a fetch waits. It is often enough to tell a dead source from a slow one in time. */
   private static final long BUSY_EVERY_MS = 75;
@@ -61,7 +65,10 @@ public final class Pinger {
     if (pongs == 0 && time.nowMs() - sentAtMs >= SILENT_EVERY_MS) {
       probe();
     } else if (pongs > 0) {
-      pingAfter(pongs < PONGS_TO_MEASURE ? 0 : IDLE_EVERY_MS);
+      pingAfter(
+          pongs < PONGS_TO_MEASURE
+              ? 0
+              : remote.delay.load().price() > 0 ? PRICED_EVERY_MS : IDLE_EVERY_MS);
     }
   }
 
@@ -88,8 +95,8 @@ public final class Pinger {
       sources.ping(
           remote.name,
           false,
-          failure -> {
-            if (failure.isEmpty()) {
+          answer -> {
+            if (answer instanceof Answer.Pong) {
               openConnections = Math.min(count, openConnections + 1);
             }
           });
@@ -101,19 +108,20 @@ public final class Pinger {
     probing = true;
     sentAtMs = askedAtMs;
     remote.delay.pingSent(askedAtMs);
-    sources.ping(remote.name, true, failure -> ended(failure, askedAtMs));
+    sources.ping(remote.name, true, answer -> ended(answer, askedAtMs));
   }
 
-  private void ended(Optional<String> failure, long askedAtMs) {
+  private void ended(Answer answer, long askedAtMs) {
     if (askedAtMs == sentAtMs) {
       probing = false;
-      remote.delay.pingEnded(failure.isEmpty(), askedAtMs, time.nowMs());
+      remote.delay.pingEnded(answer instanceof Answer.Pong, askedAtMs, time.nowMs());
     }
-    if (failure.isEmpty()) {
+    if (answer instanceof Answer.Pong(SourceLoad load)) {
+      remote.delay.told(load, time.nowMs());
       remote.ponged();
       pongs = Math.min(pongs + 1, PONGS_TO_MEASURE);
-    } else if (remote.isSilentSince(askedAtMs)) {
-      remote.unreachable(failure.get());
+    } else if (answer instanceof Answer.Failed failed && remote.isSilentSince(askedAtMs)) {
+      remote.unreachable(failed.cause());
       pongs = 0;
       openConnections = 0;
       warmAtMs = 0;

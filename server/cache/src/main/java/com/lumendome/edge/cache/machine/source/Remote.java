@@ -99,6 +99,7 @@ public final class Remote {
       served(answer.bytes());
       health.worked();
     } else if (failed.reason() == Reason.MISSING
+        || failed.reason() == Reason.CROWDED_OUT
         || (failed.reason() == Reason.REFUSED && isNeighbor())) {
       served(0);
     } else if (failed.reason() == Reason.UNREACHABLE && isNeighbor()) {

@@ -156,6 +156,20 @@ public final class Remotes {
     return bytes;
   }
 
+  /** The highest that a holder which is up asks for its bytes. */
+  public double price() {
+    return holders.stream()
+        .filter(it -> !it.isDown())
+        .mapToDouble(it -> it.delay.load().price())
+        .max()
+        .orElse(0);
+  }
+
+  /** Whether a holder has said since then that its link is full. */
+  public boolean wereBusySince(long atMs) {
+    return holders.stream().anyMatch(it -> it.delay.wasBusySince(atMs));
+  }
+
   public boolean hasStores() {
     return !stores.isEmpty();
   }

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine.source;
 
+import com.lumendome.node.fill.SourceLoad;
+
 /**
  * Tells the three reasons for a slow answer apart. Pings show the distance and any queue on the
  * path. What fetches take beyond that is the source's own reading, which is no sign of overload: a
@@ -34,6 +36,23 @@ public final class SourceDelay {
   private long pingOutSinceMs = UNKNOWN;
   private double readMs;
   private long queuedAtMs;
+  private SourceLoad load = SourceLoad.UNKNOWN;
+  private long busyAtMs;
+
+  /** What it last said of its own queue. */
+  public SourceLoad load() {
+    return load;
+  }
+
+  void told(SourceLoad latest, long nowMs) {
+    load = latest;
+    busyAtMs = latest.price() > 0 || latest.backlogMs() > QUEUE_MS ? nowMs : busyAtMs;
+  }
+
+  /** Whether it has said since then that its link is full. */
+  public boolean wasBusySince(long atMs) {
+    return busyAtMs >= atMs;
+  }
 
   /** 0 until the source has answered. */
   long roundTripMs() {

@@ -1,4 +1,4 @@
-package com.lumendome.edge.cache.machine.fetch;
+package com.lumendome.node.fill;
 
 /** How much a fetch matters, the most first. A base layer rises as its deadline draws near. */
 public enum FetchClass {
@@ -11,16 +11,18 @@ public enum FetchClass {
   BACKGROUND;
 
   /** Any longer, and a newcomer's second segment would share a narrow path with its first. */
-  static final long DUE_MS = 1_000;
+  public static final long DUE_MS = 1_000;
 
   /** A site sends a base layer up to 4.5 s before it is played, and a fetch takes some time. */
   public static final long AHEAD_MS = 5_500;
 
-  static FetchClass of(boolean sharp, Need need, long nowMs) {
-    long slackMs = need.dueAtMs() - nowMs;
-    if (sharp) {
-      return need.hasDeadline() ? SHARP : BACKGROUND;
-    }
+  /** Of a base layer that is played after so long. */
+  public static FetchClass ofBase(long slackMs) {
     return slackMs <= DUE_MS ? BASE_DUE : slackMs <= AHEAD_MS ? BASE_AHEAD : BACKGROUND;
+  }
+
+  /** Whether it may be kept waiting, so that no base layer must share its connection. */
+  public boolean isBulk() {
+    return this == SHARP || this == BACKGROUND;
   }
 }

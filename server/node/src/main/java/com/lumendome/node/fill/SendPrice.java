@@ -1,0 +1,72 @@
+package com.lumendome.node.fill;
+
+import static com.lumendome.node.fill.SourceLoad.ELASTICITY;
+
+import java.util.Arrays;
+
+/**
+ * The price at which all sites together buy as many sharp tiles as a link has room for beside the
+ * base layers. Each request says at what price it was bought, so one second's requests show the
+ * whole demand, however late each site has heard of the price.
+ */
+final class SendPrice {
+  /** Below this a lone viewer already buys the top level of all that it may see. */
+  private static final double LEAST_PRICE = 0.04;
+
+  /** Of the link. The rest lets the queue drain. */
+  private static final double SOLD_SHARE = 0.97;
+
+  /** Of the link, so that the price stays finite while base layers fill it. */
+  private static final double LEAST_SHARE = 0.02;
+
+  // A showing fetches once a second, so a sum over just that long is steady.
+  private static final int SLOTS = 20;
+  private static final long SLOT_US = 1_000_000 / SLOTS;
+
+  /** A price that has deterred everybody hides the demand, so that is forgotten only slowly. */
+  private static final double FADING_A_SLOT = Math.pow(0.5, 1.0 / SLOTS);
+
+  private final double[] baseBytes = new double[SLOTS];
+
+  /** What would have been bought at a price of 1. */
+  private final double[] demandBytes = new double[SLOTS];
+
+  private double demandBytesPerSecond;
+  private long slot = Long.MIN_VALUE / 2;
+
+  void asked(Urgency urgency, long bytes, long nowUs) {
+    int at = turnTo(nowUs);
+    switch (urgency.kind()) {
+      case BASE_DUE, BASE_AHEAD -> baseBytes[at] += (double) bytes;
+      case SHARP ->
+          demandBytes[at] += bytes * Math.pow(Math.max(LEAST_PRICE, urgency.price()), ELASTICITY);
+      case BACKGROUND -> {}
+    }
+  }
+
+  float price(double bytesPerSecond, long nowUs) {
+    turnTo(nowUs);
+    double supply =
+        Math.max(
+            LEAST_SHARE * bytesPerSecond,
+            SOLD_SHARE * (bytesPerSecond - Arrays.stream(baseBytes).sum()));
+    double demand = Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum());
+    double price = Math.pow(demand / supply, 1 / ELASTICITY);
+    return price > LEAST_PRICE ? (float) Math.min(price, Float.MAX_VALUE) : 0;
+  }
+
+  private int turnTo(long nowUs) {
+    long latest = Math.floorDiv(nowUs, SLOT_US);
+    if (latest > slot) {
+      demandBytesPerSecond =
+          Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum())
+              * Math.pow(FADING_A_SLOT, (double) (latest - slot));
+      for (long next = Math.max(slot, latest - SLOTS) + 1; next <= latest; next++) {
+        baseBytes[Math.floorMod(next, SLOTS)] = 0;
+        demandBytes[Math.floorMod(next, SLOTS)] = 0;
+      }
+      slot = latest;
+    }
+    return Math.floorMod(slot, SLOTS);
+  }
+}
