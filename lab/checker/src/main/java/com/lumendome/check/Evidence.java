@@ -1,5 +1,6 @@
 package com.lumendome.check;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ final class Evidence {
   private final TraceCopies traces;
   private final Map<Incarnation, RecordedGrants> logs = new ConcurrentHashMap<>();
   private final Map<String, OriginShow> shows = new ConcurrentHashMap<>();
+  private final Map<List<Path>, long[]> packDigests = new ConcurrentHashMap<>();
   private final OriginOutages originOutages;
   private final LongAccumulator endRunUs = new LongAccumulator(Math::max, -Spans.FOREVER);
 
@@ -31,7 +33,7 @@ final class Evidence {
   }
 
   OriginShow show(String id) {
-    return shows.computeIfAbsent(id, _ -> new OriginShow(run, id));
+    return shows.computeIfAbsent(id, _ -> new OriginShow(run, id, packDigests));
   }
 
   Collection<RecordedGrants> logs() {

@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -35,7 +36,11 @@ final class OriginShow {
   /** For each segment and level: every tile's digest, and last the digest over them all. */
   private final Map<Integer, long[]> digests = new ConcurrentHashMap<>();
 
-  OriginShow(Run run, String id) {
+  /** The same by real path, for all shows, since the segments of a large catalogue are links. */
+  private final Map<List<Path>, long[]> byFiles;
+
+  OriginShow(Run run, String id, Map<List<Path>, long[]> byFiles) {
+    this.byFiles = byFiles;
     folder = run.shows().resolve(id);
     hasPacks = !run.simulated();
     Path path = folder.resolve("manifest");
@@ -70,6 +75,13 @@ final class OriginShow {
   private long[] load(int segment, int level) {
     Path indexPath = folder.resolve(segment + "/index");
     Path packPath = folder.resolve(segment + "/" + level + ".pack");
+    return hasPacks
+        ? byFiles.computeIfAbsent(
+            List.of(real(indexPath), real(packPath)), _ -> load(indexPath, packPath, level))
+        : load(indexPath, packPath, level);
+  }
+
+  private long[] load(Path indexPath, Path packPath, int level) {
     byte[] index = read(indexPath);
     if (index.length != LEVELS * TILES * ENTRY_BYTES) {
       throw new BadRecordException(indexPath + ": an index is not " + index.length + " bytes long");
@@ -104,9 +116,21 @@ final class OriginShow {
     try {
       return Files.readAllBytes(path);
     } catch (IOException e) {
-      throw new BadRecordException(
-          path + ": this file of the origin's is missing or unreadable", e);
+      throw unreadable(path, e);
     }
+  }
+
+  private static Path real(Path path) {
+    try {
+      return path.toRealPath();
+    } catch (IOException e) {
+      throw unreadable(path, e);
+    }
+  }
+
+  private static BadRecordException unreadable(Path path, IOException cause) {
+    return new BadRecordException(
+        path + ": this file of the origin's is missing or unreadable", cause);
   }
 
   private static MessageDigest sha256() {

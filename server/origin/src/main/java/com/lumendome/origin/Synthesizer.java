@@ -17,8 +17,7 @@ import java.util.Random;
  * of the same seed begins like the shorter one. Immutable.
  */
 public final class Synthesizer {
-  private static final double CORRELATION = 0.95;
-  private static final double INNOVATION = Math.sqrt(1 - CORRELATION * CORRELATION);
+  static final double CORRELATION = 0.95;
 
   /** One cipher block: the least that keeps every tile's bytes distinct at a tiny byte scale. */
   private static final int MIN_TILE_BYTES = 16;
@@ -35,6 +34,11 @@ public final class Synthesizer {
   }
 
   public Synthesizer(long seed, int segments, double byteScale) {
+    this(seed, segments, byteScale, CORRELATION);
+  }
+
+  /** With another correlation between a segment and the next. */
+  public Synthesizer(long seed, int segments, double byteScale, double correlation) {
     this.byteScale = byteScale;
     shares = new float[segments][TILES];
     offsetsDb = new float[segments][TILES];
@@ -45,11 +49,11 @@ public final class Synthesizer {
     double[] o = new double[TILES];
     double[] weights = new double[TILES];
     for (int segment = 0; segment < segments; segment++) {
-      double innovation = segment == 0 ? 1 : INNOVATION;
+      double innovation = segment == 0 ? 1 : Math.sqrt(1 - correlation * correlation);
       double total = 0;
       for (int tile = 0; tile < TILES; tile++) {
-        z[tile] = CORRELATION * z[tile] + innovation * random.nextGaussian();
-        o[tile] = CORRELATION * o[tile] + innovation * random.nextGaussian();
+        z[tile] = correlation * z[tile] + innovation * random.nextGaussian();
+        o[tile] = correlation * o[tile] + innovation * random.nextGaussian();
         weights[tile] = solidAngle(tile) * StrictMath.exp(0.5 * z[tile]);
         total += weights[tile];
       }

@@ -13,8 +13,17 @@ public final class SyntheticShow implements ShowMaker {
   private final Synthesizer synthesizer;
 
   public SyntheticShow(String title, long seed, int seconds, double byteScale) {
+    this(title, seed, seconds, byteScale, Synthesizer.CORRELATION);
+  }
+
+  /** The recipe leaves the correlation out, so give such a show a title of its own. */
+  public SyntheticShow(String title, long seed, int seconds, double byteScale, double correlation) {
     asked = new Manifest(title, seconds, byteScale, new Digest(0, 0, 0, seed));
-    synthesizer = new Synthesizer(seed, seconds, byteScale);
+    synthesizer = new Synthesizer(seed, seconds, byteScale, correlation);
+  }
+
+  public Synthesizer synthesizer() {
+    return synthesizer;
   }
 
   @Override

@@ -2,11 +2,11 @@ package com.lumendome.bench.waits;
 
 import static com.lumendome.bench.waits.Stopwatch.require;
 import static com.lumendome.node.ops.Table.cell;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.bench.waits.Stopwatch.Ran;
+import com.lumendome.lab.run.NodeMetrics;
 import com.lumendome.lab.run.os.Usage;
 import com.lumendome.media.Digest;
 import com.lumendome.node.NodeStatus;
@@ -118,7 +118,7 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
         sites + cell(", %,d cached segments", shows * CACHED_SEGMENTS),
         "s1",
         () ->
-            metric("s1", "lumen_cache_disk_bytes")
+            NodeMetrics.read(operator, "s1", "lumen_cache_disk_bytes")
                 == (long) shows * CACHED_SEGMENTS * SEGMENT_FILE_BYTES);
   }
 
@@ -142,13 +142,5 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
           process.destroyForcibly().waitFor();
           return lap;
         });
-  }
-
-  private long metric(String id, String name) throws IOException {
-    return new String(operator.call(id, "GET", "/metrics", new byte[0]), UTF_8)
-        .lines()
-        .filter(line -> line.startsWith(name + " "))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(name.length())))
-        .sum();
   }
 }

@@ -170,9 +170,18 @@ public record Scenario(
    * The limits of each site's cache, where the scenario sets them.
    *
    * @param warm whether sites hold their viewers' shows when the run starts
+   * @param poolSeconds how many distinct segments the synthetic shows are made of
    */
-  public record Cache(Optional<Integer> memoryMb, Optional<Integer> diskMb, boolean warm) {
+  public record Cache(
+      Optional<Integer> memoryMb,
+      Optional<Integer> diskMb,
+      boolean warm,
+      Optional<Integer> poolSeconds) {
     public static final Cache DEFAULT = new Cache(Optional.empty(), Optional.empty(), false);
+
+    public Cache(Optional<Integer> memoryMb, Optional<Integer> diskMb, boolean warm) {
+      this(memoryMb, diskMb, warm, Optional.empty());
+    }
   }
 
   /** The nodes behind the sites, which a scenario counts but does not list. */

@@ -11,7 +11,6 @@ import com.lumendome.lab.viewer.ViewerRecordWriter;
 import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.Trace;
 import com.lumendome.node.config.ClusterFile;
 import io.netty.channel.EventLoopGroup;
@@ -26,7 +25,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,11 +32,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Some or all of a scenario's viewers, playing against a running cluster. */
 public final class Crowd {
@@ -132,10 +128,8 @@ public final class Crowd {
   private void cast(List<Viewer> audience, Storefront store, Policy policy) throws IOException {
     Storefront.Tickets tickets =
         store.tickets(audience.getFirst().show(), audience.stream().map(Viewer::id).toList());
-    @Nullable SegmentIndex[] fetched = store.indexes(tickets.show(), scenario, audience);
-    IntFunction<SegmentIndex> indexes =
-        segment -> Objects.requireNonNull(fetched[segment], "an index was not fetched");
-    known.put(tickets.show(), new KnownTiles(fetched));
+    KnownTiles tiles = store.tiles(tickets.show(), scenario, audience);
+    known.put(tickets.show(), tiles);
     Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
     audience.parallelStream()
         .map(
@@ -145,7 +139,7 @@ public final class Crowd {
                     viewer.id(),
                     tickets.of(viewer.id()),
                     tickets.show(),
-                    indexes,
+                    tiles::index,
                     traces.computeIfAbsent(viewer.trace(), TraceSource::load),
                     policy.predictor()))
         .forEachOrdered(roles::add);

@@ -5,6 +5,7 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * 9 Gbps. Any thread may use it.
  */
 final class KnownTiles {
-  static final KnownTiles NONE = new KnownTiles(new SegmentIndex[0]);
+  static final KnownTiles NONE = new KnownTiles(new OfSegment[0]);
 
   private static final long UNKNOWN = 0;
 
@@ -23,7 +24,7 @@ final class KnownTiles {
     private final SegmentIndex index;
     private final AtomicLongArray checksums = new AtomicLongArray(LEVELS * TILES);
 
-    private OfSegment(SegmentIndex index) {
+    OfSegment(SegmentIndex index) {
       this.index = index;
     }
 
@@ -48,13 +49,13 @@ final class KnownTiles {
 
   private final @Nullable OfSegment[] segments;
 
-  /** Takes the origin's index of each segment, with null for those that were not fetched. */
-  KnownTiles(@Nullable SegmentIndex[] indexes) {
-    segments = new OfSegment[indexes.length];
-    for (int segment = 0; segment < indexes.length; segment++) {
-      SegmentIndex index = indexes[segment];
-      segments[segment] = index == null ? null : new OfSegment(index);
-    }
+  /** Takes null for a segment whose index was not fetched. */
+  KnownTiles(@Nullable OfSegment[] segments) {
+    this.segments = segments;
+  }
+
+  SegmentIndex index(int segment) {
+    return Objects.requireNonNull(segments[segment], "an index was not fetched").index;
   }
 
   /** Null for a segment whose every copy must be hashed. */

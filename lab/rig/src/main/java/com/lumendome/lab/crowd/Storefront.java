@@ -41,6 +41,9 @@ final class Storefront implements AutoCloseable {
   private final List<Member> origins;
   private final OperatorClient client;
 
+  /** Segments that are alike, in whatever show, are fetched and kept once. */
+  private final Map<Digest, KnownTiles.OfSegment> byIndexDigest = new HashMap<>();
+
   Storefront(ClusterFile cluster) {
     origins = cluster.origins();
     client = new OperatorClient(cluster, TIMEOUT);
@@ -65,8 +68,8 @@ final class Storefront implements AutoCloseable {
     return new Tickets(Digest.parse(show), tickets);
   }
 
-  /** The index of each segment that the viewers may reach. They are for scoring only. */
-  @Nullable SegmentIndex[] indexes(Digest show, Scenario scenario, List<Scenario.Viewer> viewers)
+  /** Each segment that the viewers may reach, as the origin's index has it. */
+  KnownTiles tiles(Digest show, Scenario scenario, List<Scenario.Viewer> viewers)
       throws IOException {
     int segments = scenario.show(viewers.getFirst().show()).seconds();
     BitSet reached = new BitSet(segments);
@@ -76,13 +79,22 @@ final class Storefront implements AutoCloseable {
           (int) (viewer.startUs() / Grid.SEGMENT_US),
           (int) Math.min(segments, endUs / Grid.SEGMENT_US + 1));
     }
-    @Nullable SegmentIndex[] indexes = new SegmentIndex[segments];
+    ByteBuffer catalog = file(show, "catalog");
+    KnownTiles.@Nullable OfSegment[] known = new KnownTiles.OfSegment[segments];
     for (int segment : reached.stream().toArray()) {
-      String path = OriginServer.SHOWS_PATH + "/" + show + "/" + segment + "/index";
-      byte[] index = ask(path, origin -> client.call(origin, "GET", path, new byte[0]));
-      indexes[segment] = SegmentIndex.decode(ByteBuffer.wrap(index));
+      Digest digest = Digest.read(catalog.position(segment * Digest.BYTES));
+      if (!byIndexDigest.containsKey(digest)) {
+        SegmentIndex index = SegmentIndex.decode(file(show, segment + "/index"));
+        byIndexDigest.put(digest, new KnownTiles.OfSegment(index));
+      }
+      known[segment] = byIndexDigest.get(digest);
     }
-    return indexes;
+    return new KnownTiles(known);
+  }
+
+  private ByteBuffer file(Digest show, String name) throws IOException {
+    String path = OriginServer.SHOWS_PATH + "/" + show + "/" + name;
+    return ByteBuffer.wrap(ask(path, origin -> client.call(origin, "GET", path, new byte[0])));
   }
 
   private <T> T ask(String what, Call<T> call) throws IOException {

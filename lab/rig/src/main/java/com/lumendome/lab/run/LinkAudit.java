@@ -21,6 +21,7 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
    * @param payloadBytes {@code wireBytes} less 66 bytes of headers for each packet
    * @param receivedBytes the TCP payload that viewers read from their sockets
    * @param fetchedBytes what the site's cache had from origins and neighbors, warming aside
+   * @param diskReadBytes what it read from its disk, or from the page cache of that
    */
   record Link(
       long wireBytes,
@@ -28,7 +29,8 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
       long drops,
       long payloadBytes,
       long receivedBytes,
-      long fetchedBytes) {}
+      long fetchedBytes,
+      long diskReadBytes) {}
 
   static LinkAudit of(Map<String, SiteUsageMeter.Traffic> traffic, List<CrowdFacts> crowds) {
     Map<String, Link> sites = new TreeMap<>();
@@ -42,7 +44,8 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
                     seen.shaper().drops(),
                     seen.shaper().payloadBytes(),
                     crowds.stream().mapToLong(c -> c.tcpBytes().getOrDefault(site, 0L)).sum(),
-                    seen.fetchedBytes())));
+                    seen.fetchedBytes(),
+                    seen.diskReadBytes())));
     return new LinkAudit(sites, crowds.stream().mapToLong(CrowdFacts::messageBytes).sum());
   }
 
@@ -58,12 +61,15 @@ record LinkAudit(Map<String, Link> sites, long messageBytes) {
     return String.format(
         Locale.ROOT,
         "The shapers passed %,.1f MB of TCP payload and dropped %,d packets; viewers read %,.1f MB"
-            + " (%.2f%%).%nThe sites fetched %,.1f MB from origins and neighbors.%n",
+            + " (%.2f%%).%nThe sites fetched %,.1f MB from origins and neighbors."
+            + " For each byte sent, they fetched %.2f and read %.2f from disk.%n",
         payload / 1e6,
         sum(Link::drops),
         received / 1e6,
         100.0 * received / Math.max(1, payload),
-        sum(Link::fetchedBytes) / 1e6);
+        sum(Link::fetchedBytes) / 1e6,
+        (double) sum(Link::fetchedBytes) / Math.max(1, payload),
+        (double) sum(Link::diskReadBytes) / Math.max(1, payload));
   }
 
   private long sum(ToLongFunction<Link> figure) {

@@ -165,6 +165,9 @@ final class MachineRunner {
    * against.
    */
   private void publishToBucket() throws IOException {
+    if (SegmentPool.isNeededOnDisk(scenario)) {
+      throw new BadInputException("shows this large are made of links, which a bucket cannot hold");
+    }
     for (Scenario.Show show : scenario.shows()) {
       listener.step("Publishing " + show.id() + " to the bucket");
       List<String> publish = new ArrayList<>(List.of("publish", "--seconds=" + show.seconds()));

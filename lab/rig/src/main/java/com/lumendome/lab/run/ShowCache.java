@@ -10,6 +10,7 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.Publisher;
+import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.SyntheticShow;
 import com.lumendome.packager.VideoShow;
@@ -47,6 +48,7 @@ public final class ShowCache implements Closeable {
   private final Path folder;
   private final long limitBytes;
   private final Map<String, FileChannel> inUse = new HashMap<>();
+  private final Map<SegmentPool, ShowFolder> pools = new HashMap<>();
 
   ShowCache(Path folder, long limitBytes) throws IOException {
     this.folder = Files.createDirectories(folder);
@@ -62,8 +64,13 @@ public final class ShowCache implements Closeable {
 
   /** Puts a link to each of the scenario's shows into each folder, publishing those not cached. */
   void linkInto(List<Path> folders, Scenario scenario, Consumer<String> steps) throws IOException {
+    boolean pooled = SegmentPool.isNeededOnDisk(scenario);
     for (Scenario.Show show : scenario.shows()) {
-      Path published = get(show, scenario.byteScaleOf(show), steps);
+      double byteScale = scenario.byteScaleOf(show);
+      Path published =
+          pooled && show.video() == null
+              ? getPooled(show, SegmentPool.of(scenario, show), steps)
+              : get(show, byteScale, steps);
       for (Path shows : folders) {
         Path link = Files.createDirectories(shows).resolve(published.getFileName());
         Files.deleteIfExists(link);
@@ -75,13 +82,50 @@ public final class ShowCache implements Closeable {
   /** The show's folder, which is named by its id. */
   public Path get(Scenario.Show show, double byteScale, Consumer<String> steps) throws IOException {
     Film video = show.video();
+    if (video == null) {
+      return getSynthetic(
+          new SyntheticShow(show.id(), show.seed(), show.seconds(), byteScale),
+          show.seed(),
+          byteScale,
+          steps);
+    }
     ShowMaker maker =
-        video == null
-            ? new SyntheticShow(show.id(), show.seed(), show.seconds(), byteScale)
-            : new VideoShow(
-                show.id(), video.file(), OptionalInt.of(show.seconds()), video.codec(), steps);
-    Digest recipe = video == null ? syntheticRecipe(show, byteScale) : maker.recipe();
-    String key = recipe + "-" + Publisher.diskBytes(show.seconds(), byteScale);
+        new VideoShow(
+            show.id(), video.file(), OptionalInt.of(show.seconds()), video.codec(), steps);
+    return obtain(
+        maker.recipe() + "-" + Publisher.diskBytes(show.seconds(), byteScale),
+        maker,
+        () -> steps.accept("Publishing " + show.id() + " from " + video.file()),
+        everyTenSeconds(steps));
+  }
+
+  /** The folder of a synthetic show that is made of the {@link SegmentPool}. */
+  Path getPooled(Scenario.Show show, SegmentPool pool, Consumer<String> steps) throws IOException {
+    PooledShow maker = new PooledShow(show, pool, folderOf(pool, steps));
+    return obtain(maker.recipe() + "-" + maker.diskBytes(), maker, () -> {}, _ -> {});
+  }
+
+  private ShowFolder folderOf(SegmentPool pool, Consumer<String> steps) throws IOException {
+    ShowFolder published = pools.get(pool);
+    if (published == null) {
+      published = new ShowFolder(getSynthetic(pool.maker(), 0, pool.byteScale(), steps));
+      pools.put(pool, published);
+    }
+    return published;
+  }
+
+  private Path getSynthetic(
+      SyntheticShow maker, long seed, double byteScale, Consumer<String> steps) throws IOException {
+    long bytes = Publisher.diskBytes(maker.seconds(), byteScale);
+    return obtain(
+        syntheticRecipe(maker, seed, byteScale) + "-" + bytes,
+        maker,
+        () -> steps.accept("Publishing " + maker.title() + " (" + bytes / 1_000_000 + " MB)"),
+        _ -> {});
+  }
+
+  private Path obtain(String key, ShowMaker maker, Runnable announce, IntConsumer progress)
+      throws IOException {
     Path entry = folder.resolve(key);
     FileChannel locks = inUse.get(key);
     if (locks == null) {
@@ -91,16 +135,11 @@ public final class ShowCache implements Closeable {
     }
     try (FileLock _ = locks.lock(1, 1, false)) {
       if (!Files.isDirectory(entry)) {
-        steps.accept(
-            "Publishing "
-                + show.id()
-                + (video == null
-                    ? " (" + bytesOf(key) / 1_000_000 + " MB)"
-                    : " from " + video.file()));
+        announce.run();
         evictFor(bytesOf(key));
         Path draft = folder.resolve("draft-" + key);
         Folders.delete(draft);
-        new Publisher(draft).publish(maker, video == null ? _ -> {} : everyTenSeconds(steps));
+        new Publisher(draft).publish(maker, progress);
         Files.move(draft, entry);
       }
     }
@@ -112,10 +151,11 @@ public final class ShowCache implements Closeable {
   }
 
   /** The id of a tiny show stands for the synthesiser and the file formats, should they change. */
-  private static Digest syntheticRecipe(Scenario.Show show, double byteScale) throws IOException {
+  private static Digest syntheticRecipe(ShowMaker show, long seed, double byteScale)
+      throws IOException {
     Path scratch = Files.createTempDirectory("lumen-show");
     try {
-      Digest maker = new Publisher(scratch).publish(show.id(), show.seed(), 1, 1e-4, _ -> {}).id();
+      Digest maker = new Publisher(scratch).publish(show.title(), seed, 1, 1e-4, _ -> {}).id();
       return Digest.of((maker + " " + show.seconds() + " " + byteScale).getBytes(UTF_8));
     } finally {
       Folders.delete(scratch);

@@ -21,8 +21,10 @@ import java.util.stream.Collectors;
 final class SiteUsageMeter implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
-  /** Out of a site through its shaper, and into it from origins and neighbors. */
-  record Traffic(Counters shaper, long fetchedBytes) {}
+  /**
+   * Out of a site through its shaper, and into it from origins and neighbors, and from its disk.
+   */
+  record Traffic(Counters shaper, long fetchedBytes, long diskReadBytes) {}
 
   private final RunNetwork network;
   private final double seconds;
@@ -72,6 +74,7 @@ final class SiteUsageMeter implements AutoCloseable {
     final NodeProcess node;
     final SiteWatch watch;
     final long fetchedBefore;
+    final long readBefore;
     Counters shaper;
     Usage atStart = Usage.NONE;
     Usage atEnd = Usage.NONE;
@@ -82,11 +85,13 @@ final class SiteUsageMeter implements AutoCloseable {
       watch = new SiteWatch(site, operator);
       watch.poll();
       fetchedBefore = watch.fetchedBytes();
+      readBefore = watch.diskReadBytes();
       shaper = network.counters(site);
     }
 
     Traffic traffic() {
-      return new Traffic(shaper, watch.fetchedBytes() - fetchedBefore);
+      return new Traffic(
+          shaper, watch.fetchedBytes() - fetchedBefore, watch.diskReadBytes() - readBefore);
     }
 
     boolean pollUntilInterrupted() throws InterruptedException {

@@ -19,6 +19,7 @@ final class SiteWatch {
   private final String site;
   private final OperatorClient operator;
   private final Map<Long, JsonNode> lastByPid = new ConcurrentHashMap<>();
+  private final Map<Long, Long> diskReadBytesByPid = new ConcurrentHashMap<>();
 
   SiteWatch(String site, OperatorClient operator) {
     this.site = site;
@@ -28,7 +29,10 @@ final class SiteWatch {
   void poll() {
     try {
       JsonNode status = operator.get(site, NodeStatus.PATH, JsonNode.class);
-      lastByPid.put(status.required("pid").asLong(), status.required("detail"));
+      long pid = status.required("pid").asLong();
+      lastByPid.put(pid, status.required("detail"));
+      diskReadBytesByPid.put(
+          pid, NodeMetrics.read(operator, site, "lumen_cache_disk_read_bytes_total"));
 
     } catch (IOException | HttpError down) {
       // Its last answer stands.
@@ -55,6 +59,10 @@ final class SiteWatch {
   /** What its caches have had from origins and neighbors. */
   long fetchedBytes() {
     return all("fetched_bytes").mapToLong(JsonNode::asLong).sum();
+  }
+
+  long diskReadBytes() {
+    return diskReadBytesByPid.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private @Nullable Integer peakViewers() {

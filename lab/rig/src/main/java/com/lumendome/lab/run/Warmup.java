@@ -62,6 +62,9 @@ record Warmup(
   }
 
   private void warmCaches() throws IOException, InterruptedException {
+    if (SegmentPool.isNeededOnDisk(scenario)) {
+      throw new IOException("a catalogue this large can be played only with cold disks");
+    }
     String origin = cluster.origins().getFirst().id();
     List<FolderStorage.Show> shelf =
         List.of(operator.get(origin, OriginServer.SHOWS_PATH, FolderStorage.Show[].class));

@@ -93,7 +93,7 @@ class PieceHasherTest {
     Digest digest = Digest.of(right);
     SegmentIndex.Entry entry = new SegmentIndex.Entry(right.length, 40, digest);
     SegmentIndex index = new SegmentIndex(Collections.nCopies(Grid.LEVELS * Grid.TILES, entry));
-    KnownTiles known = new KnownTiles(new SegmentIndex[] {index});
+    KnownTiles known = new KnownTiles(new KnownTiles.OfSegment[] {new KnownTiles.OfSegment(index)});
 
     assertThat(arrive(known, wrong, random)).isEqualTo(Digest.of(wrong));
     assertThat(arrive(known, right, random)).isEqualTo(digest);

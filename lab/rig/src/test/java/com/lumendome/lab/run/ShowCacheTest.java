@@ -3,7 +3,11 @@ package com.lumendome.lab.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.scenario.Scenario.Show;
+import com.lumendome.media.Catalog;
+import com.lumendome.node.files.Folders;
 import com.lumendome.origin.Publisher;
+import com.lumendome.origin.SegmentFiles;
+import com.lumendome.origin.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,6 +45,29 @@ class ShowCacheTest {
     try (ShowCache cache = new ShowCache(folder, TWO_SHOWS)) {
       assertThat(List.of(use(cache, 1), use(cache, 2), use(cache, 3)))
           .allSatisfy(show -> assertThat(show.resolve("manifest")).exists());
+    }
+  }
+
+  @Test
+  void aPooledShowIsWholeAndOutlastsTheEvictionOfItsPool() throws IOException {
+    Path pool = usePooled().segment(0).toRealPath();
+    assertThat(pool.resolveSibling("64")).doesNotExist();
+    Folders.delete(pool.resolve("../..").normalize());
+    ShowFolder show = usePooled();
+    Catalog catalog = show.readCatalog();
+    assertThat(catalog.manifest().segments()).isEqualTo(300);
+    for (int segment = 0; segment < 300; segment++) {
+      assertThat(new SegmentFiles(show, segment).isIntact(catalog.indexDigest(segment))).isTrue();
+      for (int other = Math.max(0, segment - 63); other < segment; other++) {
+        assertThat(catalog.indexDigest(other)).isNotEqualTo(catalog.indexDigest(segment));
+      }
+    }
+  }
+
+  private ShowFolder usePooled() throws IOException {
+    try (ShowCache cache = new ShowCache(folder, Long.MAX_VALUE)) {
+      Show show = new Show("encore", 300, 1, List.of());
+      return new ShowFolder(cache.getPooled(show, new SegmentPool(2, SCALE), published::add));
     }
   }
 

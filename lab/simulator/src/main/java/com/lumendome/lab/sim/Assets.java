@@ -1,34 +1,59 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.lab.heads.TraceSource;
+import com.lumendome.lab.run.SegmentPool;
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Trace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and traces, made once and shared by any number of simulations on any threads. */
 public final class Assets {
+  /** Past this, hashing every index would take many seconds, so shows are made of the pool. */
+  private static final int MOST_WHOLE_SEGMENTS = 50_000;
+
+  private final Map<SegmentPool, PhantomShow> pools = new ConcurrentHashMap<>();
   private final Map<ShowKey, PhantomShow> shows = new ConcurrentHashMap<>();
   private final Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
 
   private record ShowKey(
-      String id, int seconds, long seed, @Nullable Film video, double byteScale) {}
+      String id,
+      int seconds,
+      long seed,
+      @Nullable Film video,
+      double byteScale,
+      @Nullable SegmentPool pool) {}
 
-  PhantomShow show(Scenario.Show show, double byteScale) {
-    ShowKey key = new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale);
+  PhantomShow show(Scenario scenario, Scenario.Show show) {
+    double byteScale = scenario.byteScaleOf(show);
+    boolean pooled =
+        scenario.shows().stream().mapToLong(Scenario.Show::seconds).sum() > MOST_WHOLE_SEGMENTS
+            || scenario.backend().cache().poolSeconds().isPresent();
+    SegmentPool segments = pooled && show.video() == null ? SegmentPool.of(scenario, show) : null;
+    ShowKey key =
+        new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale, segments);
     if (show.video() != null) {
       // Under the map's lock, because the threads of one process cannot share the show cache.
       return shows.computeIfAbsent(key, _ -> new PhantomShow(show, byteScale));
     }
-    PhantomShow known = shows.get(key);
+    if (segments == null) {
+      return kept(shows, key, () -> new PhantomShow(show, byteScale));
+    }
+    PhantomShow pool = kept(pools, segments, () -> new PhantomShow(segments));
+    return kept(shows, key, () -> new PhantomShow(show, segments, pool));
+  }
+
+  private static <K> PhantomShow kept(Map<K, PhantomShow> all, K key, Supplier<PhantomShow> maker) {
+    PhantomShow known = all.get(key);
     if (known != null) {
       return known;
     }
     // Made outside the map's lock, because making it runs other tasks of the common pool.
-    PhantomShow made = new PhantomShow(show, byteScale);
-    return shows.computeIfAbsent(key, _ -> made);
+    PhantomShow made = maker.get();
+    return all.computeIfAbsent(key, _ -> made);
   }
 
   Trace trace(TraceSource source) {

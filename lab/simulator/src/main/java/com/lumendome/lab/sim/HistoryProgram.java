@@ -23,7 +23,7 @@ final class HistoryProgram implements Program {
   HistoryProgram(Scenario scenario, Assets assets) {
     groups = scenario.backend().traceStores();
     for (Scenario.Show show : scenario.shows()) {
-      Digest id = assets.show(show, scenario.byteScaleOf(show)).id();
+      Digest id = assets.show(scenario, show).id();
       for (int viewer = 0; viewer < show.history().size(); viewer++) {
         List<TraceChunk.Sample> samples = assets.trace(show.history().get(viewer)).samples();
         for (int from = 0; from < samples.size(); from += TraceChunk.MAX_SAMPLES) {

@@ -3,6 +3,7 @@ package com.lumendome.lab.sim;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.lab.run.SegmentPool;
 import com.lumendome.lab.run.ShowCache;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
@@ -12,12 +13,15 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.EachSegment;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.Synthesizer;
+import com.lumendome.origin.SyntheticShow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
@@ -38,13 +42,11 @@ final class PhantomShow {
   PhantomShow(Scenario.Show show, double byteScale) {
     indexes = new AtomicReferenceArray<>(show.seconds());
     if (show.video() == null) {
-      source = synthetic(show, byteScale);
-      List<Digest> digests =
-          IntStream.range(0, show.seconds())
-              .parallel()
-              .mapToObj(i -> source.apply(i).digest())
-              .toList();
-      catalog = Catalog.of(show.id(), byteScale, digests);
+      source =
+          synthetic(
+              new Synthesizer(show.seed(), show.seconds(), byteScale),
+              show.seed() << Integer.SIZE ^ show.id().hashCode());
+      catalog = catalogOf(show.id(), byteScale);
     } else {
       try (ShowCache cache = ShowCache.ofUser()) {
         ShowFolder folder = new ShowFolder(cache.get(show, byteScale, System.err::println));
@@ -55,6 +57,30 @@ final class PhantomShow {
       }
     }
     id = catalog.manifest().id();
+  }
+
+  PhantomShow(SegmentPool segments) {
+    SyntheticShow pool = segments.maker();
+    indexes = new AtomicReferenceArray<>(pool.seconds());
+    source = synthetic(pool.synthesizer(), 0);
+    catalog = catalogOf(pool.title(), segments.byteScale());
+    id = catalog.manifest().id();
+  }
+
+  /** A show that is made of the pool's segments. */
+  PhantomShow(Scenario.Show show, SegmentPool segments, PhantomShow pool) {
+    int[] numbers = segments.numbers(show);
+    indexes = new AtomicReferenceArray<>(show.seconds());
+    source = segment -> pool.index(numbers[segment]);
+    catalog = segments.catalogOf(show, pool.catalog);
+    id = catalog.manifest().id();
+  }
+
+  private Catalog catalogOf(String title, double byteScale) {
+    return Catalog.of(
+        title,
+        byteScale,
+        IntStream.range(0, segments()).parallel().mapToObj(i -> source.apply(i).digest()).toList());
   }
 
   Digest id() {
@@ -92,23 +118,30 @@ final class PhantomShow {
     };
   }
 
-  /** Writes what the checker needs of an origin's folder. */
-  void write(Path showsFolder) throws IOException {
-    Path folder = Files.createDirectories(showsFolder.resolve(id.toString()));
-    Files.write(folder.resolve("manifest"), catalog.manifest().encode());
-    Files.write(folder.resolve("catalog"), catalog.encode());
-    for (int segment = 0; segment < segments(); segment++) {
-      if (indexes.get(segment) != null) {
-        Path own = Files.createDirectories(folder.resolve(Integer.toString(segment)));
-        Files.write(own.resolve("index"), index(segment).encode());
+  /** Writes what the checker needs of an origin's folder. A segment that repeats is a link. */
+  static void write(Collection<PhantomShow> shows, Path showsFolder) throws IOException {
+    Map<Digest, Path> written = new HashMap<>();
+    for (PhantomShow show : shows) {
+      Path folder = Files.createDirectories(showsFolder.resolve(show.id.toString()));
+      Files.write(folder.resolve("manifest"), show.catalog.manifest().encode());
+      Files.write(folder.resolve("catalog"), show.catalog.encode());
+      for (int segment = 0; segment < show.segments(); segment++) {
+        if (show.indexes.get(segment) != null) {
+          Path own = folder.resolve(Integer.toString(segment));
+          Path first = written.putIfAbsent(show.catalog.indexDigest(segment), own);
+          if (first == null) {
+            Files.write(
+                Files.createDirectories(own).resolve("index"), show.index(segment).encode());
+          } else {
+            Files.createSymbolicLink(own, folder.relativize(first));
+          }
+        }
       }
     }
   }
 
-  private static IntFunction<SegmentIndex> synthetic(Scenario.Show show, double byteScale) {
-    Synthesizer synthesizer = new Synthesizer(show.seed(), show.seconds(), byteScale);
-    long digestSeed =
-        new SplittableRandom(show.seed() << Integer.SIZE ^ show.id().hashCode()).nextLong();
+  private static IntFunction<SegmentIndex> synthetic(Synthesizer synthesizer, long seed) {
+    long digestSeed = new SplittableRandom(seed).nextLong();
     return segment -> {
       SplittableRandom random = new SplittableRandom(digestSeed + segment);
       return synthesizer.index(

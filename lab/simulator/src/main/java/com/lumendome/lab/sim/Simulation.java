@@ -153,9 +153,7 @@ public final class Simulation {
     int players = scenario.viewers().size();
     new RunRecord.Run(MODE, scenario, settings.linkScale(), SHOWS, players, 0, world.met())
         .write(runFolder);
-    for (PhantomShow show : world.published().values()) {
-      show.write(runFolder.resolve(SHOWS));
-    }
+    PhantomShow.write(world.published().values(), runFolder.resolve(SHOWS));
     for (Map.Entry<String, StoreProgram> store : world.stores().entrySet()) {
       try (RunRecord.Store out = new RunRecord.Store(runFolder, store.getKey())) {
         for (Entry.Chunk chunk : store.getValue().syncedChunks()) {

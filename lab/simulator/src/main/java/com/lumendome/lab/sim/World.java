@@ -56,7 +56,7 @@ final class World {
     random = new SplittableRandom(scenario.seed());
     faults = scenario.faults().stream().collect(groupingBy(Fault::target));
     for (Scenario.Show show : scenario.shows()) {
-      shows.put(show.id(), assets.show(show, scenario.byteScaleOf(show)));
+      shows.put(show.id(), assets.show(scenario, show));
       published.put(show(show.id()).id(), show(show.id()));
     }
     history = new HistoryProgram(scenario, assets);
