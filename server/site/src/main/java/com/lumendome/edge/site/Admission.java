@@ -1,6 +1,8 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.Workload;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
@@ -55,11 +57,16 @@ final class Admission {
   private final NeighborWatch watch;
   private final Capacity figure;
   private final Workload workload;
-  private final int capacity;
-  private final int reserve;
-  private final int maxUnconfirmed;
   private final double usualBaseRate;
-  private final double maxBaseRate;
+  private int capacity;
+  private int reserve;
+  private int maxUnconfirmed;
+  private double maxBaseRate;
+
+  /** A site's machines admit against its one capacity, so the others' viewers count here too. */
+  private int elsewhere;
+
+  private int machines;
 
   private int residents;
   private int displaced;
@@ -72,22 +79,28 @@ final class Admission {
   private long reviewAtUs = Long.MIN_VALUE;
 
   Admission(
-      SiteConfig config,
-      LinkBudget budget,
-      Roster roster,
-      NeighborWatch watch,
-      Capacity figure,
-      Workload workload) {
+      SiteConfig config, Roster roster, NeighborWatch watch, Capacity figure, Workload workload) {
     this.figure = figure;
     this.workload = workload;
     this.roster = roster;
     this.watch = watch;
-    capacity = config.capacity();
-    reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
     usualBaseRate = BaseRates.nominal(config.usualShow());
-    maxBaseRate = budget.bytesPerSecond() * MAX_BASE_SHARE;
-    double spare = budget.bytesPerSecond() / usualBaseRate - capacity;
-    maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE));
+    resize(LinkShare.whole(config.wireBytesPerSecond(), config.capacity()));
+  }
+
+  void resize(LinkShare share) {
+    double link = share.link() * LinkBudget.PAYLOAD_SHARE;
+    capacity = share.capacity();
+    machines = share.machines();
+    elsewhere = share.elsewhere().viewers();
+    reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
+    maxBaseRate = link * MAX_BASE_SHARE - share.elsewhere().baseBytesPerSecond();
+    double spare = link / usualBaseRate - capacity;
+    maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE / machines));
+  }
+
+  LinkDemand demandAt(double price) {
+    return new LinkDemand(Math.max(0, roster.size() - guests), Math.max(0, baseRate), price);
   }
 
   /**
@@ -189,7 +202,7 @@ final class Admission {
     }
     reviewAtUs = nowUs + REVIEW_EVERY_US;
     boolean nowhereElse = !watch.roomForNewcomers();
-    int vacancies = capacity;
+    int vacancies = capacity - elsewhere;
     for (Session session : roster.sessions()) {
       vacancies -= session.place().ground == Ground.RESIDENT ? 1 : 0;
     }
@@ -219,7 +232,7 @@ final class Admission {
     if (workload.full()) {
       return 0;
     }
-    int byCount = capacity + reserve - residents - displaced;
+    int byCount = capacity + reserve - elsewhere - residents - displaced;
     return (int) Math.min(byCount, Math.floor((maxBaseRate - baseRate) / usualBaseRate));
   }
 
@@ -228,7 +241,8 @@ final class Admission {
   }
 
   Offer offer() {
-    return new Offer(roomOffered(), room(), capacity);
+    return new Offer(
+        roomOffered(), Math.ceilDiv(room(), machines), Math.ceilDiv(capacity, machines));
   }
 
   private Room roomOffered() {
@@ -274,13 +288,13 @@ final class Admission {
     guestsBaseRate += place.ground == Ground.GUEST ? place.baseBytesPerSecond : 0;
     place.baseOnly =
         place.ground == Ground.UNCONFIRMED
-            && unconfirmed > Math.ceil(capacity * UNCONFIRMED_SHARP_SHARE);
+            && unconfirmed > Math.ceil(capacity * UNCONFIRMED_SHARP_SHARE / machines);
     return place;
   }
 
   /** The viewers that are not guests. It is low by those that left since the last review. */
   private int others() {
-    return roster.size() - guests;
+    return elsewhere + roster.size() - guests;
   }
 
   private double baseRateForGuests() {

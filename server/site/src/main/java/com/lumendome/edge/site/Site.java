@@ -4,6 +4,9 @@ import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.LinkSupply;
 import com.lumendome.edge.site.link.NetworkRate;
 import com.lumendome.edge.site.link.SiteMeter;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -91,6 +94,8 @@ public final class Site implements PeerMachine {
   private final HandshakeWait callers = new HandshakeWait();
   private final DrainGrace grace = new DrainGrace();
   private final SiteMeter meter = new SiteMeter();
+  private LinkSupply supply;
+  private LinkShare share;
   private boolean draining;
   private boolean cutOff;
 
@@ -106,6 +111,9 @@ public final class Site implements PeerMachine {
     this.config = config;
     this.ports = ports;
     clearedAtUs = nowUs;
+    LinkShare whole = LinkShare.whole(config.wireBytesPerSecond(), config.capacity());
+    supply = (_, _, _, _) -> whole;
+    share = whole;
     budget = new LinkBudget(config.wireBytesPerSecond());
     capacity = new Capacity(budget.bytesPerSecond());
     network = new NetworkRate(nowUs);
@@ -116,7 +124,7 @@ public final class Site implements PeerMachine {
     watch = new NeighborWatch(ports.peers(), nowUs);
     siteLists = new SiteLists(config.neighbors(), watch);
     condition = new OwnCondition(roster);
-    admission = new Admission(config, budget, roster, watch, capacity, workload);
+    admission = new Admission(config, roster, watch, capacity, workload);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     shared =
         new Session.Shared(budget, seats, agenda, counts, new BaseDemand(), new SecondSourceGate());
@@ -130,7 +138,7 @@ public final class Site implements PeerMachine {
     SteeringView view =
         new SteeringView(
             config.id(),
-            budget,
+            this::linkShare,
             roster,
             admission,
             capacity,
@@ -237,6 +245,16 @@ public final class Site implements PeerMachine {
     siteLists.changeRefuges(ranked, addressOf);
   }
 
+  /** Says where the link comes from. A site begins with the whole link of its configuration. */
+  public void useLink(LinkSupply latest) {
+    supply = latest;
+  }
+
+  /** As of the last tick. */
+  public LinkShare linkShare() {
+    return share;
+  }
+
   /** Says how to steer. A site begins with steering off. */
   public void steer(SteeringConfig how) {
     steering.configure(how);
@@ -290,6 +308,9 @@ public final class Site implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] message, long nowUs) {
+    if (supply.takes(from, message, nowUs)) {
+      return;
+    }
     if (config.seats().isRegistrar(from)) {
       seats.receive(from, message, nowUs);
     } else if (relay.isStore(from)) {
@@ -325,6 +346,11 @@ public final class Site implements PeerMachine {
     if (!budget.open(nowUs)) {
       return;
     }
+    LinkDemand demand = admission.demandAt(ports.allocator().price());
+    share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
+    budget.fill(share);
+    capacity.resize(budget.bytesPerSecond());
+    admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
     shared.secondSources().close(ports.library().isCrowded() && !watch.anyInTrouble(watch.all()));

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
@@ -10,6 +11,7 @@ import com.lumendome.edge.steering.SteeringSite;
 import com.lumendome.media.Digest;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SteeringView(
     String id,
-    LinkBudget budget,
+    Supplier<LinkShare> share,
     Roster roster,
     Admission admission,
     Capacity capacity,
@@ -42,9 +44,10 @@ record SteeringView(
     return session == null ? null : session.residence();
   }
 
+  /** An equal part, and not the slice, so that a site's machines even out their viewers. */
   @Override
   public double linkRate() {
-    return budget.bytesPerSecond();
+    return Math.max(1, share.get().link() * LinkBudget.PAYLOAD_SHARE / share.get().machines());
   }
 
   /**

@@ -67,6 +67,10 @@ public final class BurstBuilder {
     return bytes <= budget.left();
   }
 
+  public boolean siteMayGrant(int bytes) {
+    return budget.mayGrant(bytes);
+  }
+
   public void addBase(SiteMessage message) {
     int bytes = SiteCodec.size(message);
     budget.spendOnBase(bytes);

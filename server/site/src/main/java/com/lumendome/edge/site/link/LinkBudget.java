@@ -27,7 +27,8 @@ public final class LinkBudget {
   /** Ticks end just before the driver's next call is due. */
   private static final long JITTER_US = 1_000;
 
-  private final double bytesPerSecond;
+  private double bytesPerSecond;
+  private boolean leased = true;
   private boolean started;
   private long calledAtUs;
   private long openedAtUs;
@@ -46,7 +47,7 @@ public final class LinkBudget {
     bytesPerSecond = wireBytesPerSecond * PAYLOAD_SHARE;
   }
 
-  /** Opens the next tick, unless the last one is still running. */
+  /** Opens the next tick, unless the last one is still running. It is empty until it is filled. */
   public boolean open(long nowUs) {
     boolean steady = Math.abs(nowUs - calledAtUs - TICK_US) <= JITTER_US;
     calledAtUs = nowUs;
@@ -64,6 +65,14 @@ public final class LinkBudget {
     openedAtUs = nowUs;
     fromUs = Math.max(untilUs, nowUs - MAX_BACKDATE_US);
     untilUs = phaseUs + Math.ceilDiv(nowUs + MIN_LEFT_US - phaseUs, TICK_US) * TICK_US;
+    left = 0;
+    return true;
+  }
+
+  /** Gives the tick that has just opened its bytes. */
+  public void fill(LinkShare share) {
+    bytesPerSecond = share.slice() * PAYLOAD_SHARE;
+    leased = share.leased();
     long bytes = (long) (bytesPerSecond * (untilUs - fromUs) / 1e6);
     // Overhead never takes a whole tick, so that a flood of it cannot stop the base layer.
     repaid = Math.min(owed, bytes / 2);
@@ -72,7 +81,6 @@ public final class LinkBudget {
     baseBytes = 0;
     grantedBytes = 0;
     peerBytes = 0;
-    return true;
   }
 
   /** Gives up all but so much of what the tick has left. */
@@ -86,6 +94,9 @@ public final class LinkBudget {
   }
 
   void spendOnGrant(int bytes) {
+    if (!leased) {
+      throw new IllegalStateException("a grant needs a lease on the link");
+    }
     spend(bytes);
     grantedBytes += bytes;
   }
@@ -133,7 +144,11 @@ public final class LinkBudget {
 
   /** Whether what is left holds a tile's head and some of the tile. */
   public boolean startsTiles() {
-    return left > SiteCodec.tileHeadBytes(0);
+    return mayGrant(SiteCodec.tileHeadBytes(0) + 1);
+  }
+
+  boolean mayGrant(int bytes) {
+    return leased && bytes <= left;
   }
 
   /** What this tick pays for the overhead of earlier ones. */

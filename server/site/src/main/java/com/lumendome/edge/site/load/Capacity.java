@@ -59,7 +59,7 @@ public final class Capacity {
   /** One pause, however long, leaves the figure above {@link #NEARLY_ALL}. */
   private static final double MOST_PAUSE_WEIGHT = 0.09;
 
-  private final double linkBytesPerSecond;
+  private double linkBytesPerSecond;
 
   /** The share of the time in which the site's thread has had its ticks. */
   private double awakeShare = 1;
@@ -77,6 +77,11 @@ public final class Capacity {
 
   public Capacity(double linkBytesPerSecond) {
     this.linkBytesPerSecond = linkBytesPerSecond;
+  }
+
+  /** Follows a change of the link, or of this machine's slice of it. */
+  public void resize(double bytesPerSecond) {
+    linkBytesPerSecond = Math.max(1, bytesPerSecond);
   }
 
   /**

@@ -92,7 +92,7 @@ public final class TileFeed {
       // On a link so slow that a tick cannot hold a head, one byte follows it.
       int left = Math.min(payload.length() - offset, SiteCodec.MAX_PIECE_BYTES);
       int length = Math.clamp(room - head, 1, left);
-      if (room <= (offset == 0 ? 0 : head) || !outbox.siteHasRoom(head + length)) {
+      if (room <= (offset == 0 ? 0 : head) || !outbox.siteMayGrant(head + length)) {
         return;
       }
       outbox.addSharp(

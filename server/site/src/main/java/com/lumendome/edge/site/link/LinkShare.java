@@ -1,0 +1,19 @@
+package com.lumendome.edge.site.link;
+
+/**
+ * One machine's part in its site's link, for one tick. Rates are bytes a second on the wire.
+ *
+ * @param slice the most that the tick may book. It may be 0
+ * @param leased false if the slice is for the base layer alone
+ * @param link what all the machines that are in touch have together
+ * @param capacity how many viewers the whole site normally admits
+ * @param machines how many are in touch, with this one
+ * @param elsewhere the sum of the others' demand
+ */
+public record LinkShare(
+    double slice, boolean leased, double link, int capacity, int machines, LinkDemand elsewhere) {
+  /** For a machine that has the link to itself. */
+  public static LinkShare whole(double link, int capacity) {
+    return new LinkShare(link, true, link, capacity, 1, LinkDemand.NONE);
+  }
+}
