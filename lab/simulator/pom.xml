@@ -56,7 +56,10 @@
           <execution>
             <goals><goal>add-source</goal></goals>
             <configuration>
-              <sources><source>../../server/traces/src/fixtures/java</source></sources>
+              <sources>
+                <source>../../server/cache/src/fixtures/java</source>
+                <source>../../server/traces/src/fixtures/java</source>
+              </sources>
             </configuration>
           </execution>
         </executions>

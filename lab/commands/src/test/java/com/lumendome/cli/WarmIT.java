@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.cache.CacheFolder;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
@@ -22,9 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,19 +71,17 @@ class WarmIT {
   @Test
   void segmentsThatAreLostMeanwhileFailTheCommandAndAreNotListed() throws Exception {
     start(100, "");
-    String show = publish("encore", 10, 1);
-    Path last = folder.resolve("shows/" + show + "/9/5.pack");
+    String show = publish("encore", 40, 1);
+    Path last = folder.resolve("shows/" + show + "/39/5.pack");
     Path aside = Files.move(last, folder.resolve("aside"));
     Files.createSymbolicLink(last, folder.resolve("nowhere"));
     CompletableFuture<String> warm =
         CompletableFuture.supplyAsync(() -> lumen(3, "warm", "encore"), Thread::startVirtualThread);
-    Path first = cached(show).resolve("0.segment");
-    long whole = Files.size(folder.resolve("shows/" + show + "/0/5.pack"));
-    await().ignoreExceptions().atMost(WAIT).until(() -> Files.size(first) > 1.8 * whole);
-    Files.delete(first);
+    await().atMost(WAIT).until(() -> segments(show) == 39);
+    Files.delete(cached(show).resolve("0.sharp"));
     Files.move(aside, folder.resolve("nowhere"));
 
-    assertThat(warm.get()).contains("kept only 9 of the show's 10");
+    assertThat(warm.get()).contains("kept only 8 of the show's 40");
     assertThat(lumen(0, "warm")).doesNotContain("100%");
   }
 
@@ -95,17 +98,17 @@ class WarmIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 97, 100", "5, 45, 55"})
+  @CsvSource({"0, 97, 100", "1, 45, 55"})
   void aWarmingThatVersion040NotedCountsAgainstTheWholeShow(int lost, int least, int most)
       throws Exception {
     start(100, "");
-    String show = publish("encore", 10, 1);
+    String show = publish("encore", 64, 1);
     lumen(0, "warm", "encore");
     started.removeLast().close();
     long bytes = 0;
-    for (int segment = 0; segment < 10; segment++) {
-      Path stored = cached(show).resolve(segment + ".segment");
-      if (segment < lost) {
+    for (int extent = 0; extent < 4; extent++) {
+      Path stored = cached(show).resolve(extent / 2 + (extent % 2 == 0 ? ".base" : ".sharp"));
+      if (extent / 2 < lost) {
         Files.delete(stored);
       } else {
         bytes += Files.size(stored);
@@ -191,7 +194,7 @@ class WarmIT {
 
     Path link = Files.createSymbolicLink(folder.resolve("link"), aside);
     Files.move(link, cached(show), StandardCopyOption.ATOMIC_MOVE);
-    await().atMost(WAIT).until(() -> segments(show) == 0);
+    await().atMost(WAIT).untilAsserted(() -> assertThat(aside).isEmptyDirectory());
   }
 
   private void start(int diskMb, String settings) throws IOException {
@@ -215,9 +218,19 @@ class WarmIT {
     new EdgeServer(site, new Auction(), null);
   }
 
-  private long segments(String show) throws IOException {
-    try (Stream<Path> files = Files.list(cached(show))) {
-      return files.filter(file -> file.toString().endsWith(".segment")).count();
+  /** Those that are on disk with every piece. No show that is warmed here has more than 64. */
+  private long segments(String show) {
+    CacheFolder disk = new CacheFolder(folder.resolve("data/s1/cache"));
+    return IntStream.range(0, 64)
+        .filter(segment -> isWhole(disk, new SegmentKey(Digest.parse(show), segment)))
+        .count();
+  }
+
+  private static boolean isWhole(CacheFolder disk, SegmentKey key) {
+    try {
+      return Objects.requireNonNull(disk.readHead(key).stored()).cardinality() == Pieces.IN_SEGMENT;
+    } catch (IOException missing) {
+      return false;
     }
   }
 

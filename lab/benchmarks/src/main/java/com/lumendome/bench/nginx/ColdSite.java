@@ -46,7 +46,7 @@ final class ColdSite implements AutoCloseable {
     long memoryBytes = (long) (400e6 * audience.byteScale()) + (16 << 20);
     cache =
         new Cache(
-            folder,
+            List.of(folder),
             new CacheLimits(memoryBytes, 8 << 20, DISK_BYTES, 2_000, linkBytesPerSecond),
             Runnable::run,
             new SimpleMeterRegistry(),

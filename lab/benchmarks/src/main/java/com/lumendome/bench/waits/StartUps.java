@@ -6,6 +6,7 @@ import static com.lumendome.node.ops.Table.cell;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.bench.waits.Stopwatch.Ran;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.lab.run.NodeMetrics;
 import com.lumendome.lab.run.os.Usage;
 import com.lumendome.media.Digest;
@@ -37,7 +38,9 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
   private static final int CACHED_SEGMENTS = 7_200;
 
   /** Whole blocks, and small enough that a hundred such shows fit the default cache. */
-  private static final int SEGMENT_FILE_BYTES = 6 * 4_096;
+  private static final int BASE_EXTENT_BYTES = 6 << 20;
+
+  private static final int SHARP_EXTENT_BYTES = 542 << 20;
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -102,14 +105,16 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
                 == shows);
   }
 
-  /** An edge only lists its cache when it starts, so sparse files stand in for segments. */
+  /** An edge reads no tile when it starts, so sparse files stand in for extents of real size. */
   private void edge(String sites, int shows) throws Exception {
     for (int show = 0; show < shows; show++) {
       Path folder = cluster.dataFolder("s1").resolve("cache/" + new Digest(0, 0, 0, show));
       Files.createDirectories(folder);
-      for (int segment = 0; segment < CACHED_SEGMENTS; segment++) {
-        try (var sparse = new RandomAccessFile(folder + "/" + segment + ".segment", "rw")) {
-          sparse.setLength(SEGMENT_FILE_BYTES);
+      for (int stretch = 0; stretch < CACHED_SEGMENTS / ExtentName.SEGMENTS; stretch++) {
+        try (var base = new RandomAccessFile(folder + "/" + stretch + ".base", "rw");
+            var sharp = new RandomAccessFile(folder + "/" + stretch + ".sharp", "rw")) {
+          base.setLength(BASE_EXTENT_BYTES);
+          sharp.setLength(SHARP_EXTENT_BYTES);
         }
       }
     }
@@ -119,7 +124,9 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
         "s1",
         () ->
             NodeMetrics.read(operator, "s1", "lumen_cache_disk_bytes")
-                == (long) shows * CACHED_SEGMENTS * SEGMENT_FILE_BYTES);
+                == (long) shows
+                    * (CACHED_SEGMENTS / ExtentName.SEGMENTS)
+                    * (BASE_EXTENT_BYTES + SHARP_EXTENT_BYTES));
   }
 
   private void time(String node, String input, String id, Callable<Boolean> isRight)

@@ -17,6 +17,7 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.EdgeMemory;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ final class SimulatedCache {
             limits(world, site),
             new CachePorts(
                 new OriginPath(world, host, deliver),
-                disk.open(host, deliver),
+                List.of(disk.open(host, deliver)),
                 new PhantomSlabs(inbox::add, this::read),
                 inbox::add,
                 new HealthPort() {},

@@ -18,6 +18,7 @@ import com.lumendome.node.MachineLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,9 +35,12 @@ import org.jspecify.annotations.Nullable;
  * with a {@link Refusal}.
  */
 public final class Cache implements TileSource, AutoCloseable {
+  /** Enough for the writes that are queued, unless a disk hangs. */
+  private static final long CLOSE_WAIT_US = 2_000_000;
+
   private final CacheThread thread = new CacheThread();
   private final SourceClient sources = new SourceClient(thread);
-  private final DiskThreads disk;
+  private final List<DiskThreads> disks;
   private final CacheMachine machine;
   private final long diskLimitBytes;
   private final int site = ThreadLocalRandom.current().nextInt();
@@ -44,21 +48,22 @@ public final class Cache implements TileSource, AutoCloseable {
   /**
    * Does not wait for the disk, and needs nothing of it.
    *
+   * @param folders one for each disk, which share the limit equally
    * @param afterReaders runs a task once no payload that the site has been given so far is in use
    */
   public Cache(
-      Path folder,
+      List<Path> folders,
       CacheLimits limits,
       Executor afterReaders,
       MeterRegistry meters,
       HealthPort health) {
     diskLimitBytes = limits.diskBytes();
-    disk = new DiskThreads(new CacheFolder(folder), thread);
+    disks = folders.stream().map(it -> new DiskThreads(new CacheFolder(it), thread)).toList();
     OffHeapSlabs slabs = new OffHeapSlabs(task -> afterReaders.execute(() -> thread.execute(task)));
     machine =
         new CacheMachine(
             limits,
-            new CachePorts(sources, disk, slabs, thread::gather, health, meters),
+            new CachePorts(sources, List.copyOf(disks), slabs, thread::gather, health, meters),
             MachineLoop.nowUs());
     thread.start(machine);
   }
@@ -158,7 +163,12 @@ public final class Cache implements TileSource, AutoCloseable {
               machine.forget(id);
               waiter.done().accept(id);
             })
-        .thenCompose(disk::confirmGone);
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    disks.stream()
+                        .map(disk -> disk.confirmGone(id))
+                        .toArray(CompletableFuture<?>[]::new)));
   }
 
   /** Sets which shows are not to be loaded. The cache's thread asks it, so it must not block. */
@@ -166,16 +176,24 @@ public final class Cache implements TileSource, AutoCloseable {
     thread.execute(() -> machine.refuse(unpublished));
   }
 
-  /** How much each show takes on disk now. */
-  public CompletableFuture<Map<Digest, Long>> showBytesOnDisk() {
+  /** The share of each show's base layer that was on disk a second ago. Any thread may ask. */
+  public Map<Digest, Double> heldShares() {
+    return machine.heldShares();
+  }
+
+  /** How much each show takes on disk, after a look at the files of these. */
+  public CompletableFuture<Map<Digest, Long>> showBytesOnDisk(Collection<Digest> checked) {
     return ask(
-        waiter -> machine.recheckDisk(() -> waiter.done().accept(machine.showBytesOnDisk())));
+        waiter ->
+            machine.recheckDisk(checked, () -> waiter.done().accept(machine.showBytesOnDisk())));
   }
 
   /** How many segments of a show that has just been warmed are on disk now, with every tile. */
   public CompletableFuture<Integer> wholeSegmentsOnDisk(Digest id) {
     return ask(
-        waiter -> machine.recheckDisk(() -> waiter.done().accept(machine.wholeSegmentsOnDisk(id))));
+        waiter ->
+            machine.recheckDisk(
+                List.of(id), () -> waiter.done().accept(machine.wholeSegmentsOnDisk(id))));
   }
 
   /** See {@link CacheMachine#reserveDisk}. */
@@ -185,7 +203,7 @@ public final class Cache implements TileSource, AutoCloseable {
 
   /** About how much disk a show takes, whole. */
   public static long diskBytes(Manifest manifest) {
-    double bytes = SegmentFile.HEAD_BYTES + manifest.bitrates().segmentBytes();
+    double bytes = SegmentExtents.OVERHEAD_BYTES + manifest.bitrates().segmentBytes();
     return (long) (bytes * manifest.segments());
   }
 
@@ -228,8 +246,11 @@ public final class Cache implements TileSource, AutoCloseable {
 
   @Override
   public void close() {
+    thread.execute(machine::saveDiskIndexes);
     thread.close();
     sources.close();
-    disk.close();
+    disks.forEach(DiskThreads::stop);
+    long untilUs = MachineLoop.nowUs() + CLOSE_WAIT_US;
+    disks.forEach(disk -> disk.awaitWrites(untilUs));
   }
 }

@@ -3,38 +3,47 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.Extent;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
-import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
+import com.lumendome.node.MachineLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** The only threads that wait for the cache's disk. The machine bounds what they have queued. */
-final class DiskThreads implements DiskPort, AutoCloseable {
-  private static final int READERS = 4;
+/**
+ * The only threads that wait for one disk of the cache. The machine bounds what they have queued.
+ */
+final class DiskThreads implements DiskPort {
+  private static final int BASE_READERS = 4;
+  private static final int SHARP_READERS = 8;
 
-  /** Enough for what is queued, unless the disk hangs. */
-  private static final long CLOSE_WAIT_S = 2;
+  private static final Answer READ = new Answer.Tiles(List.of());
 
   // The base layer does not wait in the queue of sharp tiles.
-  private final ExecutorService baseReaders = readers();
-  private final ExecutorService sharpReaders = readers();
+  private final ExecutorService baseReaders = readers(BASE_READERS);
+  private final ExecutorService sharpReaders = readers(SHARP_READERS);
 
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("cache-write", true));
+  private final ExecutorService writer = threads("cache-write", 1);
   private final CacheFolder folder;
   private final Executor machine;
 
@@ -48,97 +57,148 @@ final class DiskThreads implements DiskPort, AutoCloseable {
   }
 
   @Override
-  public void list(Consumer<List<StoredFile>> reply) {
-    CompletableFuture.supplyAsync(folder::list, writer)
-        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+  public void loadIndex(Consumer<List<Extent>> reply) {
+    run(writer, folder.index()::load, reply);
   }
 
   @Override
-  public void read(Wanted wanted, Consumer<Answer> reply) {
-    SegmentKey name = SegmentKey.of(wanted);
-    run(
-        wanted instanceof Wanted.Tiles some && some.which().sharp() ? sharpReaders : baseReaders,
-        () ->
-            switch (wanted) {
-              case Wanted.ShowFiles(Digest show) -> folder.readShowFiles(show);
-              case Wanted.Head _ -> SegmentFile.readHead(folder.segment(name), name);
-              case Wanted.Tiles tiles -> SegmentFile.readTiles(folder.segment(name), tiles);
-            },
+  public void saveIndex(List<Extent> extents, Consumer<Answer> reply) {
+    change(
+        () -> {
+          Files.createDirectories(folder.root());
+          folder.index().save(extents);
+          return new Answer.Written(List.of(), new BitSet());
+        },
         reply);
   }
 
   @Override
+  public void listShows(Consumer<List<Digest>> reply) {
+    run(writer, folder::shows, reply);
+  }
+
+  @Override
+  public void list(Digest show, Consumer<List<Extent>> reply) {
+    run(writer, folder.of(show)::list, reply);
+  }
+
+  @Override
+  public void read(Wanted wanted, Consumer<Answer> reply) {
+    run(readersFor(wanted), () -> tryToRead(() -> folder.read(wanted)), reply);
+  }
+
+  @Override
+  public void readInto(
+      Wanted.Tiles wanted, ByteBuffer[] into, Consumer<Optional<Answer.Failed>> reply) {
+    Task read =
+        () -> {
+          folder.read(wanted, into);
+          return READ;
+        };
+    readersFor(wanted)
+        .execute(
+            () ->
+                reply.accept(
+                    tryToRead(read) instanceof Answer.Failed failed
+                        ? Optional.of(failed)
+                        : Optional.empty()));
+  }
+
+  @Override
   public void write(Catalog catalog, Consumer<Answer> reply) {
-    run(writer, () -> new Answer.Written(folder.write(catalog)), reply);
+    change(() -> folder.write(catalog), reply);
   }
 
   @Override
   public void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply) {
-    run(writer, () -> write(where, pieces), reply);
-  }
-
-  private Answer write(Wanted.Tiles where, List<Payload> pieces) {
-    try {
-      return new Answer.Written(folder.write(where, pieces));
-    } catch (IOException e) {
-      long bytes = SegmentFile.HEAD_BYTES + (long) where.which().bytes(where.index());
-      Reason reason = folder.lacksRoomFor(bytes) ? Reason.DISK_FULL : Reason.REFUSED;
-      folder.delete(SegmentKey.of(where)); // what is left of it would not be counted
-      return new Answer.Failed(reason, e.toString());
-    }
+    change(() -> folder.write(where, pieces), reply);
   }
 
   @Override
-  public void touch(SegmentKey name, Runnable done) {
-    CompletableFuture.runAsync(() -> folder.touch(name), writer)
-        .thenRun(() -> machine.execute(done));
+  public void convert(SegmentKey segment, Consumer<Answer> reply) {
+    change(() -> folder.convert(segment), reply);
   }
 
   @Override
-  public void delete(SegmentKey name) {
-    writer.execute(() -> folder.delete(name));
+  public void delete(ExtentName name, Runnable done) {
+    writer.execute(() -> folder.of(name.show()).delete(name));
+    writer.execute(() -> machine.execute(done));
   }
 
   @Override
-  public void delete(Digest show) {
-    writer.execute(() -> folder.delete(show));
+  public void delete(Digest show, Runnable done) {
+    writer.execute(() -> folder.of(show).delete());
+    writer.execute(() -> machine.execute(done));
   }
 
   /** Fails if the deletes that were asked for so far have left a file of the show. */
   CompletableFuture<Void> confirmGone(Digest show) {
-    return CompletableFuture.runAsync(() -> folder.requireGone(show), writer);
+    return CompletableFuture.runAsync(folder.of(show)::requireGone, writer);
   }
 
-  private void run(Executor threads, Task task, Consumer<Answer> reply) {
-    CompletableFuture.supplyAsync(() -> answer(task), threads)
-        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+  /** Takes no more work. What is queued is still done. */
+  void stop() {
+    List.of(baseReaders, sharpReaders, writer).forEach(ExecutorService::shutdown);
   }
 
-  private static ExecutorService readers() {
-    return Executors.newFixedThreadPool(READERS, new DefaultThreadFactory("cache-read", true));
+  void awaitWrites(long untilUs) {
+    try {
+      writer.awaitTermination(untilUs - MachineLoop.nowUs(), TimeUnit.MICROSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
-  private static Answer answer(Task task) {
+  private Executor readersFor(Wanted wanted) {
+    return wanted instanceof Wanted.Tiles some && some.which().sharp() ? sharpReaders : baseReaders;
+  }
+
+  private void change(Task task, Consumer<Answer> reply) {
+    run(writer, () -> tryToWrite(task), reply);
+  }
+
+  private <T> void run(Executor threads, Supplier<T> task, Consumer<T> reply) {
+    threads.execute(
+        () -> {
+          T answer = task.get();
+          machine.execute(() -> reply.accept(answer));
+        });
+  }
+
+  private Answer tryToWrite(Task task) {
+    try {
+      return task.run();
+    } catch (IOException | OverlappingFileLockException e) {
+      boolean full = e instanceof IOException failure && folder.lackedRoom(failure);
+      return new Answer.Failed(full ? Reason.DISK_FULL : Reason.REFUSED, e.toString());
+    }
+  }
+
+  private static Answer tryToRead(Task task) {
     try {
       return task.run();
     } catch (NoSuchFileException e) {
       return new Answer.Failed(Reason.MISSING, e.toString());
     } catch (BadInputException e) {
       return new Answer.Failed(Reason.WRONG_BYTES, e.toString());
-    } catch (IOException | OverlappingFileLockException e) {
+    } catch (IOException e) {
       return new Answer.Failed(Reason.REFUSED, e.toString());
     }
   }
 
-  @Override
-  public void close() {
-    baseReaders.shutdownNow();
-    sharpReaders.shutdownNow();
-    writer.shutdown();
-    try {
-      writer.awaitTermination(CLOSE_WAIT_S, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+  private static ExecutorService readers(int count) {
+    return threads("cache-read", count);
+  }
+
+  /** After a stop, work gets no reply, as on a disk that hangs. */
+  private static ExecutorService threads(String name, int count) {
+    return new ThreadPoolExecutor(
+        count,
+        count,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        new DefaultThreadFactory(name, true),
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 }

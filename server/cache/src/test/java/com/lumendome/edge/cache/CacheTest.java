@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.FakeSource.Manner;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
@@ -19,7 +20,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,21 +129,24 @@ class CacheTest {
   @Test
   void filesThatRotOnDiskAreFetchedAgainAndMended() throws IOException {
     start(AMPLE, AMPLE);
-    for (int segment = 0; segment < 4; segment++) {
+    for (int segment = 0; segment < 100; segment += ExtentName.SEGMENTS) {
       cache.warm(SHOW.id, segment).join();
     }
     cache.close();
     rot("manifest", 0, 1);
     rot("catalog", 40, 41);
-    rot("0.segment", 100, 101);
-    rot("1.segment", SegmentIndex.BYTES, SegmentFile.HEAD_BYTES);
-    rot("2.segment", SegmentFile.HEAD_BYTES, Integer.MAX_VALUE);
-    Files.write(folder.resolve(SHOW.id + "/3.segment"), new byte[10]);
+    rot("0.base", 1_000, 1_001);
+    rot("1.base", 0, 264);
+    rot("1.sharp", 0, 92_168);
+    rot("2.base", 264 + SegmentIndex.FLAT_BYTES, Integer.MAX_VALUE);
+    rot("2.sharp", 92_168, Integer.MAX_VALUE);
+    Files.write(file("3.base"), new byte[10]);
+    Files.write(file("3.sharp"), new byte[10]);
 
     for (Manner sources : List.of(HONEST, SILENT)) {
       everySource(sources);
       Show show = start(AMPLE, AMPLE);
-      for (int segment = 0; segment < 4; segment++) {
+      for (int segment = 0; segment < 100; segment += ExtentName.SEGMENTS) {
         assertBase(show, segment);
         assertTile(show, segment, 70, 5);
       }
@@ -154,40 +157,38 @@ class CacheTest {
   @Test
   void memoryAndDiskStayWithinTheirLimits() throws IOException {
     Path stranger = Files.writeString(folder.resolve("notes.txt"), "not the cache's");
-    Show show = start(1_000_000, 1_500_000);
+    Show show = start(1_000_000, 15_000_000);
 
-    for (int segment = 0; segment < 30; segment++) {
+    for (int segment = 0; segment < 90; segment++) {
       cache.warm(SHOW.id, segment).join();
       assertThat(meters.get("lumen.cache.memory.bytes").gauge().value()).isLessThan(1_000_001);
     }
 
     assertTile(show, 0, 5, 5);
-    assertTile(show, 29, 5, 5);
+    assertTile(show, 89, 5, 5);
     cache.close();
     try (Stream<Path> files = Files.walk(folder)) {
       assertThat(files.filter(Files::isRegularFile).mapToLong(f -> f.toFile().length()).sum())
-          .isBetween(1_000_000L, 1_500_000L);
+          .isBetween(10_000_000L, 15_000_000L);
     }
     assertThat(stranger).exists();
     assertThat(folder.resolve(SHOW.id + "/manifest")).exists();
   }
 
   @Test
-  void whatWasPlayedLastIsTheNewestAfterARestart() throws IOException {
-    Show show = start(1_000_000, 10_000_000);
-    warm(0, 4);
-    FileTime longAgo = FileTime.fromMillis(1_000);
-    Files.setLastModifiedTime(file("1.segment"), longAgo);
-    Files.setLastModifiedTime(file("0.segment"), FileTime.fromMillis(2_000));
-
+  void whatWasPlayedOutstaysWhatWasWrittenLaterAfterARestart() throws IOException {
+    Show show = start(AMPLE, 3_000_000);
+    warm(0, 5);
+    warm(32, 37);
     show.playing(1);
+    assertBase(show, 9);
+    cache.close();
 
-    await().until(() -> Files.getLastModifiedTime(file("1.segment")).compareTo(longAgo) > 0);
-    assertThat(new CacheFolder(folder).list())
-        .filteredOn(it -> it.name().isSegment())
-        .first()
-        .extracting(it -> it.name().segment())
-        .isEqualTo(0);
+    start(AMPLE, 3_000_000);
+    warm(64, 69);
+
+    await().until(() -> Files.notExists(file("1.sharp")));
+    assertThat(file("0.sharp")).exists();
   }
 
   @Test
@@ -235,10 +236,10 @@ class CacheTest {
     cache.close();
     Show show = start(AMPLE, AMPLE);
     await().until(() -> diskBytes() > 0);
-    for (int segment = 0; segment < 20; segment++) {
+    for (String extent : List.of("0.base", "0.sharp")) {
       // Opening a pipe blocks, as a read from a stuck disk does.
-      Files.delete(file(segment + ".segment"));
-      new ProcessBuilder("mkfifo", file(segment + ".segment").toString()).start().waitFor();
+      Files.delete(file(extent));
+      new ProcessBuilder("mkfifo", file(extent).toString()).start().waitFor();
     }
 
     for (int segment = 0; segment < 20; segment++) {
@@ -262,30 +263,30 @@ class CacheTest {
     warm(0, 10);
     cache.close();
 
-    open(AMPLE, 500_000);
+    open(AMPLE, 1_000_000);
 
-    await().until(() -> Files.notExists(file("0.segment")));
+    await().until(() -> Files.notExists(file("0.sharp")));
     assertThat(file("manifest")).exists();
   }
 
   @Test
   void nothingOfSomebodyElsesIsDeletedOrChanged(@TempDir Path elsewhere) throws IOException {
-    // The folder is an origin's too, and somebody has put a link where a segment would go.
+    // The folder is an origin's too, and somebody has put a link where an extent would go.
     for (String name : List.of("manifest", "catalog", "0/index", "notes.txt")) {
       Files.createDirectories(file(name).getParent());
       Files.writeString(file(name), "theirs");
     }
     Path target = Files.writeString(elsewhere.resolve("target"), "theirs");
-    Files.createSymbolicLink(file("1.segment"), target);
+    Files.createSymbolicLink(file("1.base"), target);
 
     Show show = start(AMPLE, 300_000);
-    assertBase(show, 1);
+    assertBase(show, 32);
     warm(2, 6);
     cache.forget(SHOW.id);
-    await().until(() -> Files.notExists(file("5.segment")));
+    await().until(() -> Files.notExists(file("0.base")));
     cache.close();
 
-    assertThat(List.of("manifest", "catalog", "0/index", "notes.txt", "1.segment"))
+    assertThat(List.of("manifest", "catalog", "0/index", "notes.txt", "1.base"))
         .allSatisfy(name -> assertThat(file(name)).hasContent("theirs"));
   }
 
@@ -317,7 +318,7 @@ class CacheTest {
 
     cache.forget(SHOW.id);
 
-    await().untilAsserted(() -> assertThat(folder).isEmptyDirectory());
+    await().untilAsserted(() -> assertThat(file("")).doesNotExist());
   }
 
   @Test
@@ -379,7 +380,7 @@ class CacheTest {
     meters = new SimpleMeterRegistry();
     cache =
         new Cache(
-            folder,
+            List.of(folder),
             new CacheLimits(memoryBytes, memoryBytes / 4, diskBytes, 100, 1e6),
             Runnable::run,
             meters,

@@ -101,7 +101,7 @@ class StoreSourceTest {
   void whateverAStoreDoesTheSiteGetsTheRightBytesAndKeepsTheShow(Way way) throws IOException {
     try (Cache cache =
         new Cache(
-            folder.resolve("cache"),
+            List.of(folder.resolve("cache")),
             new CacheLimits(64 << 20, 8 << 20, 0, 100, 1e8),
             Runnable::run,
             new SimpleMeterRegistry(),

@@ -195,14 +195,23 @@ public final class CacheMachine implements TileSource {
     return disk.showBytes();
   }
 
-  /** Of those that were written or read since the start. */
-  public int wholeSegmentsOnDisk(Digest id) {
-    return disk.wholeSegments(id);
+  /** See {@link DiskTier#heldShares}. */
+  public Map<Digest, Double> heldShares() {
+    return disk.heldShares();
   }
 
-  /** Finds out which of the disk's files are still there. */
-  public void recheckDisk(Runnable done) {
-    disk.recheck(done);
+  /** For a site that is about to stop. */
+  public void saveDiskIndexes() {
+    disk.saveIndexes();
+  }
+
+  public int wholeSegmentsOnDisk(Digest id) {
+    return disk.wholeOf(id).cardinality();
+  }
+
+  /** Finds out which of these shows' files are still there. */
+  public void recheckDisk(Collection<Digest> ids, Runnable done) {
+    disk.recheck(ids, done);
   }
 
   /** For the next minute, other shows' base layers give way to so many bytes of warmed ones. */

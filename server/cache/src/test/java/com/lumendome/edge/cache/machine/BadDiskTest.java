@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.cache.machine.disk.DiskPace;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.SourceRace;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
+import com.lumendome.media.SegmentIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -92,7 +95,7 @@ class BadDiskTest {
   @Test
   void aFullDiskGoesOnTakingWhatIsNew() {
     CacheRig cold = new CacheRig(false);
-    cold.diskRoomFiles = 10;
+    cold.disk.setRoom(10L * SegmentIndex.FLAT_BYTES);
     Show show = cold.open();
 
     for (int segment = 0; segment < 100; segment++) {
@@ -101,6 +104,7 @@ class BadDiskTest {
       cold.pass(10);
     }
 
-    assertThat(cold.files.keySet()).anyMatch(name -> name.segment() > 90);
+    assertThat(IntStream.range(91, 100))
+        .anyMatch(n -> cold.disk.piecesOf(new SegmentKey(CacheRig.ID, n)).get(Pieces.BASE));
   }
 }

@@ -47,7 +47,7 @@ class BaseBackfillTest {
 
   @Test
   void aSmallDiskIsNotFilledOverAndOver() {
-    CacheRig rig = new CacheRig(false, 1 << 20);
+    CacheRig rig = new CacheRig(false, 3 << 20);
 
     watch(rig, 0, 30);
 
@@ -56,19 +56,19 @@ class BaseBackfillTest {
 
   @Test
   void sharpTilesDoNotPushItOffTheDisk() {
-    CacheRig rig = new CacheRig(false, 6 << 20);
+    CacheRig rig = new CacheRig(false, 12 << 20);
     watch(rig, 20, 5);
     long beforeBytes = rig.cache.fetchedBytes();
 
-    for (int segment = 0; segment < 20; segment++) {
+    for (int segment = 0; segment < 40; segment++) {
       rig.cache.warm(ID, segment, Waiter.nobody());
-      rig.cache.warm(ID, 20 + segment, Waiter.nobody());
+      rig.cache.warm(ID, 40 + segment, Waiter.nobody());
       rig.pass(100);
     }
 
-    assertThat(rig.cache.fetchedBytes() - beforeBytes).isGreaterThan(6 << 20);
-    assertThat(rig.files).doesNotContainKey(new SegmentKey(ID, 0));
-    assertThat(between(40, 100)).allMatch(n -> rig.files.containsKey(new SegmentKey(ID, n)));
+    assertThat(rig.cache.fetchedBytes() - beforeBytes).isGreaterThan(12 << 20);
+    assertThat(rig.disk.piecesOf(new SegmentKey(ID, 0)).nextSetBit(1)).isNegative();
+    assertThat(between(40, 100)).allMatch(n -> rig.disk.piecesOf(new SegmentKey(ID, n)).get(0));
   }
 
   @Test

@@ -9,10 +9,9 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.ModelDisk;
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.SourcePort;
-import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource;
@@ -29,9 +28,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cache in virtual time, with two origins, a neighbor and a disk whose ways a test sets. */
-final class CacheRig implements SourcePort, DiskPort, HealthPort {
+final class CacheRig implements SourcePort, HealthPort {
   static final TestShow SHOW = new TestShow(1, 100);
   static final Digest ID = SHOW.id;
   static final Catalog CATALOG =
@@ -90,13 +87,13 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   final Far neighbor = new Far();
   final Far store = new Far();
   final MeterRegistry meters = new SimpleMeterRegistry();
-  final Map<SegmentKey, StoredFile> files = new LinkedHashMap<>();
+  final ModelDisk disk = new ModelDisk(CacheRig::truth);
   final List<Wanted> diskReads = new ArrayList<>();
   final Map<String, String> failing = new TreeMap<>();
   final CacheMachine cache;
   boolean stopped;
   long diskDelayMs = 1;
-  int diskRoomFiles = Integer.MAX_VALUE;
+
   long nowMs;
 
   final Map<String, Far> sources =
@@ -117,16 +114,16 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   }
 
   CacheRig(boolean warm, long diskBytes, double linkBytesPerSecond) {
-    BitSet all = new BitSet();
-    all.set(0, Pieces.IN_SEGMENT);
-    for (int segment = -1; warm && segment < SHOW.indexes.size(); segment++) {
-      put(new StoredFile(new SegmentKey(ID, segment), 200_000, all));
+    if (warm) {
+      disk.warm(CATALOG);
     }
+    DiskPort diskPort = disk.open((_, done) -> after(diskDelayMs, done), diskReads::add);
     Consumer<Runnable> inbox = task -> after(1, task);
     cache =
         new CacheMachine(
             new CacheLimits(1 << 26, 1 << 24, diskBytes, 2_000, linkBytesPerSecond),
-            new CachePorts(this, this, SlabsDoor.open(inbox::accept), inbox, this, meters),
+            new CachePorts(
+                this, List.of(diskPort), SlabsDoor.open(inbox::accept), inbox, this, meters),
             0);
     cache.useSources(List.of("o1", "o2"), List.of("s2"));
   }
@@ -242,56 +239,6 @@ final class CacheRig implements SourcePort, DiskPort, HealthPort {
   @Override
   public void works(String part) {
     stopped &= failing.remove(part) == null || !part.contains("supply");
-  }
-
-  @Override
-  public void list(Consumer<List<StoredFile>> reply) {
-    after(diskDelayMs, () -> reply.accept(List.copyOf(files.values())));
-  }
-
-  @Override
-  public void read(Wanted wanted, Consumer<Answer> reply) {
-    diskReads.add(wanted);
-    after(
-        diskDelayMs,
-        () -> reply.accept(files.containsKey(SegmentKey.of(wanted)) ? truth(wanted) : DENIED));
-  }
-
-  @Override
-  public void write(Catalog catalog, Consumer<Answer> reply) {
-    after(diskDelayMs, () -> reply.accept(put(new StoredFile(SegmentKey.ofShow(ID), 4_000, null))));
-  }
-
-  @Override
-  public void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply) {
-    BitSet held = new BitSet();
-    Arrays.stream(where.which().numbers()).forEach(held::set);
-    StoredFile file =
-        new StoredFile(SegmentKey.of(where), SegmentIndex.BYTES + Pieces.bytes(pieces), held);
-    after(diskDelayMs, () -> reply.accept(put(file)));
-  }
-
-  @Override
-  public void touch(SegmentKey name, Runnable done) {
-    after(diskDelayMs, done);
-  }
-
-  @Override
-  public void delete(SegmentKey name) {
-    after(diskDelayMs, () -> files.remove(name));
-  }
-
-  @Override
-  public void delete(Digest show) {
-    after(diskDelayMs, files::clear);
-  }
-
-  private Answer put(StoredFile file) {
-    if (files.size() >= diskRoomFiles) {
-      return new Failed(Reason.DISK_FULL, "no space left on device");
-    }
-    files.put(file.name(), file);
-    return new Answer.Written(file);
   }
 
   private void after(long delayMs, Runnable event) {

@@ -70,7 +70,7 @@ class DeletedShowTest {
     Show show = rig.open();
     rig.soon(() -> show.tile(0, 0, 1));
     rig.pass(10);
-    assertThat(rig.files).isNotEmpty();
+    assertThat(rig.disk.bytes()).isPositive();
     rig.bothOrigins(origin -> origin.delayMs = 50);
     show.base(50);
     show.tile(0, 1, 1);
@@ -82,7 +82,7 @@ class DeletedShowTest {
     assertThat(show.gone()).isTrue();
     assertThat(show.tile(0, 0, 1)).isNull();
     assertThat(show.base(50)).isNull();
-    assertThat(rig.files).isEmpty();
+    assertThat(rig.disk.bytes()).isZero();
     assertThat(rig.meters.get("lumen.cache.disk.bytes").gauge().value()).isZero();
   }
 }

@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.site.session.TileSource.Show;
 import org.junit.jupiter.api.Test;
@@ -13,13 +14,13 @@ class DiskTruthTest {
   void aViewersBaseLayerIsCopiedAgain() {
     CacheRig rig = new CacheRig(true);
     Show show = rig.open();
-    rig.files.clear();
+    rig.disk.empty();
 
     for (int segment = 0; segment < 8; segment++, rig.pass(1_000)) {
       show.playing(segment);
       show.base(segment);
     }
 
-    assertThat(rig.files).containsKey(new SegmentKey(ID, 99));
+    assertThat(rig.disk.piecesOf(new SegmentKey(ID, 99)).get(Pieces.BASE)).isTrue();
   }
 }

@@ -162,12 +162,12 @@ class FailingPartsOfTheCacheTest {
 
   @Test
   void aDiskThatTakesNoWritesIsNamedUntilItDoes() {
-    rig.diskRoomFiles = 0;
+    rig.disk.setRoom(0);
     play(3);
     assertThat(rig.failing).containsOnlyKeys("writing the disk cache");
     assertThat(rig.failing.get("writing the disk cache")).contains("no space left");
 
-    rig.diskRoomFiles = 1_000;
+    rig.disk.setRoom(1 << 30);
     play(3);
 
     assertThat(rig.failing).isEmpty();

@@ -122,7 +122,7 @@ final class Rehearsal {
                 TcpControl.BBR, FULL_SITE_BYTES_PER_SECOND, Detour.NONE, FAR, FAR, LOSSY));
     try (Cache cache =
         new Cache(
-            folder,
+            List.of(folder),
             new CacheLimits(32 << 20, 8 << 20, 0, VIEWERS, WIRE_BYTES_PER_SECOND),
             outbox::afterWrites,
             meters,

@@ -71,7 +71,7 @@ public final class Warmer {
   }
 
   private List<Held> held() {
-    Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk());
+    Map<Digest, Long> onDisk = bytesOnDisk();
     return warmed.all().stream()
         .filter(show -> onDisk.containsKey(Digest.parse(show.id())))
         .map(
@@ -82,6 +82,11 @@ public final class Warmer {
                     show.at(),
                     (int) (100 * left(show, onDisk) / Math.max(1, wholeBytes(show)))))
         .toList();
+  }
+
+  private Map<Digest, Long> bytesOnDisk() {
+    return Answers.await(
+        cache.showBytesOnDisk(warmed.all().stream().map(it -> Digest.parse(it.id())).toList()));
   }
 
   /** An estimate if its warming was not checked, or all that is known if no source has the show. */
@@ -147,7 +152,7 @@ public final class Warmer {
 
   /** Throws status 507 if the disk cache is smaller. */
   private long roomWithRecent(Manifest manifest) {
-    Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk());
+    Map<Digest, Long> onDisk = bytesOnDisk();
     Map<String, Long> bytes = new HashMap<>();
     Set<String> titles = new TreeSet<>();
     for (WarmedShows.Warmed show : warmed.all()) {
@@ -195,7 +200,7 @@ public final class Warmer {
           "its disk kept only %d of the show's %d segments. Make room on it, or raise cache_disk_mb"
               .formatted(kept, whole.segments()));
     }
-    long bytes = cache.showBytesOnDisk().join().getOrDefault(whole.id(), 0L);
+    long bytes = cache.showBytesOnDisk(List.of()).join().getOrDefault(whole.id(), 0L);
     warmed.add(
         new WarmedShows.Warmed(whole.id().toString(), whole.title(), bytes, Instant.now(), true));
     LOG.info("warmed show {}", whole.id());

@@ -1,94 +1,168 @@
 package com.lumendome.edge.cache.machine.disk;
 
-import com.lumendome.edge.cache.machine.port.DiskPort;
-import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Extent;
+import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
-import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.media.Digest;
-import io.micrometer.core.instrument.MeterRegistry;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the cache's files, and keeps them within their limit by deleting the least lately used.
- * Files that hold only a base layer are spared while they take no more than their share.
+ * Knows one disk's extents, and keeps them within its limit. Base layers are spared while they take
+ * no more than their share, and a show's own files go with its last extent.
  */
 public final class DiskLedger {
-  /** Of the default disk, enough for eight shows of two hours. */
+  /** Of the default disk, enough for seven shows of two hours. */
   public static final double BASE_SHARE = 0.5;
 
   private static final int BLOCK_BYTES = 4_096;
 
-  private final LinkedHashMap<SegmentKey, StoredFile> files = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<Digest, BitSet> bases = new HashMap<>();
-  private final Map<Digest, Long> showBytes = new HashMap<>();
-  private final DiskPort disk;
+  /** What the disk holds of one show. */
+  private static final class Holding {
+    final Map<ExtentName, Extent> extents = new LinkedHashMap<>();
+    long bytes;
+    int bases;
+  }
+
+  private final Map<Digest, Holding> shows = new LinkedHashMap<>();
+  private final EvictionOrder<ExtentName> bases = new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS);
+  private final EvictionOrder<ExtentName> sharp = new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS);
+  private final Consumer<ExtentName> evicted;
   private final long limitBytes;
+  private final int mostExtents;
 
-  /** The meters' thread reads it. */
-  private final AtomicLong bytes = new AtomicLong();
-
-  private long baseOnlyBytes;
+  private long bytes;
+  private long baseBytes;
   private long reservedBytes;
-  private boolean listed;
+  private int extents;
 
-  DiskLedger(DiskPort disk, long limitBytes, MeterRegistry meters) {
-    this.disk = disk;
+  DiskLedger(long limitBytes, int mostExtents, Consumer<ExtentName> evicted) {
     this.limitBytes = limitBytes;
-    meters.gauge("lumen.cache.disk.bytes", bytes);
-    disk.list(this::takeOver);
+    this.mostExtents = mostExtents;
+    this.evicted = evicted;
   }
 
-  /** Until then any file may be there. */
-  boolean isListed() {
-    return listed;
+  long bytes() {
+    return bytes;
   }
 
-  /** Asking counts as using it, and its show's own files, which must outstay its segments. */
-  @Nullable StoredFile use(SegmentKey name) {
-    StoredFile file = files.get(name);
-    files.get(SegmentKey.ofShow(name.show()));
-    return file;
+  long freeBytes() {
+    return Math.max(0, limitBytes - bytes);
   }
 
-  /** The segments whose base layer is there, as far as is known. The caller must not change it. */
-  BitSet basesOf(Digest show) {
-    return bases.getOrDefault(show, new BitSet(0));
+  Set<Digest> shows() {
+    return shows.keySet();
   }
 
-  /** Of each show that has any there. */
-  Map<Digest, Long> showBytes() {
-    return Map.copyOf(showBytes);
+  long bytesOf(Digest show) {
+    Holding held = shows.get(show);
+    return held == null ? 0 : held.bytes;
   }
 
-  /** How many of the show's segments are known to have every piece. */
-  int wholeSegments(Digest show) {
-    return (int)
-        files.values().stream()
-            .filter(file -> file.name().show().equals(show))
-            .filter(
-                file -> file.pieces() != null && file.pieces().cardinality() == Pieces.IN_SEGMENT)
-            .count();
+  /** How many of the show's segments have their base layer here. */
+  int basesOf(Digest show) {
+    Holding held = shows.get(show);
+    return held == null ? 0 : held.bases;
   }
 
-  /** Lists the disk again, and forgets the files that somebody else has deleted. */
-  void recheck(Runnable done) {
-    disk.list(
-        found -> {
-          Set<SegmentKey> there = found.stream().map(StoredFile::name).collect(Collectors.toSet());
-          files.keySet().stream()
-              .filter(name -> !there.contains(name))
-              .toList()
-              .forEach(this::remove);
-          done.run();
-        });
+  Collection<Extent> extentsOf(Digest show) {
+    Holding held = shows.get(show);
+    return held == null ? List.of() : held.extents.values();
+  }
+
+  /** Its rank is not kept up to date. */
+  @Nullable Extent find(ExtentName name) {
+    Holding held = shows.get(name.show());
+    return held == null ? null : held.extents.get(name);
+  }
+
+  boolean has(ExtentName name) {
+    return find(name) != null;
+  }
+
+  boolean isFilled(SegmentKey key, Kind kind) {
+    Extent extent = find(ExtentName.of(key, kind));
+    return extent != null && (extent.filled() & bit(key)) != 0;
+  }
+
+  /** The segment has turned out to lack something of this layer. */
+  void unfill(SegmentKey key, Kind kind) {
+    Extent extent = find(ExtentName.of(key, kind));
+    if (extent != null) {
+      put(
+          new Extent(extent.name(), extent.bytes(), extent.filled() & ~bit(key), 0),
+          Double.NEGATIVE_INFINITY);
+    }
+  }
+
+  /** Counts an extent as it is now. The rank is for one that is new. */
+  void put(Extent extent, double leastRankMs) {
+    ExtentName name = extent.name();
+    if (extent.bytes() == 0) {
+      remove(name);
+      return;
+    }
+    Holding held = shows.computeIfAbsent(name.show(), _ -> new Holding());
+    Extent before = held.extents.put(name, extent);
+    count(held, extent, 1);
+    if (before != null) {
+      count(held, before, -1);
+    } else if (name.kind() != Kind.SHOW_FILES) {
+      orderOf(name).add(name, leastRankMs);
+    }
+  }
+
+  void remove(ExtentName name) {
+    Holding held = shows.get(name.show());
+    Extent extent = held == null ? null : held.extents.remove(name);
+    if (held != null && extent != null) {
+      count(held, extent, -1);
+      orderOf(name).remove(name);
+      if (held.extents.isEmpty()) {
+        shows.remove(name.show());
+      }
+    }
+  }
+
+  double rankMs(ExtentName name) {
+    return orderOf(name).rankMs(name);
+  }
+
+  void promote(ExtentName name, long nowMs) {
+    if (has(name) && name.kind() != Kind.SHOW_FILES) {
+      orderOf(name).promote(name, nowMs);
+    }
+  }
+
+  /** Base layers go by their last use alone, since whoever plays now must be able to finish. */
+  void played(SegmentKey key, long nowMs) {
+    promote(ExtentName.of(key, Kind.BASE), nowMs);
+    ExtentName old = ExtentName.of(key, Kind.SEGMENT_FILES);
+    sharp.viewed(has(old) ? old : old.as(Kind.SHARP), 1.0 / ExtentName.SEGMENTS, nowMs);
+  }
+
+  /** Whether sharp tiles are worth the room that their stretch may come to take. */
+  boolean admits(SegmentKey key, double stretchBytes) {
+    return freeBytes() >= Math.min(stretchBytes, limitBytes / 8.0)
+        || sharp.admits(ExtentName.of(key, Kind.SHARP));
+  }
+
+  /** Every extent, with its rank counted from now. */
+  List<Extent> snapshot(long nowMs) {
+    List<Extent> all = new ArrayList<>(extents);
+    for (Holding held : shows.values()) {
+      for (Extent it : held.extents.values()) {
+        all.add(new Extent(it.name(), it.bytes(), it.filled(), rankMs(it.name()) - nowMs));
+      }
+    }
+    return all;
   }
 
   /**
@@ -99,77 +173,60 @@ public final class DiskLedger {
     reservedBytes = byteCount + byteCount / 4;
   }
 
-  /** Counts a file as it is now, and makes room for it. */
-  void put(StoredFile file) {
-    count(files.put(file.name(), file), -1);
-    count(file, 1);
-    use(file.name());
+  void keepLimit() {
     shrinkTo(limitBytes);
-  }
-
-  /** The file has gone. */
-  void remove(SegmentKey name) {
-    count(files.remove(name), -1);
-  }
-
-  void delete(Digest show) {
-    files.keySet().stream().filter(name -> name.show().equals(show)).toList().forEach(this::remove);
-    disk.delete(show);
   }
 
   /** The disk has less room than the limit says, so the old must make way for the new. */
   void giveUp(long byteCount) {
-    shrinkTo(Math.max(0, bytes.get() - byteCount));
-  }
-
-  private void takeOver(List<StoredFile> found) {
-    listed = true;
-    for (StoredFile file : found.reversed()) {
-      if (!files.containsKey(file.name())) {
-        files.putFirst(file.name(), file);
-        count(file, 1);
-      }
-    }
-    found.forEach(file -> files.get(SegmentKey.ofShow(file.name().show())));
-    shrinkTo(limitBytes);
+    shrinkTo(Math.max(0, bytes - byteCount));
   }
 
   private void shrinkTo(long mostBytes) {
-    for (int spared = 0; bytes.get() > mostBytes; ) {
-      StoredFile oldest = files.firstEntry().getValue();
-      if (isBaseOnly(oldest)
-          && baseOnlyBytes <= Math.min(mostBytes * BASE_SHARE, (double) (mostBytes - reservedBytes))
-          && spared++ < files.size()) {
-        use(oldest.name());
-      } else {
-        remove(oldest.name());
-        disk.delete(oldest.name());
+    while (bytes > mostBytes || extents > mostExtents) {
+      ExtentName next = nextToGo(mostBytes);
+      evict(next);
+      ExtentName showFiles = ExtentName.ofShow(next.show());
+      if (extentsOf(next.show()).size() == 1 && has(showFiles)) {
+        evict(showFiles);
       }
     }
   }
 
-  /** {@code sign} is 1 for a file that has come, and -1 for one that has gone. */
-  private void count(@Nullable StoredFile file, int sign) {
-    if (file == null) {
-      return;
+  private ExtentName nextToGo(long mostBytes) {
+    ExtentName base = bases.first();
+    ExtentName tiles = sharp.first();
+    boolean spared =
+        baseBytes <= Math.min(mostBytes * BASE_SHARE, (double) (mostBytes - reservedBytes));
+    if (tiles != null && (base == null || spared || rankMs(tiles) < rankMs(base))) {
+      return tiles;
     }
-    long blockBytes = sign * Math.ceilDiv(file.bytes(), BLOCK_BYTES) * BLOCK_BYTES;
-    bytes.addAndGet(blockBytes);
-    showBytes.merge(file.name().show(), blockBytes, Long::sum);
-    showBytes.remove(file.name().show(), 0L);
-    baseOnlyBytes += isBaseOnly(file) ? blockBytes : 0;
-    if (file.name().isSegment()) {
-      BitSet held = bases.computeIfAbsent(file.name().show(), _ -> new BitSet());
-      held.set(
-          file.name().segment(),
-          sign > 0 && (file.pieces() == null || file.pieces().get(Pieces.BASE)));
-      if (held.isEmpty()) {
-        bases.remove(file.name().show());
-      }
+    return base != null ? base : ExtentName.ofShow(shows.keySet().iterator().next());
+  }
+
+  private void evict(ExtentName name) {
+    remove(name);
+    evicted.accept(name);
+  }
+
+  /** {@code sign} is 1 for an extent that has come, and -1 for one that has gone. */
+  private void count(Holding held, Extent extent, int sign) {
+    Kind kind = extent.name().kind();
+    long blockBytes = sign * Math.ceilDiv(extent.bytes(), BLOCK_BYTES) * BLOCK_BYTES;
+    extents += sign;
+    bytes += blockBytes;
+    held.bytes += blockBytes;
+    baseBytes += kind == Kind.BASE ? blockBytes : 0;
+    if (kind == Kind.BASE || kind == Kind.SEGMENT_FILES) {
+      held.bases += sign * Integer.bitCount(extent.filled());
     }
   }
 
-  private static boolean isBaseOnly(StoredFile file) {
-    return file.pieces() != null && file.pieces().length() == 1;
+  private EvictionOrder<ExtentName> orderOf(ExtentName name) {
+    return name.kind() == Kind.BASE ? bases : sharp;
+  }
+
+  private static int bit(SegmentKey key) {
+    return 1 << (key.segment() % ExtentName.SEGMENTS);
   }
 }

@@ -66,8 +66,12 @@ public final class DiskPace {
   void tick(long nowMs) {
     while (!onTime.isEmpty() && onTime.getFirst().dueAtMs <= nowMs) {
       onTime.removeFirst();
-      slow = true;
-      window = Math.max(LEAST_READS, window / 2);
+      late();
     }
+  }
+
+  void late() {
+    slow = true;
+    window = Math.max(LEAST_READS, window / 2);
   }
 }

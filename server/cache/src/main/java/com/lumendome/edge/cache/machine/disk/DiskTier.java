@@ -1,16 +1,16 @@
 package com.lumendome.edge.cache.machine.disk;
 
+import com.lumendome.edge.cache.machine.disk.DiskWriter.Purpose;
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.edge.cache.machine.port.Answer.Failed;
-import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
-import com.lumendome.edge.cache.machine.port.PartHealth;
+import com.lumendome.edge.cache.machine.port.Extent;
+import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
-import com.lumendome.edge.cache.machine.port.StoredFile;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remotes;
@@ -18,155 +18,204 @@ import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
-import com.lumendome.media.SegmentIndex;
-import io.micrometer.core.instrument.Counter;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
- * The cache's second tier. Play never depends on it: a slow, hung, full or broken disk only sends
- * more fetches to the other sources.
+ * The cache's second tier, over one disk or several. Play never depends on it: a slow, hung, full
+ * or broken disk only sends more fetches to the other sources, and its writes to the other disks.
  */
 public final class DiskTier {
   /** A read that takes longer than this and a round trip could have come from an origin. */
   public static final long PATIENCE_MS = 100;
 
-  /** Sharp tiles may fill half of it, so that the base layer is the last to be left out. */
+  /**
+   * For each disk. Sharp tiles may fill half, so that the base layer is the last to be left out.
+   */
   static final long MAX_QUEUED_WRITE_BYTES = 64 << 20;
 
-  /** What a queued write is counted as, on top of its bytes: it keeps an index in memory. */
-  private static final int WRITE_OVERHEAD_BYTES = 8_192;
+  /** Bounds the heap. It is both layers of 580 two-hour shows, or 75 TB if they are whole. */
+  static final int MOST_EXTENTS = 1 << 18;
+
+  /** More than a site's viewers have within their read-ahead. */
+  static final int MOST_SEGMENTS_IN_USE = 1 << 16;
 
   /**
    * Sharp tiles may take half of the disk at once, and then the whole of it in this time. Any
-   * faster, they would be gone before they are wanted again, and take read-ahead and warmed shows
-   * along.
+   * faster, they would be gone before they are wanted again, and only wear the disk.
    */
   private static final double TURNOVER_S = 300;
-
-  /** A disk that has work and finishes none of it for this long is hung, and not only slow. */
-  private static final long HUNG_MS = 2_000;
-
-  /** How often the folder is listed at most, while files are found to be missing. */
-  private static final long RECHECK_MS = 1_000;
 
   /** A warming that is still wanted renews its room far more often. */
   private static final long RESERVED_MS = 60_000;
 
-  /** They are skipped while a disk is busy with so many, so that they delay no read. */
-  private static final int MOST_TOUCHES = 2;
+  private static final long SUM_UP_EVERY_MS = 1_000;
 
-  private final DiskPace pace = new DiskPace();
-  private final DiskPort disk;
-  private final DiskLedger ledger;
+  private record Disk(
+      DiskContents contents, DiskReader reader, DiskWriter writer, DiskTakeover takeover) {
+    DiskLedger ledger() {
+      return contents.ledger;
+    }
+
+    boolean isWell() {
+      return !reader.isFailing() && !writer.isFailing();
+    }
+
+    boolean has(SegmentKey key) {
+      return key.isSegment()
+          ? contents.hasStretch(key)
+          : ledger().has(ExtentName.ofShow(key.show()));
+    }
+  }
+
+  private final List<Disk> disks = new ArrayList<>();
   private final Remotes remotes;
   private final CacheTime time;
-  private final PartHealth reading;
-  private final PartHealth writing;
   private final boolean used;
   private final TokenBucket sharpBytes;
-  private final Counter readBytes;
-  private final Counter skippedWrites;
-  private final Set<Digest> writingShows = new HashSet<>();
 
-  /** Those that were said not to answer. That ends when all their work is done. */
-  private final Set<PartHealth> silent = new HashSet<>();
+  // Other threads read these two.
+  private final AtomicLong bytes = new AtomicLong();
+  private volatile Map<Digest, Double> heldShares = Map.of();
 
-  private long tickedAtMs;
-  private long queuedBytes;
-  private long wroteAtMs;
-  private long readAtMs;
   private long reservedUntilMs;
-  private boolean rechecks;
-  private int touches;
+  private long sumUpAtMs;
 
   public DiskTier(CacheLimits limits, CachePorts ports, Remotes remotes, CacheTime time) {
     this.remotes = remotes;
     this.time = time;
-    disk = ports.disk();
-    reading = new PartHealth("reading the disk cache", ports.health(), time);
-    writing = new PartHealth("writing the disk cache", ports.health(), time);
-    readAtMs = time.nowMs();
-    wroteAtMs = time.nowMs();
-    tickedAtMs = time.nowMs();
     used = limits.diskBytes() > 0;
-    ledger = new DiskLedger(disk, limits.diskBytes(), ports.meters());
+    int count = ports.disks().size();
+    for (DiskPort port : ports.disks()) {
+      String name = count == 1 ? "the disk cache" : "cache disk " + (disks.size() + 1);
+      DiskContents contents = new DiskContents(port, limits.diskBytes() / count, count, time);
+      DiskWriter writer = new DiskWriter(name, port, contents, ports, time);
+      DiskReader reader = new DiskReader(name, port, contents, ports, time);
+      disks.add(new Disk(contents, reader, writer, new DiskTakeover(contents, writer, time)));
+    }
     sharpBytes =
         new TokenBucket(limits.diskBytes() / TURNOVER_S, limits.diskBytes() / 2.0, nowUs());
-    readBytes = ports.meters().counter("lumen.cache.disk.read.bytes");
-    skippedWrites = ports.meters().counter("lumen.cache.disk.writes.skipped");
-    ports.meters().gauge("lumen.cache.disk.slow", pace, it -> it.isSlow() ? 1 : 0);
+    ports.meters().gauge("lumen.cache.disk.bytes", bytes);
+    ports
+        .meters()
+        .gauge(
+            "lumen.cache.disk.slow",
+            disks,
+            all -> all.stream().anyMatch(disk -> disk.reader.isSlow()) ? 1 : 0);
   }
 
   public void tick() {
-    // While the cache's own thread was held up, so were the disk's, and no answer could be taken.
-    long heldUpMs = Math.max(0, time.nowMs() - tickedAtMs - PATIENCE_MS);
-    tickedAtMs = time.nowMs();
-    readAtMs = Math.min(tickedAtMs, readAtMs + heldUpMs);
-    wroteAtMs = Math.min(tickedAtMs, wroteAtMs + heldUpMs);
-    pace.tick(time.nowMs());
-    boolean readsIdle = pace.isIdle() && (ledger.isListed() || !used);
-    readAtMs = readsIdle ? time.nowMs() : readAtMs;
-    wroteAtMs = queuedBytes == 0 ? time.nowMs() : wroteAtMs;
-    if (time.nowMs() >= reservedUntilMs) {
-      ledger.reserve(0);
+    long sum = 0;
+    for (Disk disk : disks) {
+      disk.contents.tick();
+      if (used) {
+        disk.reader.tick();
+        disk.writer.tick();
+      }
+      if (!disk.reader.isSlow()) {
+        disk.takeover.tick();
+      }
+      if (time.nowMs() >= reservedUntilMs) {
+        disk.ledger().reserve(0);
+      }
+      sum += disk.ledger().bytes();
     }
-    watch(reading, readAtMs, readsIdle);
-    watch(writing, wroteAtMs, queuedBytes == 0);
-  }
-
-  private void watch(PartHealth health, long progressAtMs, boolean idle) {
-    health.tick();
-    if (time.nowMs() - progressAtMs > HUNG_MS) {
-      health.failed(
-          "the disk has not answered for " + (time.nowMs() - progressAtMs) / 1_000 + " s");
-      silent.add(health);
-    } else if (idle && silent.remove(health)) {
-      health.clear();
+    bytes.set(sum);
+    if (time.nowMs() >= sumUpAtMs) {
+      sumUpAtMs = time.nowMs() + SUM_UP_EVERY_MS;
+      heldShares = sumUpShares();
     }
   }
 
-  /** Whether it is well, and has written nearly all that it was given. */
+  /** Whether a disk is well, and every such disk has written nearly all that it was given. */
   public boolean takesBackfill() {
-    return ledger.isListed()
-        && !isSlow()
-        && !writing.isFailing()
-        && queuedBytes < MAX_QUEUED_WRITE_BYTES / 2;
+    List<Disk> well = disks.stream().filter(it -> it.isWell() && !it.reader.isSlow()).toList();
+    return !well.isEmpty()
+        && well.stream()
+            .allMatch(
+                it ->
+                    it.contents.isSurveyed()
+                        && it.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES / 2);
   }
 
+  /** The segments whose index and base layer are there. */
   public BitSet basesOf(Digest show) {
-    return ledger.basesOf(show);
+    BitSet bases = new BitSet();
+    for (Disk disk : disks) {
+      bases.or(filled(disk, show, Kind.BASE));
+      bases.or(filled(disk, show, Kind.SEGMENT_FILES));
+    }
+    return bases;
   }
 
+  /** The segments that are there with every tile. */
+  public BitSet wholeOf(Digest show) {
+    BitSet whole = new BitSet();
+    for (Disk disk : disks) {
+      BitSet here = filled(disk, show, Kind.SHARP);
+      here.and(filled(disk, show, Kind.BASE));
+      whole.or(here);
+    }
+    return whole;
+  }
+
+  /** Of each show that has any there. */
   public Map<Digest, Long> showBytes() {
-    return ledger.showBytes();
+    Map<Digest, Long> sums = new HashMap<>();
+    for (Disk disk : disks) {
+      disk.ledger().shows().forEach(it -> sums.merge(it, disk.ledger().bytesOf(it), Long::sum));
+    }
+    return sums;
   }
 
-  public int wholeSegments(Digest show) {
-    return ledger.wholeSegments(show);
+  /** The share of each show's base layer that was there a second ago. Any thread may ask. */
+  public Map<Digest, Double> heldShares() {
+    return heldShares;
   }
 
-  /** The folder may be emptied at any time, so an answer about it must wait for this. */
-  public void recheck(Runnable done) {
-    ledger.recheck(done);
+  /** What can be written before anything is evicted. */
+  public long freeBytes() {
+    return disks.stream().filter(Disk::isWell).mapToLong(it -> it.ledger().freeBytes()).sum();
   }
 
-  public void reserve(long bytes) {
+  /** A folder may be emptied at any time, so an answer to the operator must wait for this. */
+  public void recheck(Collection<Digest> shows, Runnable done) {
+    List<Disk> well = disks.stream().filter(Disk::isWell).toList();
+    Set<Disk> awaited = new LinkedHashSet<>(well.isEmpty() ? disks : well);
+    for (Disk disk : List.copyOf(awaited)) {
+      disk.contents.recheck(
+          shows.iterator(),
+          () -> {
+            if (awaited.remove(disk) && awaited.isEmpty()) {
+              done.run();
+            }
+          });
+    }
+  }
+
+  public void reserve(long byteCount) {
     reservedUntilMs = time.nowMs() + RESERVED_MS;
-    ledger.reserve(bytes);
+    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size()));
   }
 
-  public boolean isSlow() {
-    return pace.isSlow();
+  /** Of the disk that would be asked. */
+  public boolean isSlow(Wanted wanted) {
+    return toRead(SegmentKey.of(wanted)).reader.isSlow();
   }
 
-  public boolean hasRoom(boolean lastResort) {
-    return pace.hasRoom(lastResort);
+  public boolean hasRoom(Wanted wanted, boolean lastResort) {
+    return toRead(SegmentKey.of(wanted)).reader.hasRoom(lastResort);
   }
 
   public long patienceMs() {
@@ -175,163 +224,180 @@ public final class DiskTier {
 
   /** A fetch's pieces are all on disk, or none is. */
   public boolean mayHold(Wanted wanted) {
-    StoredFile file = ledger.use(SegmentKey.of(wanted));
-    if (file == null) {
-      return used && !ledger.isListed() && !(wanted instanceof Wanted.Tiles);
-    }
-    return !(wanted instanceof Wanted.Tiles tiles) || has(file, tiles.which().numbers()[0]);
+    SegmentKey key = SegmentKey.of(wanted);
+    Disk disk = toRead(key);
+    boolean unknown = used && !disk.contents.isSurveyed();
+    return switch (wanted) {
+      case Wanted.ShowFiles _ -> unknown || disk.has(key);
+      case Wanted.Head _ -> unknown || disk.contents.hasBase(key);
+      case Wanted.Tiles tiles -> disk.contents.piecesOf(key).get(tiles.which().numbers()[0]);
+    };
   }
 
-  /** Which of a segment's pieces are known to be there. The caller must not change it. */
-  public BitSet piecesOf(Digest show, int segment) {
-    StoredFile file = ledger.use(new SegmentKey(show, segment));
-    return file == null || file.pieces() == null ? new BitSet(0) : file.pieces();
+  /** Which of a segment's pieces are known to be there, with a way to read them. */
+  public StoredSegment stored(Digest show, int segment) {
+    SegmentKey key = new SegmentKey(show, segment);
+    Disk disk = toRead(key);
+    return new StoredSegment(key, disk.contents.piecesOf(key), disk.reader);
   }
 
   /** Whether the base layer can be had from here in good time, as far as is known. */
   public boolean securesBase(Digest show, int segment) {
-    StoredFile file = ledger.use(new SegmentKey(show, segment));
-    return !isSlow() && file != null && (file.pieces() == null || has(file, Pieces.BASE));
+    SegmentKey key = new SegmentKey(show, segment);
+    Disk disk = toRead(key);
+    return !disk.reader.isSlow() && disk.contents.hasBase(key);
   }
 
   public void read(Wanted wanted, Consumer<Answer> reply) {
-    DiskPace.Read read = pace.begin(time.nowMs() + patienceMs());
-    disk.read(
-        wanted,
-        answer -> {
-          readAtMs = time.nowMs();
-          judge(wanted, answer, pace.end(read));
-          readBytes.increment((double) answer.bytes());
-          if (answer instanceof Answer.Head head && head.file() != null) {
-            ledger.put(head.file());
-          } else if (answer instanceof Failed failed) {
-            distrust(wanted, failed.reason());
-          }
-          reply.accept(answer);
-        });
-  }
-
-  private void judge(Wanted wanted, Answer answer, boolean onTime) {
-    if (answer instanceof Failed failed && failed.reason() != Reason.MISSING) {
-      reading.failed(SegmentKey.of(wanted).brief() + ": " + failed.cause());
-    } else if (onTime) {
-      reading.worked();
-    } else {
-      reading.failed("reads take over " + patienceMs() + " ms");
-    }
+    toRead(SegmentKey.of(wanted)).reader.read(wanted, patienceMs(), reply);
   }
 
   /** Stores a show's own files, which mends any that are there. */
   public void store(Catalog catalog) {
-    Digest show = catalog.manifest().id();
-    if (hasRoomFor(MAX_QUEUED_WRITE_BYTES) && writingShows.add(show)) {
-      long bytes = new Answer.ShowFiles(catalog).bytes();
-      disk.write(catalog, queued(bytes, Waiter.nobody()).andThen(_ -> writingShows.remove(show)));
+    Disk disk = toWrite(SegmentKey.ofShow(catalog.manifest().id()));
+    if (used && disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES) {
+      disk.writer.write(catalog);
     }
   }
 
-  /** Stores pieces, unless the disk is behind or turns over too fast. */
+  /** Stores pieces, unless the disk is behind, turns over too fast, or holds only better ones. */
   public void offer(
       Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
-    Pieces which = where.which();
-    if (!hasRoomFor(MAX_QUEUED_WRITE_BYTES / (which.sharp() ? 2 : 1))) {
+    if (!used) {
       return;
     }
-    if (which.sharp() && !sharpBytes.take((double) Pieces.bytes(pieces), nowUs())) {
-      skippedWrites.increment();
+    SegmentKey key = SegmentKey.of(where);
+    Disk disk = toWrite(key);
+    double stretchBytes = catalog.manifest().bitrates().segmentBytes() * ExtentName.SEGMENTS;
+    boolean taken =
+        where.which().sharp()
+            ? disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES / 2
+                && disk.ledger().admits(key, stretchBytes)
+                && sharpBytes.take((double) Pieces.bytes(pieces), nowUs())
+            : disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES;
+    if (taken) {
+      write(catalog, where, pieces, Purpose.PLAYED, waiter);
     } else {
-      write(catalog, where, pieces, waiter);
+      disk.writer.skip();
     }
   }
 
-  /** Stores a whole segment, and tells when it is there. The caller bounds how many wait. */
+  /**
+   * Stores pieces as the last to be evicted, and tells when they are there. The caller bounds how
+   * many wait.
+   */
   public void complete(
       Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
-    if (used) {
-      write(catalog, where, pieces, waiter);
-    } else {
-      waiter.failed().accept(new Failed(Reason.REFUSED, "this site has no disk cache"));
-    }
+    write(catalog, where, pieces, Purpose.WARMED, waiter);
   }
 
-  /** The order of use must outlast a restart, and only the files' times do. */
+  /** The same, but as the first to be evicted until somebody plays them. */
+  public void place(
+      Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
+    write(catalog, where, pieces, Purpose.PLACED, waiter);
+  }
+
+  /** Counts towards the segment's popularity, whether it is on disk or not. */
   public void played(Digest show, int segment) {
-    if (basesOf(show).get(segment) && takesBackfill() && touches < MOST_TOUCHES) {
-      touches++;
-      disk.touch(new SegmentKey(show, segment), () -> touches--);
+    if (used) {
+      SegmentKey key = new SegmentKey(show, segment);
+      Disk disk = toRead(key);
+      disk.ledger().played(key, time.nowMs());
+      disk.writer.saveIndexSoon();
     }
   }
 
   public void delete(Digest show) {
-    ledger.delete(show);
+    for (Disk disk : disks) {
+      if (disk.ledger().shows().contains(show)) {
+        disk.writer.saveIndexSoon();
+      }
+      disk.contents.delete(show);
+    }
+  }
+
+  /** For a site that is about to stop. */
+  public void saveIndexes() {
+    disks.forEach(disk -> disk.writer.saveIndex());
   }
 
   private void write(
-      Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
-    if (ledger.use(SegmentKey.ofShow(where.show())) == null) {
-      store(catalog);
+      Catalog catalog,
+      Wanted.Tiles where,
+      List<Payload> pieces,
+      Purpose purpose,
+      Waiter<Long> waiter) {
+    if (!used) {
+      waiter
+          .failed()
+          .accept(new Answer.Failed(Answer.Reason.REFUSED, "this site has no disk cache"));
+      return;
     }
-    disk.write(where, pieces, queued(Pieces.bytes(pieces), waiter));
+    Disk disk = toWrite(SegmentKey.of(where));
+    // Each disk has the show's own files, so that it is of use without the others.
+    if (!disk.has(SegmentKey.ofShow(where.show()))) {
+      disk.writer.write(catalog);
+    }
+    disk.writer.write(where, pieces, purpose, waiter);
   }
 
-  /** Counts a write as queued, and returns what takes its reply. */
-  private Consumer<Answer> queued(long bytes, Waiter<Long> waiter) {
-    queuedBytes += bytes + WRITE_OVERHEAD_BYTES;
-    return answer -> {
-      queuedBytes -= bytes + WRITE_OVERHEAD_BYTES;
-      wroteAtMs = time.nowMs();
-      if (answer instanceof Answer.Written written) {
-        writing.worked();
-        ledger.put(written.file());
-        waiter.done().accept(bytes);
-      } else if (answer instanceof Failed failed) {
-        waiter.failed().accept(writeFailed(failed, bytes));
+  /** A stretch is on two disks only if the first failed for a while. */
+  private Disk toRead(SegmentKey key) {
+    return best(
+        key,
+        disk ->
+            !disk.has(key)
+                ? (disk.isWell() ? 1 : 0)
+                : disk.reader.isFailing()
+                    ? 2
+                    : key.isSegment() && disk.contents.hasBase(key) ? 4 : 3);
+  }
+
+  private Disk toWrite(SegmentKey key) {
+    Disk holder = toRead(key);
+    return holder.isWell()
+        ? holder
+        : best(key, it -> (it.isWell() ? 2 : 0) + (it.has(key) ? 1 : 0));
+  }
+
+  /** Among equals, a show's stretches take the disks in turn, which spreads bytes and reads. */
+  private Disk best(SegmentKey key, ToIntFunction<Disk> merit) {
+    long turn = key.show().word0() + key.segment() / ExtentName.SEGMENTS;
+    Disk best = disks.get(Math.floorMod(turn, disks.size()));
+    for (int i = 1; i < disks.size(); i++) {
+      Disk other = disks.get(Math.floorMod(turn + i, disks.size()));
+      best = merit.applyAsInt(other) > merit.applyAsInt(best) ? other : best;
+    }
+    return best;
+  }
+
+  private Map<Digest, Double> sumUpShares() {
+    Map<Digest, Double> shares = new LinkedHashMap<>();
+    for (Disk disk : disks) {
+      for (Digest show : disk.ledger().shows()) {
+        Extent files = disk.ledger().find(ExtentName.ofShow(show));
+        int bases = disk.ledger().basesOf(show);
+        if (files != null && bases > 0 && !disk.reader.isFailing()) {
+          // A catalog is one digest for each segment.
+          double share = Math.min(1, (double) bases * Digest.BYTES / files.bytes());
+          shares.merge(show, share, (a, b) -> Math.min(1, a + b));
+        }
       }
-    };
-  }
-
-  private Failed writeFailed(Failed failed, long bytes) {
-    String cause = "cannot write to the disk cache: " + failed.cause();
-    skippedWrites.increment();
-    if (failed.reason() == Reason.DISK_FULL) {
-      ledger.giveUp(2 * (bytes + SegmentIndex.BYTES));
     }
-    writing.failed(failed.cause());
-    return new Failed(Reason.REFUSED, cause);
+    return Collections.unmodifiableMap(shares);
   }
 
-  /** What could not be read is fetched elsewhere, and then written again. */
-  private void distrust(Wanted wanted, Reason reason) {
-    SegmentKey name = SegmentKey.of(wanted);
-    StoredFile file = ledger.use(name);
-    if (reason == Reason.MISSING) {
-      // Somebody has emptied the folder, so the show's own files need writing again too.
-      ledger.remove(name);
-      if (file != null) {
-        ledger.remove(SegmentKey.ofShow(name.show()));
-        recheckSoon();
+  private static BitSet filled(Disk disk, Digest show, Kind kind) {
+    BitSet segments = new BitSet();
+    for (Extent extent : disk.ledger().extentsOf(show)) {
+      int first = extent.name().stretch() * ExtentName.SEGMENTS;
+      for (int left = extent.name().kind() == kind ? extent.filled() : 0;
+          left != 0;
+          left &= left - 1) {
+        segments.set(first + Integer.numberOfTrailingZeros(left));
       }
-    } else if (file != null && file.pieces() != null && wanted instanceof Wanted.Tiles tiles) {
-      Arrays.stream(tiles.which().numbers()).forEach(file.pieces()::clear);
     }
-  }
-
-  private void recheckSoon() {
-    if (!rechecks) {
-      rechecks = true;
-      time.after(RECHECK_MS, () -> ledger.recheck(() -> rechecks = false));
-    }
-  }
-
-  private boolean hasRoomFor(long mostQueuedBytes) {
-    if (used && queuedBytes >= mostQueuedBytes) {
-      skippedWrites.increment();
-    }
-    return used && queuedBytes < mostQueuedBytes;
-  }
-
-  private static boolean has(StoredFile file, int piece) {
-    return file.pieces() != null && file.pieces().get(piece);
+    return segments;
   }
 
   private long nowUs() {

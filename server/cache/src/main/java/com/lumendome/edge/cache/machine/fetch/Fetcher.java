@@ -106,7 +106,7 @@ public final class Fetcher {
     fetch.number = numbers++;
     fetch.price = price.relative();
     fetch.queuedAtMs = time.nowMs();
-    if (!disk.isSlow() && disk.mayHold(fetch.wanted)) {
+    if (!disk.isSlow(fetch.wanted) && disk.mayHold(fetch.wanted)) {
       queue(forDisk, fetch);
     } else {
       queueForSources(fetch);
@@ -164,7 +164,10 @@ public final class Fetcher {
   private void startQueued() {
     long nowMs = time.nowMs();
     for (Fetch<?> next = forDisk.first(nowMs);
-        next != null && (next.isUrgent(nowMs) || disk.isSlow() || disk.hasRoom(false));
+        next != null
+            && (next.isUrgent(nowMs)
+                || disk.isSlow(next.wanted)
+                || disk.hasRoom(next.wanted, false));
         next = forDisk.first(nowMs)) {
       forDisk.remove(next);
       race(next).goOn();

@@ -230,7 +230,7 @@ public final class SourceRace {
     if (suitsDisk(next)) {
       askDisk();
       // A slow disk gets only copies, by which it can show that it is well again.
-      if (!shared.disk().isSlow()) {
+      if (!shared.disk().isSlow(fetch.wanted)) {
         await(null);
         return;
       }
@@ -306,7 +306,7 @@ public final class SourceRace {
     boolean lastResort = !fetch.sharp && (otherwise == null || otherwise.isNeighbor());
     return !askedDisk
         && !fetch.skipsCopies
-        && shared.disk().hasRoom(lastResort)
+        && shared.disk().hasRoom(fetch.wanted, lastResort)
         && shared.disk().mayHold(fetch.wanted);
   }
 

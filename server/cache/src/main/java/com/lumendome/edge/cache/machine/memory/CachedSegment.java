@@ -1,12 +1,12 @@
 package com.lumendome.edge.cache.machine.memory;
 
+import com.lumendome.edge.cache.machine.disk.StoredSegment;
 import com.lumendome.edge.cache.machine.fetch.Fetch;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class CachedSegment {
   public @Nullable TileWishes wishes;
 
   /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
-  private volatile BitSet onDisk = new BitSet(0);
+  private volatile @Nullable StoredSegment onDisk;
 
   /** The fetch that will bring each piece. The machine's thread only. */
   public final Map<Integer, Fetch<List<Payload>>> running = new HashMap<>();
@@ -79,18 +79,23 @@ public final class CachedSegment {
     return pieces.getOpaque(2 * piece + 1);
   }
 
-  public void noteOnDisk(BitSet stored) {
-    if (!stored.equals(onDisk)) {
-      onDisk = BitSet.valueOf(stored.toLongArray());
-    }
+  public void noteOnDisk(StoredSegment stored) {
+    onDisk = stored;
   }
 
   public boolean isOnDisk(int piece) {
-    return onDisk.get(piece);
+    StoredSegment stored = onDisk;
+    return stored != null && stored.has(piece);
   }
 
   public boolean isWholeOnDisk() {
-    return onDisk.cardinality() == Pieces.IN_SEGMENT;
+    StoredSegment stored = onDisk;
+    return stored != null && stored.isWhole();
+  }
+
+  public boolean isDiskSlow() {
+    StoredSegment stored = onDisk;
+    return stored != null && stored.isSlow();
   }
 
   public boolean has(int piece) {

@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.fill.SourceLoad;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,9 @@ public sealed interface Answer {
    * against the catalog, which may not have been there when it was asked for.
    *
    * @param base null if the disk has only the index
-   * @param file if it came from the disk
+   * @param stored which of the segment's pieces the disk has, if it came from there
    */
-  record Head(SegmentIndex index, @Nullable Payload base, @Nullable StoredFile file)
+  record Head(SegmentIndex index, @Nullable Payload base, @Nullable BitSet stored)
       implements Answer {}
 
   /** To {@link Wanted.Tiles}. */
@@ -29,8 +30,8 @@ public sealed interface Answer {
   /** To a ping. */
   record Pong(SourceLoad load) implements Answer {}
 
-  /** To a write. */
-  record Written(StoredFile file) implements Answer {}
+  /** To a write: the extents that it went to, and which of the segment's sharp tiles are there. */
+  record Written(List<Extent> extents, BitSet stored) implements Answer {}
 
   record Failed(Reason reason, String cause) implements Answer {}
 

@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine.port;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
  */
 public record CachePorts(
     SourcePort sources,
-    DiskPort disk,
+    List<DiskPort> disks,
     SlabPort slabs,
     Consumer<Runnable> inbox,
     HealthPort health,

@@ -3,26 +3,44 @@ package com.lumendome.edge.cache.machine.port;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The machine's way to its disk. A reply may never come. Changes are made in order. */
+/**
+ * The machine's way to one disk. A reply may never come. All but reads are done, and answered, in
+ * order.
+ */
 public interface DiskPort {
-  /** Gives the files of an earlier start, the oldest first. */
-  void list(Consumer<List<StoredFile>> reply);
+  /** Gives what was last saved, or nothing if that is lost. It may be out of date. */
+  void loadIndex(Consumer<List<Extent>> reply);
+
+  void saveIndex(List<Extent> extents, Consumer<Answer> reply);
+
+  void listShows(Consumer<List<Digest>> reply);
+
+  /** Gives what is really there of one show, ranked by when it was written. */
+  void list(Digest show, Consumer<List<Extent>> reply);
 
   void read(Wanted wanted, Consumer<Answer> reply);
 
+  /**
+   * Fills what remains of each buffer with one piece, and leaves the positions alone. Any thread
+   * may call it, and the reply, which is empty if all are right, comes on a thread of the disk's.
+   */
+  void readInto(Wanted.Tiles wanted, ByteBuffer[] into, Consumer<Optional<Answer.Failed>> reply);
+
   void write(Catalog catalog, Consumer<Answer> reply);
 
-  /** Makes the segment's file hold its index and these pieces, whatever it held in their place. */
+  /** Adds the pieces that are missing or wrong. The index goes with the base layer. */
   void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply);
 
-  /** Makes a segment's file the newest in a later start's list. */
-  void touch(SegmentKey name, Runnable done);
+  /** Moves what is right in an earlier release's file into the extents, and deletes the file. */
+  void convert(SegmentKey segment, Consumer<Answer> reply);
 
-  void delete(SegmentKey name);
+  void delete(ExtentName name, Runnable done);
 
-  /** Every file of the show, listed or not. */
-  void delete(Digest show);
+  /** Every file of the show, known or not. */
+  void delete(Digest show, Runnable done);
 }

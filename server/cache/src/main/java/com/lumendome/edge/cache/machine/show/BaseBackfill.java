@@ -2,6 +2,7 @@ package com.lumendome.edge.cache.machine.show;
 
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -92,10 +93,13 @@ public final class BaseBackfill {
     stretches.forEach(this::offer);
   }
 
+  /** What was played stays until the playhead leaves its extent. */
   private double bytes(List<Stretch> stretches) {
     return stretches.stream()
         .mapToDouble(
-            it -> (double) it.loader.headBytes() * Math.min(it.until - it.from, longestLead))
+            it ->
+                (double) it.loader.headBytes()
+                    * (it.from % ExtentName.SEGMENTS + Math.min(it.until - it.from, longestLead)))
         .sum();
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine.show;
 
+import com.lumendome.edge.cache.machine.disk.StoredSegment;
 import com.lumendome.edge.cache.machine.fetch.Fetch;
 import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
@@ -10,7 +11,6 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +43,7 @@ public final class PieceLoader {
     if (wanted.numbers().length == 0) {
       return;
     }
-    BitSet stored = lookAtDisk(segment);
+    StoredSegment stored = lookAtDisk(segment);
     List<Integer> onDisk = new ArrayList<>();
     List<Integer> elsewhere = new ArrayList<>();
     for (int piece : wanted.numbers()) {
@@ -53,7 +53,7 @@ public final class PieceLoader {
       if (piece == Pieces.BASE) {
         fetch(segment, Pieces.BASE_LAYER, need);
       } else {
-        (stored.get(piece) ? onDisk : elsewhere).add(piece);
+        (stored.has(piece) ? onDisk : elsewhere).add(piece);
       }
     }
     int batchBytes = tools.remotes().areFar() ? FAR_BATCH_BYTES : BATCH_BYTES;
@@ -95,8 +95,8 @@ public final class PieceLoader {
   }
 
   /** Returns the segment's pieces that are there, and lets the site's thread know them too. */
-  BitSet lookAtDisk(CachedSegment segment) {
-    BitSet stored = tools.disk().piecesOf(segment.show.id, segment.number);
+  StoredSegment lookAtDisk(CachedSegment segment) {
+    StoredSegment stored = tools.disk().stored(segment.show.id, segment.number);
     segment.noteOnDisk(stored);
     return stored;
   }

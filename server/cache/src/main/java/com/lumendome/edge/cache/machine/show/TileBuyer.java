@@ -1,7 +1,6 @@
 package com.lumendome.edge.cache.machine.show;
 
 import com.lumendome.auction.Bidder;
-import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.FillPrice;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.TileWishes;
@@ -17,20 +16,20 @@ final class TileBuyer {
   private final CachedShow show;
   private final MissRelay relay;
   private final FillPrice price;
-  private final DiskTier disk;
+
   private final CacheTime time;
 
   TileBuyer(CachedShow show, MissRelay relay, ShowLoader.Tools tools) {
     this.show = show;
     this.relay = relay;
     price = tools.fetcher().price;
-    disk = tools.disk();
+
     time = tools.time();
   }
 
   boolean isPriced(CachedSegment segment) {
     return (price.quote().price() > 0 || Math.min(topLevel(), segment.crowdLevel) < Grid.TOP_LEVEL)
-        && !(segment.isWholeOnDisk() && !disk.isSlow());
+        && !(segment.isWholeOnDisk() && !segment.isDiskSlow());
   }
 
   int obtain(CachedSegment segment, int tile, int level, long leadUs) {
@@ -85,6 +84,6 @@ final class TileBuyer {
     return segment.has(piece)
         || segment.expected.isRaised(piece)
         || segment.missed.isRaised(piece)
-        || (segment.isOnDisk(piece) && !disk.isSlow());
+        || (segment.isOnDisk(piece) && !segment.isDiskSlow());
   }
 }

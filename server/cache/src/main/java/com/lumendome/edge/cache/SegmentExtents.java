@@ -1,0 +1,149 @@
+package com.lumendome.edge.cache;
+
+import com.lumendome.edge.cache.ExtentFile.Item;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Extent;
+import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Bytes;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * One segment's place in its stretch's two extents. A row of the base extent has the index and the
+ * base layer, and a row of the sharp extent has each other piece. Every method blocks.
+ *
+ * @param folder its show's
+ */
+record SegmentExtents(Path folder, SegmentKey key) {
+  /** What a whole segment takes beside its tiles. */
+  static final int OVERHEAD_BYTES =
+      SegmentIndex.FLAT_BYTES + (1 + Pieces.IN_SEGMENT) * ExtentFile.ENTRY_BYTES;
+
+  private static final int INDEX_COLUMN = 0;
+  private static final int BASE_COLUMN = 1;
+
+  /** The machine holds an index against the catalog, so it needs no key. */
+  private static final int INDEX_KEY = 0;
+
+  static String fileName(ExtentName name) {
+    return name.stretch() + (name.kind() == Kind.BASE ? ".base" : ".sharp");
+  }
+
+  /** The index, and the base layer if that is right. */
+  Answer.Head readHead() throws IOException {
+    try (ExtentFile file = toRead(Kind.BASE)) {
+      ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
+      read(file, new Item(INDEX_COLUMN, INDEX_KEY, flat));
+      SegmentIndex index = SegmentIndex.ofFlat(flat);
+      ByteBuffer base = ByteBuffer.allocate(Pieces.size(index, Pieces.BASE));
+      BitSet stored = storedTiles();
+      stored.set(Pieces.BASE, file.read(item(index, Pieces.BASE, base)));
+      return new Answer.Head(index, stored.get(Pieces.BASE) ? new Bytes(base) : null, stored);
+    }
+  }
+
+  /** Fills each buffer with one piece, and throws unless all are right. */
+  void read(SegmentIndex index, Pieces which, ByteBuffer[] into) throws IOException {
+    for (Kind kind : List.of(Kind.BASE, Kind.SHARP)) {
+      List<Item> items = items(kind, index, which, into);
+      if (!items.isEmpty()) {
+        try (ExtentFile file = toRead(kind)) {
+          for (Item item : items) {
+            read(file, item);
+          }
+        }
+      }
+    }
+  }
+
+  Answer.Written write(SegmentIndex index, Pieces which, ByteBuffer[] pieces, boolean syncs)
+      throws IOException {
+    List<Extent> changed = new ArrayList<>();
+    for (Kind kind : List.of(Kind.BASE, Kind.SHARP)) {
+      List<Item> items = items(kind, index, which, pieces);
+      if (items.isEmpty()) {
+        continue;
+      }
+      if (kind == Kind.BASE) {
+        ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
+        index.writeFlat(flat);
+        items.addFirst(new Item(INDEX_COLUMN, INDEX_KEY, flat.clear()));
+      }
+      try (ExtentFile file = ExtentFile.toWrite(path(kind), slot(), columns(kind))) {
+        changed.add(file.write(ExtentName.of(key, kind), items));
+        if (syncs) {
+          file.sync();
+        }
+      }
+    }
+    return new Answer.Written(changed, storedTiles());
+  }
+
+  private BitSet storedTiles() throws IOException {
+    BitSet stored = new BitSet(Pieces.IN_SEGMENT);
+    try (ExtentFile file = toRead(Kind.SHARP)) {
+      for (int piece = Pieces.BASE + 1; piece < Pieces.IN_SEGMENT; piece++) {
+        stored.set(piece, file.has(piece - 1));
+      }
+      return stored;
+    } catch (NoSuchFileException none) {
+      return stored;
+    }
+  }
+
+  private void read(ExtentFile file, Item item) throws IOException {
+    if (!file.has(item.column())) {
+      throw new NoSuchFileException(key.toString());
+    }
+    if (!file.read(item)) {
+      throw new BadInputException("a piece in " + folder + " is damaged");
+    }
+  }
+
+  private static List<Item> items(Kind kind, SegmentIndex index, Pieces which, ByteBuffer[] bytes) {
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < bytes.length; i++) {
+      int piece = which.numbers()[i];
+      if ((piece == Pieces.BASE) == (kind == Kind.BASE)) {
+        items.add(item(index, piece, bytes[i]));
+      }
+    }
+    return items;
+  }
+
+  private static Item item(SegmentIndex index, int piece, ByteBuffer bytes) {
+    Digest digest =
+        piece == Pieces.BASE
+            ? index.seals().get(Grid.BASE_LEVEL)
+            : index.tileDigest(Pieces.firstTile(piece), Pieces.level(piece));
+    return new Item(piece == Pieces.BASE ? BASE_COLUMN : piece - 1, (int) digest.word0(), bytes);
+  }
+
+  private ExtentFile toRead(Kind kind) throws IOException {
+    return ExtentFile.toRead(path(kind), slot(), columns(kind));
+  }
+
+  private Path path(Kind kind) {
+    return folder.resolve(fileName(ExtentName.of(key, kind)));
+  }
+
+  private int slot() {
+    return key.segment() % ExtentName.SEGMENTS;
+  }
+
+  private static int columns(Kind kind) {
+    return kind == Kind.BASE ? 2 : Pieces.IN_SEGMENT - 1;
+  }
+}

@@ -1,0 +1,168 @@
+package com.lumendome.edge.cache.machine.disk;
+
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Answer.Failed;
+import com.lumendome.edge.cache.machine.port.Answer.Reason;
+import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.Extent;
+import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
+import io.micrometer.core.instrument.Counter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Counts what one disk has yet to write, ranks what it has written, and saves its index. */
+final class DiskWriter {
+  /** A crash forgets the viewings since, and nothing else. */
+  static final long SAVE_EVERY_MS = 30_000;
+
+  /** What a queued write is counted as, on top of its bytes: it keeps an index in memory. */
+  private static final int OVERHEAD_BYTES = 8_192;
+
+  /** So low that any viewing of the last month outweighs it. */
+  private static final double UNWATCHED_MS = -30 * EvictionOrder.HALF_LIFE_MS;
+
+  /** Why pieces are written, which decides how long they stay. */
+  enum Purpose {
+    PLAYED,
+    WARMED,
+    PLACED
+  }
+
+  private final Set<Digest> writingShows = new HashSet<>();
+  private final DiskPort disk;
+  private final DiskContents contents;
+  private final DiskLedger ledger;
+  private final DiskWatch watch;
+  private final CacheTime time;
+  private final Counter skippedWrites;
+  private long queuedBytes;
+  private long saveAtMs = Long.MAX_VALUE;
+
+  /** How often room was made for a write that had failed. */
+  private int shortages;
+
+  DiskWriter(String name, DiskPort disk, DiskContents contents, CachePorts ports, CacheTime time) {
+    this.disk = disk;
+    this.contents = contents;
+    this.time = time;
+    ledger = contents.ledger;
+    watch = new DiskWatch("writing " + name, ports.health(), time);
+    skippedWrites = ports.meters().counter("lumen.cache.disk.writes.skipped");
+  }
+
+  void tick() {
+    watch.tick(queuedBytes == 0);
+    if (time.nowMs() >= saveAtMs && queuedBytes < DiskTier.MAX_QUEUED_WRITE_BYTES) {
+      saveIndex();
+    }
+  }
+
+  boolean isFailing() {
+    return watch.health.isFailing();
+  }
+
+  long queuedBytes() {
+    return queuedBytes;
+  }
+
+  void skip() {
+    skippedWrites.increment();
+  }
+
+  void saveIndexSoon() {
+    saveAtMs = Math.min(saveAtMs, time.nowMs() + SAVE_EVERY_MS);
+  }
+
+  /** Does nothing unless something has changed. */
+  void saveIndex() {
+    if (saveAtMs != Long.MAX_VALUE && contents.isLoaded()) {
+      saveAtMs = Long.MAX_VALUE;
+      List<Extent> all = ledger.snapshot(time.nowMs());
+      disk.saveIndex(all, queued((long) all.size() * Long.SIZE, Waiter.nobody()));
+    }
+  }
+
+  void write(Catalog catalog) {
+    Digest show = catalog.manifest().id();
+    if (writingShows.add(show)) {
+      Consumer<Answer> reply =
+          queued(
+              new Answer.ShowFiles(catalog).bytes(),
+              Waiter.ifDone(written -> count(written, Purpose.PLAYED)));
+      disk.write(catalog, reply.andThen(_ -> writingShows.remove(show)));
+    }
+  }
+
+  void write(Wanted.Tiles where, List<Payload> pieces, Purpose purpose, Waiter<Long> waiter) {
+    long bytes = Pieces.bytes(pieces);
+    Consumer<Answer.Written> done =
+        written -> {
+          contents.saw(SegmentKey.of(where), written.stored());
+          count(written, purpose);
+          waiter.done().accept(bytes);
+        };
+    disk.write(where, pieces, queued(bytes, waiter.after(done)));
+  }
+
+  /** The new extents are as popular as the files were. */
+  void convert(SegmentKey key, long bytes, Waiter<Answer.Written> waiter) {
+    Consumer<Answer.Written> done =
+        written -> {
+          double rankMs = ledger.rankMs(ExtentName.of(key, Kind.SEGMENT_FILES));
+          contents.saw(key, written.stored());
+          written.extents().forEach(extent -> contents.wrote(extent, rankMs));
+          ledger.keepLimit();
+          saveIndexSoon();
+          waiter.done().accept(written);
+        };
+    disk.convert(key, queued(bytes, waiter.after(done)));
+  }
+
+  private void count(Answer.Written written, Purpose purpose) {
+    for (Extent extent : written.extents()) {
+      contents.wrote(extent, time.nowMs() + UNWATCHED_MS);
+      if (purpose == Purpose.WARMED
+          || (purpose == Purpose.PLAYED && extent.name().kind() == Kind.BASE)) {
+        ledger.promote(extent.name(), time.nowMs());
+      }
+    }
+    ledger.keepLimit();
+    saveIndexSoon();
+  }
+
+  /** Counts a write as queued, and returns what takes its reply. */
+  private Consumer<Answer> queued(long bytes, Waiter<Answer.Written> waiter) {
+    int shortagesBefore = shortages;
+    queuedBytes += bytes + OVERHEAD_BYTES;
+    return answer -> {
+      queuedBytes -= bytes + OVERHEAD_BYTES;
+      watch.answered();
+      if (answer instanceof Answer.Written written) {
+        watch.health.worked();
+        waiter.done().accept(written);
+      } else if (answer instanceof Failed failed) {
+        // A write that was queued before the last deletes says nothing of the room they made.
+        if (failed.reason() == Reason.DISK_FULL && shortages == shortagesBefore) {
+          shortages++;
+          ledger.giveUp(2 * (bytes + OVERHEAD_BYTES) + queuedBytes);
+        }
+        skip();
+        watch.health.failed(failed.cause());
+        String cause = "cannot write to the disk cache: " + failed.cause();
+        waiter.failed().accept(new Failed(Reason.REFUSED, cause));
+      }
+    };
+  }
+}
