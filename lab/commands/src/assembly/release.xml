@@ -31,12 +31,14 @@
       <includes>
         <include>io.netty:*:jar:linux-x86_64:*</include>
         <include>org.rocksdb:*</include>
+        <include>software.amazon.cryptools:*</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
           <include>META-INF/native/*x86_64.so</include>
           <include>librocksdbjni-linux64.so</include>
+          <include>com/amazon/corretto/crypto/provider/*.so</include>
         </includes>
       </unpackOptions>
     </dependencySet>

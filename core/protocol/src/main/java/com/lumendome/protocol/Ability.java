@@ -42,6 +42,12 @@ public enum Ability {
 
   /** The client asks again at once when a site that has refused it says that it is its turn. */
   QUEUE,
+
+  /** The client only asks where it should play. The site answers, and closes the connection. */
+  ROUTE,
+
+  /** The client plays a showing in step with its other viewers. The site tells it the start. */
+  SHOWING,
   ;
 
   public String word() {

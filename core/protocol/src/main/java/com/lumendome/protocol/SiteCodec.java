@@ -14,6 +14,7 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
+import com.lumendome.protocol.SiteMessage.Directions;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.MoveTo;
@@ -29,6 +30,7 @@ import com.lumendome.protocol.SiteMessage.Refuges;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
+import com.lumendome.protocol.SiteMessage.ShowingStart;
 import com.lumendome.protocol.SiteMessage.Slowness;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.TilePiece;
@@ -63,6 +65,8 @@ import java.util.stream.Stream;
  * report taken 18 | number u32
  * refuges      19 | as neighbors
  * your turn    20
+ * showing      21 | start i64
+ * directions   22 | 4 times: count u8 | address text...
  * </pre>
  */
 public final class SiteCodec {
@@ -96,6 +100,8 @@ public final class SiteCodec {
   private static final byte REPORT_TAKEN = 18;
   private static final byte REFUGES = 19;
   private static final byte YOUR_TURN = 20;
+  private static final byte SHOWING_START = 21;
+  private static final byte DIRECTIONS = 22;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -176,9 +182,15 @@ public final class SiteCodec {
       putSites(out.put(REFUGES), refuges.sites());
     } else if (message instanceof YourTurn) {
       out.put(YOUR_TURN);
+    } else if (message instanceof ShowingStart start) {
+      out.put(SHOWING_START).putLong(start.siteUs());
+    } else if (message instanceof Directions to) {
+      out.put(DIRECTIONS);
+      for (List<String> addresses : List.of(to.sites(), to.refuges(), to.far(), to.close())) {
+        putTexts(out, addresses);
+      }
     } else if (message instanceof Ready ready) {
-      out.put(READY).putInt(ready.room()).put((byte) ready.hears().size());
-      ready.hears().forEach(site -> Wire.putText(out, site));
+      putTexts(out.put(READY).putInt(ready.room()), ready.hears());
     } else if (message instanceof Pace pace) {
       Wire.putChoice(out.put(PACE), SLOWNESSES, pace.slowness());
       out.putChar((char) pace.calmBidMs()).putChar((char) pace.beatMs());
@@ -229,6 +241,13 @@ public final class SiteCodec {
       case NEIGHBORS -> new Neighbors(sites(in));
       case REFUGES -> new Refuges(sites(in));
       case YOUR_TURN -> new YourTurn();
+      case SHOWING_START -> new ShowingStart(in.getLong());
+      case DIRECTIONS ->
+          new Directions(
+              texts(in, 1, Directions.MAX),
+              texts(in, 0, Directions.MAX),
+              texts(in, 0, Directions.MAX),
+              texts(in, 0, Directions.MAX));
       case MOVE_TO -> new MoveTo(Wire.text(in));
       case READY -> ready(in);
       case PACE ->
@@ -290,8 +309,17 @@ public final class SiteCodec {
 
   private static Ready ready(ByteBuffer in) {
     int room = Wire.inRange(in.getInt(), 0, Integer.MAX_VALUE, "room");
-    int count = Wire.inRange(Wire.u8(in), 0, Ready.MAX, "number of sites");
-    return new Ready(room, Stream.generate(() -> Wire.text(in)).limit(count).collect(toList()));
+    return new Ready(room, texts(in, 0, Ready.MAX));
+  }
+
+  private static void putTexts(ByteBuffer out, List<String> texts) {
+    out.put((byte) texts.size());
+    texts.forEach(text -> Wire.putText(out, text));
+  }
+
+  private static List<String> texts(ByteBuffer in, int least, int most) {
+    int count = Wire.inRange(Wire.u8(in), least, most, "number of sites");
+    return Stream.generate(() -> Wire.text(in)).limit(count).collect(toList());
   }
 
   private static int segment(ByteBuffer in) {

@@ -163,6 +163,26 @@ public sealed interface SiteMessage {
     RETRY
   }
 
+  /**
+   * When the ticket's showing starts, or has started, on the clock of this site's beats. It comes
+   * with the first beat, and again whenever the site's reckoning has changed.
+   */
+  record ShowingStart(long siteUs) implements SiteMessage {}
+
+  /**
+   * Where a viewer should play. Each list holds addresses.
+   *
+   * @param sites its home, and then the others nearby
+   * @param far empty if the viewer's place is known. Otherwise the site has taken the viewer to be
+   *     beside it, and these, from all over the fleet, may prove nearer
+   * @param close the same, from this site's part of the fleet
+   */
+  record Directions(List<String> sites, List<String> refuges, List<String> far, List<String> close)
+      implements SiteMessage {
+    /** In each list. */
+    public static final int MAX = 8;
+  }
+
   /** A fresh ticket, for later connections. */
   record Renewed(String ticket) implements SiteMessage {}
 

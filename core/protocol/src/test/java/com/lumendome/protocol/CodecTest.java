@@ -75,6 +75,9 @@ class CodecTest {
         new Neighbors(List.of(new Neighbor("wss://a:1", 400))),
         new SiteMessage.Refuges(List.of(new Neighbor("wss://b:1", 7))),
         new SiteMessage.YourTurn(),
+        new SiteMessage.ShowingStart(-5),
+        new SiteMessage.Directions(
+            List.of("wss://a:1"), List.of(), List.of("wss://b:1"), List.of("wss://c:1")),
         new Receipt(DIGEST, Outcome.RETRY),
         new Renewed("a.b.c"),
         new SiteMessage.Psnrs(9, new byte[432]),

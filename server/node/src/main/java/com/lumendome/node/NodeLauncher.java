@@ -33,7 +33,9 @@ public final class NodeLauncher {
           "-Dio.netty.leakDetection.level=disabled");
 
   /** What a child must share with this process: its Java and its native libraries. */
-  private static final List<String> INHERITED = List.of("lumen.java", "java.library.path");
+  private static final List<String> INHERITED =
+      List.of(
+          "lumen.java", "java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
 
   private static final List<String> SERIAL = List.of("-XX:+UseSerialGC");
 

@@ -1,5 +1,6 @@
 package com.lumendome.origin;
 
+import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
@@ -13,22 +14,34 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Gatherers;
 
 /**
- * Signs tickets on threads of its own. A signature takes a millisecond of CPU, and the threads that
- * answer requests are not preempted, so a large order on those would hold up health checks and
- * tiles. Orders take turns a slice at a time, so a small one does not wait for a large one.
+ * Signs tickets on threads of its own. A signature takes a quarter of a millisecond of CPU, and the
+ * threads that answer requests are not preempted, so a large order on those would hold up health
+ * checks and tiles. Orders take turns a slice at a time, so a small one does not wait for a large
+ * one.
  */
 final class SigningThreads implements AutoCloseable {
-  /** About half of the cores, so that tiles keep the rest. */
-  private static final int THREADS = Runtime.getRuntime().availableProcessors() / 2 + 1;
+  private static final int THREADS = Runtime.getRuntime().availableProcessors();
+
+  /** Against another busy thread on its core, a signing one then gets a tenth of the time. */
+  private static final int NICE = 10;
 
   private static final int SLICE = 16;
 
-  /** A minute of one core's work. */
-  private static final int MAX_WAITING = 10 * TicketOffice.MAX_BATCH;
+  /** A minute of one core's work, and about 200 MB by the time that it is done. */
+  private static final int MAX_WAITING = 40 * TicketOffice.MAX_BATCH;
 
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
-          THREADS, Thread.ofPlatform().name("sign-", 1).daemon().factory());
+          THREADS,
+          work ->
+              Thread.ofPlatform()
+                  .name("sign")
+                  .daemon()
+                  .unstarted(
+                      () -> {
+                        ThreadPriority.set(NICE);
+                        work.run();
+                      }));
   private final Semaphore room = new Semaphore(MAX_WAITING);
   private final Counter refused;
 
@@ -47,7 +60,7 @@ final class SigningThreads implements AutoCloseable {
           .gather(Gatherers.windowFixed(SLICE))
           .gather(
               Gatherers.mapConcurrent(
-                  THREADS,
+                  2 * THREADS,
                   (List<Ticket> slice) ->
                       CompletableFuture.supplyAsync(
                               () -> slice.stream().map(issuer::sign).toList(), threads)

@@ -1,5 +1,6 @@
 package com.lumendome.origin;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class TicketOffice {
   public static final String ISSUE_PATH = "/v1/tickets";
 
-  /** About six seconds of signing on one core. */
+  /** Over a second of signing on one core. */
   public static final int MAX_BATCH = 5_000;
 
   private static final Duration LONGEST_ADVANCE = Duration.ofDays(366);
@@ -86,7 +87,9 @@ public final class TicketOffice {
   }
 
   private Signing readKeys(SigningSchedule schedule) {
-    TicketIssuer issuer = new TicketIssuer(node.keys(), InstantSource.system());
+    TicketIssuer issuer =
+        new TicketIssuer(
+            node.keys(), InstantSource.system(), AmazonCorrettoCryptoProvider.INSTANCE);
     return new Signing(issuer, issuer.passSecrets(), schedule);
   }
 

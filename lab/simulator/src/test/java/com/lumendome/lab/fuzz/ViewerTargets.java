@@ -139,6 +139,9 @@ final class ViewerTargets {
             new SiteMessage.Neighbors(List.of(new SiteMessage.Neighbor("wss://s2:7443", 40))),
             new SiteMessage.Refuges(List.of(new SiteMessage.Neighbor("wss://s9:7443", 40))),
             new SiteMessage.YourTurn(),
+            new SiteMessage.ShowingStart(-5),
+            new SiteMessage.Directions(
+                List.of("wss://a:1"), List.of(), List.of("wss://b:1"), List.of("wss://c:1")),
             new SiteMessage.Receipt(Digest.of(CHUNK), SiteMessage.Outcome.SAVED),
             new SiteMessage.ReportTaken(0),
             new SiteMessage.Psnrs(0, new byte[SiteMessage.Psnrs.ENTRIES]),

@@ -34,6 +34,7 @@ import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
+import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
@@ -135,8 +136,8 @@ public final class EdgeServer {
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),
             nice -> {
-              TickPriority.set(nice);
-              port.onServingThreads(() -> TickPriority.set(nice));
+              ThreadPriority.set(nice);
+              port.onServingThreads(() -> ThreadPriority.set(nice));
             });
     driver.direct(
         rule -> {

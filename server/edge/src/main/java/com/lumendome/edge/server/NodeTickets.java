@@ -4,8 +4,10 @@ import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessRoutes;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Checks tickets by the node's keys and control state, and goes on checking those it let in. */
 final class NodeTickets implements TicketCheck, AutoCloseable {
@@ -58,15 +61,16 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   @Override
-  public Holder check(String text) {
+  public Holder check(String text, Optional<Digest> chosen) {
     access.awaitClocks();
-    Admitted admitted = admit(text, access.awaitInformed(startedUs + START_WAIT_US));
+    Admitted admitted = admit(text, chosen, access.awaitInformed(startedUs + START_WAIT_US));
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
         admitted.passed() ? Optional.empty() : Optional.of(admitted.toExpiry()),
-        (renewed, goodbye) -> {
-          TicketWatch watch = new TicketWatch(admitted, renewed, goodbye, nowUs());
+        (notices, goodbye) -> {
+          TicketWatch watch = new TicketWatch(admitted, notices, goodbye, nowUs());
+          watch.tellStart(access.judge(), this::startUs);
           watches.add(watch);
           return () -> watches.remove(watch);
         });
@@ -78,10 +82,10 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   /** A site that is not informed can still tell that a ticket is forged, or out of its time. */
-  private Admitted admit(String text, boolean informed) {
+  private Admitted admit(String text, Optional<Digest> chosen, boolean informed) {
     Optional<Ticket> ticket;
     try {
-      Admitted admitted = access.judge().admit(text);
+      Admitted admitted = access.judge().admit(text, chosen);
       if (informed) {
         return admitted;
       }
@@ -133,9 +137,14 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     watches.removeIf(
         watch -> {
           Optional<Denial> end = watch.review(judge, nowUs);
+          watch.tellStart(judge, this::startUs);
           end.ifPresent(this::count);
           return end.isPresent();
         });
+  }
+
+  private long startUs(Showing showing) {
+    return TimeUnit.MICROSECONDS.convert(access.untilStartOf(showing)) + nowUs();
   }
 
   private void count(Denial end) {

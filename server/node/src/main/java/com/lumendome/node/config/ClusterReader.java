@@ -40,6 +40,7 @@ final class ClusterReader {
                 "keep_traces_days",
                 "crowd_map_viewers",
                 "steering",
+                "address_ranges",
                 "origins",
                 "registrar_groups",
                 "trace_groups",
@@ -67,7 +68,8 @@ final class ClusterReader {
         root.find("steering").map(v -> v.choice(SteeringMode.class)).orElse(usual.steering()),
         StoreSpec.read(root),
         root.find("keep_traces_days")
-            .map(v -> Duration.ofMillis(Math.round(v.number(0.0001, 36_500) * Settings.DAY_MS))));
+            .map(v -> Duration.ofMillis(Math.round(v.number(0.0001, 36_500) * Settings.DAY_MS))),
+        root.find("address_ranges").map(YamlValue::path));
   }
 
   private ClusterFile cluster(YamlValue root) {

@@ -18,7 +18,7 @@ import org.snakeyaml.engine.v2.api.DumpSettings;
 final class ClusterWriter {
   /** Those that may well differ from machine to machine. */
   private static final Set<String> LOCAL_KEYS =
-      Set.of("keys", "data", "shows", "listen", "viewer_listen");
+      Set.of("keys", "data", "shows", "address_ranges", "listen", "viewer_listen");
 
   private static final int DIGEST_CHARS = 8;
 
@@ -71,6 +71,7 @@ final class ClusterWriter {
     settings
         .keepTraces()
         .ifPresent(keep -> root.put("keep_traces_days", keep.toMillis() / Settings.DAY_MS));
+    settings.addressRanges().ifPresent(file -> root.put("address_ranges", path(file)));
     root.put("origins", members(cluster.origins()));
     root.put("registrar_groups", groups(cluster.registrarGroups()));
     root.put("trace_groups", groups(cluster.traceGroups()));

@@ -79,7 +79,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
               running.member(id).role() == Role.ORIGIN
                   ? keep("s3", file -> file.settings().store().s3())
                   : edited.settings().store().s3()),
-          edited.settings().keepTraces());
+          edited.settings().keepTraces(),
+          edited.settings().addressRanges());
     }
 
     private boolean hasPartInSeats() {

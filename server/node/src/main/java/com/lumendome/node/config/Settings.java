@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param shows what origins serve
  * @param leaseMs the length of a seat
  * @param keepTraces for how long, if not for ever
+ * @param addressRanges the file that says where viewers' addresses are
  * @param crowdMapViewers crowd maps use only the viewers whose names start with this; a scored run
  *     freezes its maps that way
  */
@@ -25,7 +26,8 @@ public record Settings(
     String crowdMapViewers,
     SteeringMode steering,
     StoreSpec store,
-    Optional<Duration> keepTraces) {
+    Optional<Duration> keepTraces,
+    Optional<Path> addressRanges) {
   public static final double MIN_BYTE_SCALE = 1e-6;
 
   /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
@@ -59,6 +61,7 @@ public record Settings(
         crowdMapViewers,
         steering,
         StoreSpec.NONE,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -88,7 +91,8 @@ public record Settings(
         crowdMapViewers,
         steering,
         store,
-        keepTraces);
+        keepTraces,
+        addressRanges);
   }
 
   public Settings withSecurity(Security other) {
@@ -103,7 +107,8 @@ public record Settings(
         crowdMapViewers,
         steering,
         store,
-        keepTraces);
+        keepTraces,
+        addressRanges);
   }
 
   public boolean tls() {

@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,19 @@ public record Ticket(
     long showSerial,
     boolean lookalikesCount,
     String cluster,
-    @Nullable OldSale oldSale) {
+    @Nullable OldSale oldSale,
+    Extras extras) {
+  /**
+   * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
+   *
+   * @param near where the storefront says that the viewer is, as the text of a {@code ViewerPlace}
+   * @param showing the name of the showing, which begins at {@code startMs} since 1970
+   * @param twin the same film in another codec, which the viewer may watch instead
+   */
+  public record Extras(String near, String showing, long startMs, Optional<Digest> twin) {
+    public static final Extras NONE = new Extras("", "", 0, Optional.empty());
+  }
+
   /**
    * How an origin of 0.5.0 that might have missed a revocation dated its sale: by its wall clock,
    * and by how long its process, the run, had lasted. Such a ticket may open a year later.
@@ -48,6 +61,58 @@ public record Ticket(
 
   public Ticket {
     checkViewer(viewer);
+  }
+
+  /** With no extras. */
+  public Ticket(
+      String viewer,
+      Digest show,
+      String keyId,
+      String issuer,
+      Instant opens,
+      Instant expires,
+      long viewerSerial,
+      long showSerial,
+      boolean lookalikesCount,
+      String cluster,
+      @Nullable OldSale oldSale) {
+    this(
+        viewer,
+        show,
+        keyId,
+        issuer,
+        opens,
+        expires,
+        viewerSerial,
+        showSerial,
+        lookalikesCount,
+        cluster,
+        oldSale,
+        Extras.NONE);
+  }
+
+  /** The ticket as it holds for a viewer who chooses this show: its own, or its twin. */
+  public Ticket choosing(Digest chosen) {
+    if (chosen.equals(show)) {
+      return this;
+    }
+    if (!extras.twin.equals(Optional.of(chosen))) {
+      throw new BadInputException("the ticket is for another show");
+    }
+    Extras swapped = new Extras(extras.near, extras.showing, extras.startMs, Optional.of(show));
+    return new Ticket(
+        viewer,
+        chosen,
+        keyId,
+        issuer,
+        opens,
+        expires,
+        viewerSerial,
+        showSerial,
+        lookalikesCount,
+        cluster,
+        oldSale,
+        swapped);
   }
 
   public static boolean isNormalForm(String viewer) {

@@ -12,6 +12,12 @@ import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import java.security.GeneralSecurityException;
+import java.security.Key;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.Provider;
+import java.security.Security;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -27,7 +33,12 @@ public final class TicketIssuer {
   private final Map<String, JWSSigner> signers = new HashMap<>();
   private final InstantSource wallClock;
 
+  /** One that signs with the JDK's own RSA. */
   public TicketIssuer(Keys folder, InstantSource wallClock) {
+    this(folder, wallClock, Security.getProvider("SunRsaSign"));
+  }
+
+  public TicketIssuer(Keys folder, InstantSource wallClock, Provider rsa) {
     this.keys = folder.ticketSigningKeys().getKeys();
     this.wallClock = wallClock;
     if (keys.isEmpty()) {
@@ -35,9 +46,13 @@ public final class TicketIssuer {
     }
     try {
       for (JWK key : keys) {
-        signers.put(key.getKeyID(), new RSASSASigner(key.toRSAKey()));
+        // A provider would otherwise convert the key anew for each signature.
+        Key own = KeyFactory.getInstance("RSA", rsa).translateKey(key.toRSAKey().toPrivateKey());
+        RSASSASigner signer = new RSASSASigner((PrivateKey) own);
+        signer.getJCAContext().setProvider(rsa);
+        signers.put(key.getKeyID(), signer);
       }
-    } catch (JOSEException e) {
+    } catch (JOSEException | GeneralSecurityException e) {
       throw new BadInputException(
           folder.folder() + ": a ticket key is unusable: " + e.getMessage(), e);
     }
@@ -74,6 +89,7 @@ public final class TicketIssuer {
     if (signer == null) {
       throw new BadInputException("the ticket's key is retired");
     }
+    Ticket.Extras extras = ticket.extras();
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
@@ -81,11 +97,11 @@ public final class TicketIssuer {
             new JWTClaimsSet.Builder()
                 .subject(ticket.viewer())
                 .claim(Tickets.SHOW_CLAIM, ticket.show().toString())
-                .issuer(ticket.issuer().isEmpty() ? null : ticket.issuer())
+                .issuer(unlessEmpty(ticket.issuer()))
                 .notBeforeTime(
                     ticket.opens().equals(Ticket.OPEN) ? null : Date.from(ticket.opens()))
                 .expirationTime(Date.from(ticket.expires()))
-                .claim(Tickets.CLUSTER_CLAIM, ticket.cluster().isEmpty() ? null : ticket.cluster())
+                .claim(Tickets.CLUSTER_CLAIM, unlessEmpty(ticket.cluster()))
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
@@ -93,6 +109,10 @@ public final class TicketIssuer {
                     (ticket.lookalikesCount() || Ticket.isNormalForm(ticket.viewer()))
                         ? null
                         : true)
+                .claim(Tickets.NEAR_CLAIM, unlessEmpty(extras.near()))
+                .claim(Tickets.SHOWING_CLAIM, unlessEmpty(extras.showing()))
+                .claim(Tickets.START_CLAIM, unlessZero(extras.startMs()))
+                .claim(Tickets.TWIN_CLAIM, extras.twin().map(Digest::toString).orElse(null))
                 .build());
     try {
       jwt.sign(signer);
@@ -113,6 +133,10 @@ public final class TicketIssuer {
       secrets.put(key.getKeyID(), Digest.of(text.getBytes(UTF_8)));
     }
     return secrets;
+  }
+
+  private static @Nullable String unlessEmpty(String text) {
+    return text.isEmpty() ? null : text;
   }
 
   private static @Nullable Long unlessZero(long serial) {

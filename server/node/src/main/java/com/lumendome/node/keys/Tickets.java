@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ public final class Tickets {
   static final String SHOW_SERIAL_CLAIM = "pub";
   static final String CLUSTER_CLAIM = "log";
   static final String EXACT_NAME_CLAIM = "exact";
+  static final String NEAR_CLAIM = "near";
+  static final String SHOWING_CLAIM = "showing";
+  static final String START_CLAIM = "start_ms";
+  public static final String TWIN_CLAIM = "twin";
 
   private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
   private final Set<String> passesOnly = new HashSet<>();
@@ -148,7 +153,8 @@ public final class Tickets {
           Objects.requireNonNullElse(claims.getLongClaim(SHOW_SERIAL_CLAIM), 0L),
           !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
           Objects.requireNonNullElse(claims.getStringClaim(CLUSTER_CLAIM), ""),
-          oldSale(claims));
+          oldSale(claims),
+          extras(claims));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);
@@ -162,5 +168,13 @@ public final class Tickets {
     return run == null || wallMs == null || uptimeMs == null
         ? null
         : new Ticket.OldSale(run, wallMs, uptimeMs);
+  }
+
+  private static Ticket.Extras extras(JWTClaimsSet claims) throws ParseException {
+    return new Ticket.Extras(
+        Objects.requireNonNullElse(claims.getStringClaim(NEAR_CLAIM), ""),
+        Objects.requireNonNullElse(claims.getStringClaim(SHOWING_CLAIM), ""),
+        Objects.requireNonNullElse(claims.getLongClaim(START_CLAIM), 0L),
+        Optional.ofNullable(claims.getStringClaim(TWIN_CLAIM)).map(Digest::parse));
   }
 }

@@ -88,6 +88,11 @@ final class ClockExchange implements AutoCloseable {
     return node.membership().hasRole(origin, Role.ORIGIN) ? heard().of(origin, nowMs()) : slowest();
   }
 
+  /** For a showing, which goes by any clock that is left. */
+  Instant likeliestTimeAt(String origin) {
+    return heard().likeliest(origin, nowMs()).or(this::slowest).orElseGet(node.tickets()::now);
+  }
+
   Optional<Instant> slowest() {
     return heard().slowest(nowMs());
   }
@@ -112,7 +117,7 @@ final class ClockExchange implements AutoCloseable {
   private OriginClocks heard() {
     if (node.membership().isOrigin()) {
       long nowMs = nowMs();
-      clocks.hear(node.id(), new Reading(node.tickets().now().toEpochMilli(), 0), nowMs, nowMs);
+      clocks.hear(node.id(), new Reading(node.tickets().now().toEpochMilli(), 0, 0L), nowMs, nowMs);
     }
     return clocks;
   }
@@ -187,7 +192,8 @@ final class ClockExchange implements AutoCloseable {
         long nowMs = nowMs();
         file.atBootMs()
             .forEach(
-                (origin, ms) -> clocks.hear(origin, new Reading(ms + upMs, upMs), nowMs, nowMs));
+                (origin, ms) ->
+                    clocks.hear(origin, new Reading(ms + upMs, upMs, 0L), nowMs, nowMs));
       }
     } catch (NoSuchFileException e) {
       LOG.debug("no origin's clock is saved", e);

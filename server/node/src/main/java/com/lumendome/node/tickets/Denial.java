@@ -1,6 +1,7 @@
 package com.lumendome.node.tickets;
 
 import com.lumendome.node.keys.Ticket;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class Denial extends RuntimeException {
 
   private final Kind kind;
   private final long serial;
+  private Duration untilOpen = Duration.ZERO;
   private final transient @Nullable Ticket ticket;
 
   public Denial(Kind kind, String cause) {
@@ -44,6 +46,17 @@ public final class Denial extends RuntimeException {
   /** Whose it is. Anybody could have made up a ticket for which this is empty. */
   public Optional<Ticket> ticket() {
     return Optional.ofNullable(ticket);
+  }
+
+  static Denial early(String cause, Ticket ticket, Duration untilOpen) {
+    Denial denial = new Denial(Kind.EARLY, cause, ticket);
+    denial.untilOpen = untilOpen;
+    return denial;
+  }
+
+  /** Zero unless it is {@link Kind#EARLY}. */
+  public Duration untilOpen() {
+    return untilOpen;
   }
 
   public Kind kind() {

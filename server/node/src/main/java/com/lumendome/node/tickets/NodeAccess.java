@@ -6,10 +6,12 @@ import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessChange.HourPassed;
 import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessChange.SiteDisk;
 import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -101,6 +103,11 @@ public final class NodeAccess {
 
   public boolean hasHeardAnOrigin() {
     return clocks.slowest().isPresent();
+  }
+
+  /** Negative once it has started. */
+  public Duration untilStartOf(Showing showing) {
+    return Duration.between(clocks.likeliestTimeAt(showing.clock()), showing.start());
   }
 
   /** One that judges by the keys of this moment. */

@@ -1,6 +1,7 @@
 package com.lumendome.node.tickets;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
 import com.nimbusds.jose.JOSEException;
@@ -22,7 +23,7 @@ import java.util.Optional;
  * @param ticket not checked yet
  */
 record Pass(SignedJWT jwt, String ticket) {
-  /** The longest ticket makes one of 2,000. A site takes a request line of 4,096. */
+  /** The longest ticket makes one of 2,700. A site takes a request line of 4,096. */
   static final int MAX_LENGTH = 3_000;
 
   private static final String TICKET_CLAIM = "ticket";
@@ -37,6 +38,8 @@ record Pass(SignedJWT jwt, String ticket) {
                 .subject(ticket.viewer())
                 .claim(Tickets.SHOW_CLAIM, ticket.show().toString())
                 .expirationTime(Date.from(ticket.ends()))
+                .claim(
+                    Tickets.TWIN_CLAIM, ticket.extras().twin().map(Digest::toString).orElse(null))
                 .claim(TICKET_CLAIM, signedTicket)
                 .build());
     try {

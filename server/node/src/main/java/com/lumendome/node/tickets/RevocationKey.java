@@ -38,8 +38,13 @@ public final class RevocationKey {
         ticket.lookalikesCount()
             ? Stream.of(ticket.viewer(), Normalizer.normalize(ticket.viewer(), Normalizer.Form.NFC))
             : Stream.of(ticket.viewer());
+    List<Digest> shows =
+        Stream.concat(Stream.of(ticket.show()), ticket.extras().twin().stream()).toList();
     return names
-        .flatMap(name -> Stream.of(of(name), of(name, ticket.show().toString())))
+        .flatMap(
+            name ->
+                Stream.concat(
+                    Stream.of(of(name)), shows.stream().map(show -> of(name, show.toString()))))
         .map(RevocationTable::digest)
         .toList();
   }

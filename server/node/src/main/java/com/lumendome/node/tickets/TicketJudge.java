@@ -8,6 +8,8 @@ import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.Denial.Kind;
 import java.time.Duration;
 import java.time.Instant;
@@ -55,7 +57,12 @@ public record TicketJudge(
 
   /** Takes a ticket or a pass. Throws {@link Denial}. */
   public Admitted admit(String text) {
-    Admitted admitted = verify(text);
+    return admit(text, Optional.empty());
+  }
+
+  /** The same for a viewer who may have chosen one of the ticket's two shows. */
+  public Admitted admit(String text, Optional<Digest> chosen) {
+    Admitted admitted = verify(text, chosen);
     // First what holds on any clock, so that nobody waits for a ticket that will not work.
     Optional<Denial> objection = objection(admitted).or(() -> untimely(admitted));
     if (objection.isPresent()) {
@@ -83,7 +90,7 @@ public record TicketJudge(
     }
     ShowEntry show = log.part(ShowCatalogue.KIND).listing(admitted.showId);
     if (!show.unpublished()) {
-      return Optional.empty();
+      return cancellation(ticket, serial);
     }
     return Optional.of(
         ticket.showSerial() <= show.serial()
@@ -91,16 +98,38 @@ public record TicketJudge(
             : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
   }
 
+  public Optional<Showing> showingOf(Ticket ticket) {
+    return log.part(Showings.KIND)
+        .named(ticket.extras().showing())
+        .filter(showing -> showing.startMs() == ticket.extras().startMs());
+  }
+
+  private Optional<Denial> cancellation(Ticket ticket, long soldAtSerial) {
+    if (ticket.extras().showing().isEmpty()) {
+      return Optional.empty();
+    }
+    // Read first, since the copy may move on meanwhile.
+    boolean heardOfSale = AccessState.serialAt(log.index()) >= soldAtSerial;
+    if (showingOf(ticket).isPresent()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        heardOfSale
+            ? new Denial(Kind.TICKET, "the showing has been cancelled", ticket)
+            : new Denial(Kind.SITE, "this site has not heard of the showing yet", ticket));
+  }
+
   /** Empty if the secret has not come yet. */
   public Optional<String> pass(Admitted admitted) {
     return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.ticket, key));
   }
 
-  private Admitted verify(String text) {
+  private Admitted verify(String text, Optional<Digest> chosen) {
     try {
       Optional<Pass> pass = Pass.parse(text);
       String signed = pass.map(Pass::ticket).orElse(text);
-      Ticket ticket = tickets.verifySignature(signed);
+      Ticket sold = tickets.verifySignature(signed);
+      Ticket ticket = chosen.map(sold::choosing).orElse(sold);
       if (pass.isPresent()) {
         String secret =
             secret(ticket)
@@ -116,7 +145,7 @@ public record TicketJudge(
           ticket,
           signed,
           pass.isPresent(),
-          Duration.between(timeFor(ticket), ticket.expires()),
+          Duration.between(timeOf(ticket.issuer()), ticket.expires()),
           RevocationKey.covering(ticket),
           ticket.show().toString());
     } catch (BadInputException e) {
@@ -126,8 +155,8 @@ public record TicketJudge(
     }
   }
 
-  private Instant timeFor(Ticket ticket) {
-    return timeAt.apply(ticket.issuer()).or(() -> slowestTime).orElseGet(tickets::now);
+  private Instant timeOf(String origin) {
+    return timeAt.apply(origin).or(() -> slowestTime).orElseGet(tickets::now);
   }
 
   private Optional<Denial> untimely(Admitted admitted) {
@@ -147,9 +176,12 @@ public record TicketJudge(
       return Optional.empty();
     } catch (BadInputException e) {
       String cause = String.valueOf(e.getMessage());
+      if (sure && now.isBefore(ticket.opens())) {
+        return Optional.of(Denial.early(cause, ticket, Duration.between(now, ticket.opens())));
+      }
       return Optional.of(
           sure
-              ? new Denial(now.isBefore(ticket.opens()) ? Kind.EARLY : Kind.TICKET, cause, ticket)
+              ? new Denial(Kind.TICKET, cause, ticket)
               : new Denial(
                   Kind.SITE, cause + ", but this site has not heard its origin's clock", ticket));
     }

@@ -14,6 +14,8 @@ import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.AccessChange.HourPassed;
 import com.lumendome.node.tickets.AccessChange.OldRevocations;
 import com.lumendome.node.tickets.AccessChange.Revocation;
@@ -276,7 +278,7 @@ class TicketJudgeTest {
   void aClockReadingThatGoesRoundTheSitesNeitherDriftsNorBeatsAFreshOne() {
     OriginClocks first = new OriginClocks();
     OriginClocks second = new OriginClocks();
-    first.hear("o", new OriginClocks.Reading(1_000_000, 0), 0, 0);
+    first.hear("o", new OriginClocks.Reading(1_000_000, 0, 0L), 0, 0);
     for (long nowMs = 1_000; nowMs < 100_000; nowMs += 1_000) {
       second.hear("o", first.readings(nowMs).get("o"), nowMs - 50, nowMs + 50);
       first.hear("o", second.readings(nowMs + 200).get("o"), nowMs + 150, nowMs + 250);
@@ -284,7 +286,7 @@ class TicketJudgeTest {
     assertThat(first.of("o", 100_000)).contains(Instant.ofEpochMilli(1_100_000));
     assertThat(second.of("o", 100_000)).contains(Instant.ofEpochMilli(1_099_950));
 
-    first.hear("o", new OriginClocks.Reading(5, 0), 100_000, 100_000);
+    first.hear("o", new OriginClocks.Reading(5, 0, 0L), 100_000, 100_000);
     first.hear("o", second.readings(100_001).get("o"), 100_001, 100_001);
     assertThat(first.of("o", 100_002)).contains(Instant.ofEpochMilli(7));
   }
@@ -317,6 +319,56 @@ class TicketJudgeTest {
     assertThat(judge().objection(admitted)).isPresent();
   }
 
+  @Test
+  void aDistantSiteKnowsAnOriginsClockToAFewMillisecondsThoughMostAnswersQueue() {
+    OriginClocks direct = new OriginClocks();
+    OriginClocks relayed = new OriginClocks();
+    for (long askedMs = 0; askedMs <= 20_000; askedMs += 2_000) {
+      long queuedMs = askedMs == 8_000 ? 0 : 400;
+      direct.hear(
+          "o", new OriginClocks.Reading(askedMs + 150, 0, 0L), askedMs, askedMs + 300 + queuedMs);
+    }
+    relayed.hear("o", direct.readings(21_040).get("o"), 21_000, 21_080);
+
+    assertThat(direct.likeliest("o", 22_000).orElseThrow().toEpochMilli())
+        .isBetween(21_997L, 22_003L);
+    assertThat(relayed.likeliest("o", 22_000).orElseThrow().toEpochMilli())
+        .isBetween(21_997L, 22_003L);
+    assertThat(relayed.of("o", 22_000).orElseThrow().toEpochMilli()).isLessThan(22_000);
+  }
+
+  @Test
+  void aTicketAndItsPassAreGoodForItsTwinAndForNoOtherShow() {
+    Optional<Digest> twin = Optional.of(new Digest(5, 6, 7, 8));
+    String ticket = issue("ann", Ticket.OPEN, new Ticket.Extras("", "", 0, twin));
+
+    assertThat(judge().admit(ticket).ticket().show()).isEqualTo(SHOW);
+    assertThat(judge().admit(pass(ticket), twin).ticket().show()).isEqualTo(twin.get());
+    assertThatThrownBy(() -> judge().admit(ticket, Optional.of(Digest.ZERO)))
+        .hasMessageContaining("another show");
+    assertThat(judge().admit(ticket, twin).revocationKeys())
+        .containsExactlyInAnyOrderElementsOf(judge().admit(ticket).revocationKeys());
+  }
+
+  @Test
+  void aShowingsTicketEndsWithItAndDoesNotPassForAnotherOfItsName() {
+    Showings.schedule(
+            log, new Showing("gala", SHOW.toString(), 5_000, "origin1", 0, false), atOrigin)
+        .join()
+        .orThrow();
+    String ticket =
+        issue("ann", Ticket.OPEN, new Ticket.Extras("", "gala", 5_000, Optional.empty()));
+    assertThat(judge().showingOf(judge().admit(ticket).ticket())).isPresent();
+
+    Showings.cancel(log, "gala").join().orThrow();
+    assertDenied(ticket, Kind.TICKET, "cancelled");
+    Showings.schedule(
+            log, new Showing("gala", SHOW.toString(), 6_000, "origin1", 0, false), atOrigin)
+        .join()
+        .orThrow();
+    assertDenied(ticket, Kind.TICKET, "cancelled");
+  }
+
   private void list(long serial, boolean unpublished) {
     CatalogueChange.imports(
             Map.of(SHOW.toString(), new OldListing(serial, unpublished, "encore")), Map.of())
@@ -343,6 +395,10 @@ class TicketJudgeTest {
   }
 
   private String issue(String viewer, Instant opens) {
+    return issue(viewer, opens, Ticket.Extras.NONE);
+  }
+
+  private String issue(String viewer, Instant opens, Ticket.Extras extras) {
     Instant expires = (opens.equals(Ticket.OPEN) ? atOrigin : opens).plus(HOUR);
     long serial = AccessState.serialAt(log.index());
     long showSerial = log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial();
@@ -359,7 +415,8 @@ class TicketJudgeTest {
                 showSerial,
                 false,
                 log.clusterId(),
-                null));
+                null,
+                extras));
   }
 
   private String pass(String ticket) {

@@ -36,6 +36,7 @@ import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.fleet.Refuge;
+import com.lumendome.node.fleet.SiteLoad;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
@@ -51,6 +52,7 @@ import com.lumendome.traces.TraceRelay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -405,6 +407,15 @@ public final class Site implements PeerMachine {
     paces.tick(capacity.limit(), counts.seated() > 0 && !cutOff, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
+  }
+
+  /** What the front door goes by. */
+  public SiteLoad load(long nowUs) {
+    return new SiteLoad(watch.ownSiteTakesNewcomers(), viewers(), steering.price(nowUs));
+  }
+
+  public Set<Digest> watchedShows(long nowUs) {
+    return steering.watchedShows(nowUs);
   }
 
   public SiteStatus status() {

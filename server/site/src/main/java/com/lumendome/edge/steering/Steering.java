@@ -7,6 +7,7 @@ import com.lumendome.edge.steering.SteeringMessage.Quote;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
+import com.lumendome.media.Digest;
 import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,16 @@ public final class Steering implements PeerMachine {
       case Acceptance acceptance -> outbound.accepted(from, acceptance, config.reach(), nowUs);
       case null -> {}
     }
+  }
+
+  /** As of a second ago at most. */
+  public double price(long nowUs) {
+    return recentCensus(SteeringMode.PRICE, nowUs).price().value();
+  }
+
+  /** Likewise. */
+  public Set<Digest> watchedShows(long nowUs) {
+    return recentCensus(SteeringMode.PRICE, nowUs).shows();
   }
 
   public SteeringStatus status() {

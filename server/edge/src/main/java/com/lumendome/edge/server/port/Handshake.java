@@ -13,6 +13,7 @@ import com.lumendome.edge.server.port.TicketCheck.Holder;
 import com.lumendome.edge.server.write.Bursts;
 import com.lumendome.edge.server.write.SocketLink;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -37,6 +38,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -111,7 +113,12 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     Holder holder;
     Hello hello;
     try {
-      holder = port.tickets.check(parameter(target, "ticket"));
+      String ticket = parameter(target, "ticket");
+      Optional<Digest> chosen =
+          target.parameters().containsKey("show")
+              ? Optional.of(Digest.parse(parameter(target, "show")))
+              : Optional.empty();
+      holder = port.tickets.check(ticket, chosen);
     } catch (Denial denial) {
       if (denial.kind() == Denial.Kind.SITE) {
         List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
@@ -167,7 +174,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
     if (channel.isActive()) {
       SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
-      ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher());
+      ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher(), hello);
       channel
           .pipeline()
           .remove(this)

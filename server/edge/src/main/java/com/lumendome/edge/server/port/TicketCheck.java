@@ -1,6 +1,7 @@
 package com.lumendome.edge.server.port;
 
 import com.lumendome.media.Digest;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import java.time.Duration;
@@ -22,13 +23,17 @@ public interface TicketCheck {
     /**
      * Returns what to run when the connection closes. The consumers may be called on any thread.
      *
-     * @param renewed takes what the viewer should show from now on, in place of its ticket
+     * @param notices takes the viewer's pass, and the start of its showing
      */
-    Runnable start(Consumer<String> renewed, Consumer<Goodbye> ended);
+    Runnable start(Consumer<SiteMessage> notices, Consumer<Goodbye> ended);
   }
 
-  /** Throws {@link com.lumendome.node.tickets.Denial}. */
-  Holder check(String ticket);
+  /**
+   * Throws {@link com.lumendome.node.tickets.Denial}.
+   *
+   * @param chosen which of the ticket's shows the viewer wants, if it says
+   */
+  Holder check(String ticket, Optional<Digest> chosen);
 
   /** Where to send a viewer whose ticket this site cannot judge. */
   default List<Neighbor> neighbors() {

@@ -1,14 +1,17 @@
 package com.lumendome.edge.server.port;
 
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * One connection's ticket: hands the viewer its pass, and says when the viewing must end. Its times
@@ -18,16 +21,20 @@ public final class TicketWatch {
   /** The first seconds of a viewing need all of the viewer's link. */
   private static final long PASS_DELAY_US = 3_000_000;
 
+  /** A smaller change in the reckoning of a showing's start is not worth a message. */
+  private static final long START_NEWS_US = 5_000;
+
   private final Admitted held;
-  private final Consumer<String> renewed;
+  private final Consumer<SiteMessage> notices;
   private final Consumer<Goodbye> ended;
   private final long passAtUs;
   private final long endAtUs;
   private boolean hasPass;
+  private long toldStartUs = Long.MIN_VALUE / 2;
 
   public TicketWatch(
-      Admitted admitted, Consumer<String> renewed, Consumer<Goodbye> ended, long nowUs) {
-    this.renewed = renewed;
+      Admitted admitted, Consumer<SiteMessage> notices, Consumer<Goodbye> ended, long nowUs) {
+    this.notices = notices;
     this.ended = ended;
     held = admitted;
     hasPass = admitted.passed();
@@ -47,6 +54,15 @@ public final class TicketWatch {
     return Goodbye.of(reason, String.valueOf(denial.getMessage()));
   }
 
+  /** Tells the viewer of a showing when that starts, on the site's clock, if this is news. */
+  public void tellStart(TicketJudge judge, ToLongFunction<Showing> startUsOf) {
+    long startUs = judge.showingOf(held.ticket()).map(startUsOf::applyAsLong).orElse(toldStartUs);
+    if (Math.abs(startUs - toldStartUs) > START_NEWS_US) {
+      toldStartUs = startUs;
+      notices.accept(new SiteMessage.ShowingStart(startUs));
+    }
+  }
+
   /** Returns why the viewing has ended, if it has. */
   public Optional<Denial> review(TicketJudge judge, long nowUs) {
     Optional<Denial> end =
@@ -58,7 +74,7 @@ public final class TicketWatch {
     } else if (!hasPass && nowUs >= passAtUs) {
       Optional<String> pass = judge.pass(held);
       hasPass = pass.isPresent();
-      pass.ifPresent(renewed);
+      pass.map(SiteMessage.Renewed::new).ifPresent(notices);
     }
     return end;
   }

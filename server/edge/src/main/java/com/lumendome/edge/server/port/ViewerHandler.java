@@ -5,6 +5,8 @@ import com.lumendome.edge.server.port.SiteInbox.Visit;
 import com.lumendome.edge.server.port.TicketCheck.Watcher;
 import com.lumendome.edge.server.write.SocketLink;
 import com.lumendome.media.BadInputException;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Renewed;
@@ -36,14 +38,18 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private byte @Nullable [] ping;
   private @Nullable Future<?> expiry;
 
-  ViewerHandler(Channel channel, SocketLink link, Visit visit, Watcher watcher) {
+  ViewerHandler(Channel channel, SocketLink link, Visit visit, Watcher watcher, Hello hello) {
     this.channel = channel;
     this.link = link;
     this.visit = visit;
     link.tellOfGoodbyes(visit::told);
     Runnable stopWatching =
         watcher.start(
-            ticket -> visit.send(new Renewed(ticket)),
+            notice -> {
+              if (hello.can(Ability.SHOWING) || notice instanceof Renewed) {
+                visit.send(notice);
+              }
+            },
             goodbye -> channel.eventLoop().execute(() -> link.cut(Cut.EXPIRED_TICKET, goodbye)));
     channel
         .closeFuture()

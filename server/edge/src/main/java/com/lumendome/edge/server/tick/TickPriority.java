@@ -1,10 +1,5 @@
 package com.lumendome.edge.server.tick;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.util.function.IntConsumer;
 
 /**
@@ -18,16 +13,6 @@ public final class TickPriority {
   private static final int NICE = -5;
 
   private static final int AMPLE_CORES = 4;
-
-  private static final int PRIO_PROCESS = 0;
-  private static final int THIS_THREAD = 0;
-
-  @SuppressWarnings("restricted")
-  private static final MethodHandle SET_PRIORITY =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
   private final boolean ample;
   private final IntConsumer setNice;
@@ -44,15 +29,6 @@ public final class TickPriority {
     if (raised != (ample || cpuOnlyForBase)) {
       raised = !raised;
       setNice.accept(raised ? NICE : 0);
-    }
-  }
-
-  /** For the calling thread. It stays as it is for a user who may not raise priorities. */
-  public static void set(int nice) {
-    try {
-      int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, THIS_THREAD, nice);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call setpriority", e);
     }
   }
 }

@@ -13,6 +13,7 @@ import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.KeyUse;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +46,9 @@ class TicketWatchTest {
     TicketIssuer issuer = new TicketIssuer(keys, () -> NOW);
     tickets = new Tickets(keys, () -> NOW);
     admitted = judge().admit(issuer.issue("ann", Digest.ZERO, LIFE));
-    watch = new TicketWatch(admitted, handed::add, goodbyes::add, 0);
+    watch =
+        new TicketWatch(
+            admitted, pass -> handed.add(((SiteMessage.Renewed) pass).ticket()), goodbyes::add, 0);
   }
 
   @Test

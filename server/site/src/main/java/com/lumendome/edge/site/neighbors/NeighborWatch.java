@@ -52,6 +52,7 @@ public final class NeighborWatch {
   private long reportAtUs;
   private long tickedAtUs;
   private long heldUpUs;
+  private boolean ownSiteTakesNewcomers = true;
 
   /**
    * The time for which this site has been running. A site that was held up blames nobody for it.
@@ -169,7 +170,14 @@ public final class NeighborWatch {
     return heldUpUs;
   }
 
+  /** By its last report. A few viewers who have fallen silent say nothing against a site. */
+  public boolean ownSiteTakesNewcomers() {
+    return ownSiteTakesNewcomers;
+  }
+
   public void report(SiteReport own, long nowUs) {
+    ownSiteTakesNewcomers =
+        own.offer.room() == Room.NEWCOMERS && own.condition != Condition.LOST_ITS_CROWD;
     reportAtUs = nowUs + REPORT_EVERY_US - LinkBudget.TICK_US / 2;
     sites.entrySet().removeIf(it -> isForgotten(it.getKey(), it.getValue()));
     byte[] whole = own.encode();

@@ -22,7 +22,9 @@ import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
+import com.lumendome.traces.wire.Entry;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One viewer's connection to a site. It alone changes its own state. */
@@ -89,7 +91,7 @@ public final class Session {
   private @Nullable Session next;
 
   /** The pass that the viewer has yet to be sent. It belongs to the connection too. */
-  private @Nullable SiteMessage owedPass;
+  private List<SiteMessage> owedNotices = List.of();
 
   private @Nullable Bid bid;
   private AdmissionState place;
@@ -166,7 +168,7 @@ public final class Session {
     Session following = new Session(viewer, show, latest, link, site, path, nowUs);
     following.pace = pace;
     following.starts = starts;
-    following.owedPass = owedPass;
+    following.owedNotices = owedNotices;
     following.rested = rested || stream != null;
     next = following;
     return following;
@@ -222,14 +224,19 @@ public final class Session {
     }
   }
 
-  public void owePass(SiteMessage pass) {
-    owedPass = pass;
+  /** Takes a pass, or a showing's start. Each replaces an earlier one of its kind. */
+  public void owePass(SiteMessage notice) {
+    owedNotices =
+        Stream.concat(
+                owedNotices.stream().filter(it -> it.getClass() != notice.getClass()),
+                Stream.of(notice))
+            .toList();
   }
 
   /** Call it just before a burst leaves, since a notice that waits ends with its session. */
   public void addOwedPass() {
-    if (owedPass != null && outbox.addNotice(owedPass)) {
-      owedPass = null;
+    while (!owedNotices.isEmpty() && outbox.addNotice(owedNotices.getFirst())) {
+      owedNotices = owedNotices.subList(1, owedNotices.size());
     }
   }
 

@@ -1,0 +1,137 @@
+package com.lumendome.node.showings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.Proposer;
+import com.lumendome.node.http.Json;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schedule, as a part of the control state. A showing never changes, since its tickets hold its
+ * times. It can only be cancelled, which ends them.
+ */
+public final class Showings implements ControlPart {
+  public static final PartKind<Showings> KIND = new PartKind<>("showings", Showings::new);
+
+  /** At this many, a new one takes the place of the earliest if that is over, or is refused. */
+  static final int MAX = 50_000;
+
+  /** By then the last viewing of the longest show has ended, with tickets of the longest life. */
+  static final Duration OVER_AFTER = Duration.ofDays(10);
+
+  /** It schedules one or cancels one, at that time on the proposer's clock. */
+  record Change(@Nullable Showing schedule, @Nullable String cancel, long nowMs) {}
+
+  private static final Comparator<Showing> BY_START =
+      Comparator.comparingLong(Showing::startMs).thenComparing(Showing::name);
+
+  private final Map<String, Showing> byName = new ConcurrentHashMap<>();
+  private final NavigableSet<Showing> all = new TreeSet<>(BY_START);
+  private final NavigableSet<Showing> listed = new ConcurrentSkipListSet<>(BY_START);
+
+  public static CompletableFuture<Outcome> schedule(Proposer log, Showing showing, Instant now) {
+    return log.propose(KIND, Json.write(new Change(showing, null, now.toEpochMilli())));
+  }
+
+  public static CompletableFuture<Outcome> cancel(Proposer log, String name) {
+    return log.propose(KIND, Json.write(new Change(null, name, 0)));
+  }
+
+  public Optional<Showing> named(String name) {
+    return Optional.ofNullable(byName.get(name));
+  }
+
+  /** Those that are not private, the earliest first. Sites fetch their shows beforehand. */
+  public List<Showing> toPlace() {
+    return List.copyOf(listed);
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] bytes) {
+    Change change = Json.read(bytes, Change.class);
+    if (change.schedule != null) {
+      admit(change.schedule, change.nowMs);
+    } else {
+      String name = String.valueOf(change.cancel);
+      remove(
+          named(name)
+              .orElseThrow(() -> new BadInputException("there is no showing '" + name + "'")));
+    }
+    return new byte[0];
+  }
+
+  @Override
+  public void save(DataOutput out) throws IOException {
+    out.writeInt(all.size());
+    for (Showing showing : all) {
+      out.writeUTF(Json.MAPPER.writeValueAsString(showing));
+    }
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      add(Json.read(in.readUTF().getBytes(UTF_8), Showing.class));
+    }
+  }
+
+  /** To repeat a request changes nothing, through whichever origin it comes. */
+  private void admit(Showing showing, long nowMs) {
+    Showing same = byName.get(showing.name());
+    if (same != null) {
+      if (!same.equals(
+          new Showing(
+              showing.name(),
+              showing.show(),
+              showing.startMs(),
+              same.clock(),
+              showing.lobbyS(),
+              showing.unlisted()))) {
+        throw new BadInputException(
+            "there is already another showing '"
+                + same.name()
+                + "'; cancel it, or choose another name");
+      }
+      return;
+    }
+    if (all.size() >= MAX) {
+      if (all.first().startMs() > nowMs - OVER_AFTER.toMillis()) {
+        throw new BadInputException("the cluster holds at most " + MAX + " showings");
+      }
+      remove(all.first());
+    }
+    add(showing);
+  }
+
+  private void add(Showing showing) {
+    byName.put(showing.name(), showing);
+    all.add(showing);
+    if (!showing.unlisted()) {
+      listed.add(showing);
+    }
+  }
+
+  private void remove(Showing showing) {
+    byName.remove(showing.name());
+    all.remove(showing);
+    listed.remove(showing);
+  }
+}
