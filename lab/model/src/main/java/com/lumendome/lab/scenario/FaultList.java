@@ -22,6 +22,7 @@ final class FaultList {
 
   private final long durationUs;
   private final Set<String> sites;
+  private final Map<String, List<String>> machinesOfSite = new HashMap<>();
   private final List<String> otherNodes;
   private final List<String> registrars;
   private final Map<String, Long> slowUntilUs = new HashMap<>();
@@ -31,6 +32,7 @@ final class FaultList {
   FaultList(long durationUs, List<Site> sites, Backend backend) {
     this.durationUs = durationUs;
     this.sites = sites.stream().map(Site::id).collect(Collectors.toSet());
+    sites.forEach(site -> machinesOfSite.put(site.machines().site(), site.machines().ids()));
     this.otherNodes = backend.nodes();
     this.registrars = backend.registrars().stream().flatMap(List::stream).toList();
   }
@@ -38,16 +40,23 @@ final class FaultList {
   List<Fault> read(YamlValue list) {
     return list.items().stream()
         .sorted(Comparator.comparingLong(entry -> microseconds(entry.get("at_s"))))
-        .map(entry -> inSequence(entry, fault(entry)))
+        .flatMap(entry -> targets(entry).stream().map(id -> inSequence(entry, fault(entry, id))))
         .toList();
   }
 
-  private Fault fault(YamlValue entry) {
+  /** A fault on a site of several machines befalls them all. */
+  private List<String> targets(YamlValue entry) {
+    String target = entry.get("target").text();
+    return sites.contains(target)
+        ? List.of(target)
+        : machinesOfSite.getOrDefault(target, List.of(target));
+  }
+
+  private Fault fault(YamlValue entry, String target) {
     long atUs = microseconds(entry.get("at_s"));
     if (atUs >= durationUs) {
       throw entry.get("at_s").error("at_s is not before the end of the run");
     }
-    String target = entry.get("target").text();
     if (!sites.contains(target) && !otherNodes.contains(target)) {
       throw entry
           .get("target")
@@ -57,7 +66,7 @@ final class FaultList {
     return switch (verb.text().toLowerCase(Locale.ROOT)) {
       case "crash" -> allow(entry, new Fault.Crash(atUs, target));
       case "wipe" -> allow(entry, new Fault.Wipe(atUs, target));
-      case "drain" -> allow(entry, new Fault.Drain(atUs, site(entry, "be drained")));
+      case "drain" -> allow(entry, new Fault.Drain(atUs, site(entry, target, "be drained")));
       case "pause" -> allow(entry, new Fault.Pause(atUs, target, lengthUs(entry)), "for_s");
       case "restart" -> {
         boolean graceful = entry.find("graceful").map(YamlValue::flag).orElse(false);
@@ -74,7 +83,8 @@ final class FaultList {
         From from = entry.find("from").map(side -> side.choice(From.class)).orElse(From.ALL);
         Direction direction =
             entry.find("direction").map(way -> way.choice(Direction.class)).orElse(Direction.BOTH);
-        String node = from == From.VIEWERS ? site(entry, "be cut off from viewers") : target;
+        String node =
+            from == From.VIEWERS ? site(entry, target, "be cut off from viewers") : target;
         Fault fault = new Fault.Isolate(atUs, node, lengthUs(entry), from, direction);
         yield allow(entry, fault, "for_s", "from", "direction");
       }
@@ -124,12 +134,11 @@ final class FaultList {
     return fault;
   }
 
-  private String site(YamlValue entry, String action) {
-    YamlValue target = entry.get("target");
-    if (!sites.contains(target.text())) {
-      throw target.error("only a site can " + action);
+  private String site(YamlValue entry, String target, String action) {
+    if (!sites.contains(target)) {
+      throw entry.get("target").error("only a site can " + action);
     }
-    return target.text();
+    return target;
   }
 
   private static Fault allow(YamlValue entry, Fault fault, String... keys) {

@@ -162,14 +162,16 @@ final class Generator {
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
       Range link = i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates;
+      SitePlace place =
+          recipe.regions() == 0
+              ? SitePlace.UNSTATED
+              : SitePlace.in("r" + (i * recipe.regions() / count + 1));
       sites.add(
           new Site(
               "s" + (i + 1),
               link.draw(random),
               neighbors,
-              recipe.regions() == 0
-                  ? SitePlace.UNSTATED
-                  : SitePlace.in("r" + (i * recipe.regions() / count + 1)),
+              MachineSpread.withEdges(place, "s" + (i + 1), edgesOf(i, block)),
               i < real,
               recipe.coresOf(i),
               ScenarioReader.queueUs(block),
@@ -195,7 +197,13 @@ final class Generator {
   /** Returns a home for each viewer, in proportion to the sites' capacities and even past them. */
   private List<Site> takeSites(YamlValue block, List<SiteSpec> deployed) {
     for (String key :
-        List.of("sites", "regions", "site_link_mbps", "real_size_sites", "real_size_link_mbps")) {
+        List.of(
+            "sites",
+            "site_edges",
+            "regions",
+            "site_link_mbps",
+            "real_size_sites",
+            "real_size_link_mbps")) {
       if (block.find(key).isPresent()) {
         throw block.get(key).error("'" + key + "' does not go with --cluster, which has the sites");
       }
@@ -226,6 +234,11 @@ final class Generator {
       roomLeft -= sites.get(i).capacity();
     }
     return homes(sites, counts);
+  }
+
+  private int edgesOf(int site, YamlValue block) {
+    List<YamlValue> counts = Recipe.forEachSite(block, "site_edges", recipe.sites());
+    return counts.isEmpty() ? 1 : ScenarioReader.edges(counts.get(site % counts.size()));
   }
 
   private List<Site> listedHomes() {

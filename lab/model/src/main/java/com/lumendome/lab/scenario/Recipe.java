@@ -88,6 +88,7 @@ record Recipe(
         "regions",
         "site_viewers",
         "site_cores",
+        "site_edges",
         "real_size_sites",
         "real_size_link_mbps",
         "shows",
@@ -184,13 +185,18 @@ record Recipe(
   }
 
   private static List<Integer> siteCores(YamlValue block, int sites) {
-    List<YamlValue> counts = block.items("site_cores");
+    return forEachSite(block, "site_cores", sites).stream()
+        .map(n -> n.integer(0, ScenarioReader.MAX_CORES))
+        .toList();
+  }
+
+  /** One count for all the sites, with or without brackets, or one for each, or none. */
+  static List<YamlValue> forEachSite(YamlValue block, String key, int sites) {
+    List<YamlValue> counts = block.find(key).map(YamlValue::oneOrMore).orElse(List.of());
     if (counts.size() > 1 && counts.size() != sites) {
-      throw block
-          .get("site_cores")
-          .error("give one count, or one for each of the " + sites + " sites");
+      throw block.get(key).error("give one count, or one for each of the " + sites + " sites");
     }
-    return counts.stream().map(n -> n.integer(0, ScenarioReader.MAX_CORES)).toList();
+    return counts;
   }
 
   private static List<Integer> siteViewers(YamlValue block) {

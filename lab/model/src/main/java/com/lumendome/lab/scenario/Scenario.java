@@ -4,6 +4,7 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
@@ -66,7 +67,8 @@ public record Scenario(
   }
 
   /**
-   * An edge site and its viewer link, whose rate is the rate on the wire.
+   * An edge and its site's viewer link, whose rate is the rate on the wire. As in a cluster file, a
+   * site of several machines has one of these for each; see {@link MachineSpread}.
    *
    * @param realSize whether it is exempt from the byte scale, as its neighbors and shows then are
    * @param cores how many its edge has to itself; if empty, it shares the rest of the run's
@@ -100,6 +102,24 @@ public record Scenario(
           1,
           Map.of(),
           Optional.empty());
+    }
+
+    public SiteMachines machines() {
+      return place.machinesWith(id);
+    }
+
+    Site asMachine(String machine, List<String> near, Map<String, Long> detoursToNearUs) {
+      return new Site(
+          machine,
+          linkMbps,
+          near,
+          place,
+          realSize,
+          cores,
+          queueUs,
+          networkShare,
+          detoursToNearUs,
+          deployed);
     }
 
     public int capacity() {

@@ -51,7 +51,7 @@ public final class ScenarioFiles {
                   realSize(show.realSize())));
     }
     yaml.append("sites:\n");
-    for (Site site : scenario.sites()) {
+    for (Site site : MachineSpread.wholeSites(scenario)) {
       yaml.append(
           "  - {id: %s, link_mbps: %s, neighbors: %s%s%s%s%s%s%s}\n"
               .formatted(
@@ -86,7 +86,8 @@ public final class ScenarioFiles {
 
   private static String place(SitePlace place) {
     return place.region().map(name -> ", region: " + name).orElse("")
-        + place.location().map(point -> ", location: " + point.asList()).orElse("");
+        + place.location().map(point -> ", location: " + point.asList()).orElse("")
+        + place.edges().map(edges -> ", edges: " + edges.count()).orElse("");
   }
 
   private static String detours(Site site) {
@@ -121,7 +122,7 @@ public final class ScenarioFiles {
             new ArrayList<>(
                 List.of(
                     viewer.id(),
-                    viewer.site(),
+                    scenario.site(viewer.site()).machines().site(),
                     viewer.show(),
                     plain(BigDecimal.valueOf(viewer.joinUs(), 6)),
                     plain(BigDecimal.valueOf(viewer.startUs(), 6)),

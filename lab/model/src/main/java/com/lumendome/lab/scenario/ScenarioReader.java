@@ -12,6 +12,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
@@ -100,16 +101,26 @@ public final class ScenarioReader {
         made.map(Generator::sites)
             .orElseGet(
                 () -> deployed.isEmpty() ? sites(root.get("sites"), backend) : asTheyAre(deployed));
+    MachineSpread spread = new MachineSpread(sites);
     List<Fault> faults =
         root.find("faults")
-            .map(list -> new FaultList(durationUs, sites, backend).read(list))
+            .map(list -> new FaultList(durationUs, spread.machines(), backend).read(list))
             .orElse(List.of());
     List<Viewer> viewers =
         made.isPresent()
             ? made.get().viewers()
             : new ViewersFile(folder, durationUs, shows, sites)
                 .read(resolve(folder, root.get("viewers").text()));
-    return new Scenario(name, seed, durationUs, byteScale, shows, sites, viewers, faults, backend)
+    return new Scenario(
+            name,
+            seed,
+            durationUs,
+            byteScale,
+            shows,
+            spread.machines(),
+            viewers.stream().map(spread::atMachine).toList(),
+            faults,
+            backend)
         .seenThrough(root.find("headset").map(Headset::read).orElse(Headset.STANDARD))
         .steered(cluster == null ? null : cluster.settings().steering())
         .steered(root.find("steering").map(mode -> mode.choice(SteeringMode.class)).orElse(null));
@@ -136,7 +147,7 @@ public final class ScenarioReader {
             "the cluster's site '" + site.id() + "' has the name of a simulated backend node");
       }
     }
-    return cluster.sites();
+    return cluster.wholeSites();
   }
 
   private static List<Site> asTheyAre(List<SiteSpec> deployed) {
@@ -226,6 +237,7 @@ public final class ScenarioReader {
           "region",
           "location",
           "real_size",
+          "edges",
           "cores",
           "queue_ms",
           "network_share",
@@ -259,7 +271,8 @@ public final class ScenarioReader {
         id,
         positive(site.get("link_mbps"), MAX_LINK_MBPS),
         List.copyOf(neighbors),
-        SitePlace.read(site),
+        MachineSpread.withEdges(
+            SitePlace.read(site), id, site.find("edges").map(ScenarioReader::edges).orElse(1)),
         realSize(site),
         site.find("cores").stream().mapToInt(n -> n.integer(1, MAX_CORES)).findAny(),
         queueUs(site),
@@ -278,6 +291,10 @@ public final class ScenarioReader {
           .ifPresent(ms -> detoursUs.put(neighbor, detourUs(ms)));
     }
     return detoursUs;
+  }
+
+  static int edges(YamlValue count) {
+    return count.integer(1, SiteMachines.MAX);
   }
 
   static long detourUs(YamlValue ms) {

@@ -4,7 +4,9 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bitrates;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -84,6 +86,32 @@ public record ClusterFile(
         .filter(site -> site.id().equals(id))
         .findFirst()
         .orElseThrow(() -> new BadInputException("the cluster file has no site '" + id + "'"));
+  }
+
+  /**
+   * One entry for each site, where {@link #sites} has one for each machine. It has the site's id,
+   * other sites as neighbors, and the addresses and cache of its first machine.
+   */
+  public List<SiteSpec> wholeSites() {
+    Map<String, String> siteOf = new HashMap<>();
+    sites.forEach(edge -> siteOf.put(edge.id(), edge.machines().site()));
+    return sites.stream()
+        .filter(edge -> edge.id().equals(edge.machines().ids().getFirst()))
+        .map(
+            edge ->
+                edge.asWholeSite(
+                    edge.neighbors().stream()
+                        .map(id -> siteOf.getOrDefault(id, id))
+                        .filter(site -> !site.equals(edge.machines().site()))
+                        .distinct()
+                        .toList()))
+        .toList();
+  }
+
+  /** The edge that has this id, or else the machines of the site that has it. */
+  public List<SiteSpec> edgesCalled(String id) {
+    List<SiteSpec> machines = sites.stream().filter(it -> it.machines().site().equals(id)).toList();
+    return machines.isEmpty() || find(id).isPresent() ? List.of(site(id)) : machines;
   }
 
   public List<List<String>> registrarIds() {

@@ -13,9 +13,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Turns a cluster file into a {@link ClusterFile}, or says on which line it is wrong. */
 final class ClusterReader {
+  private static final String[] EDGE_KEYS = {
+    "id",
+    "address",
+    "listen",
+    "data",
+    "viewer_address",
+    "viewer_listen",
+    "cache_memory_mb",
+    "cache_disk_mb"
+  };
+  private static final String[] SITE_KEYS = {
+    "id",
+    "edges",
+    "link_mbps",
+    "real_size",
+    "capacity",
+    "max_guests",
+    "neighbors",
+    "region",
+    "location",
+    "cache_memory_mb",
+    "cache_disk_mb"
+  };
+
   private final Settings settings;
   private final Set<String> ids = new HashSet<>();
   private final Map<Address, String> addressOwners = new HashMap<>();
@@ -76,10 +101,7 @@ final class ClusterReader {
     List<Member> origins = some(root, "origins").stream().map(this::origin).toList();
     List<List<Member>> registrars = groups(some(root, "registrar_groups"), Role.REGISTRAR);
     List<List<Member>> traces = groups(some(root, "trace_groups"), Role.TRACES);
-    List<YamlValue> entries = root.items("sites");
-    Set<String> siteIds = new HashSet<>();
-    entries.forEach(entry -> siteIds.add(entry.get("id").text()));
-    List<SiteSpec> sites = entries.stream().map(entry -> site(entry, siteIds)).toList();
+    List<SiteSpec> sites = sites(root.items("sites"));
     return new ClusterFile(settings, origins, registrars, traces, sites);
   }
 
@@ -128,40 +150,67 @@ final class ClusterReader {
         id, role, address, listen, entry.find("data").map(YamlValue::path).orElse(null));
   }
 
-  private SiteSpec site(YamlValue entry, Set<String> siteIds) {
-    entry.only(
-        "id",
-        "address",
-        "listen",
-        "data",
-        "viewer_address",
-        "viewer_listen",
-        "link_mbps",
-        "real_size",
-        "capacity",
-        "max_guests",
-        "neighbors",
-        "region",
-        "location",
-        "cache_memory_mb",
-        "cache_disk_mb");
-    Member member = member(entry, Role.EDGE);
-    Address viewerAddress = advertised(entry.get("viewer_address"), member.id());
-    List<String> neighbors = new ArrayList<>();
-    for (YamlValue item : entry.items("neighbors")) {
-      String neighbor = item.text();
-      if (!siteIds.contains(neighbor)) {
-        throw item.error("neighbor '" + neighbor + "' is not a site");
+  private static SiteMachines machines(YamlValue entry) {
+    String site = entry.get("id").as(Member::checkId);
+    if (entry.find("edges").isEmpty()) {
+      return SiteMachines.alone(site);
+    }
+    List<String> ids = some(entry, "edges").stream().map(edge -> edge.get("id").text()).toList();
+    if (ids.size() > SiteMachines.MAX) {
+      throw entry.get("edges").error("a site has at most " + SiteMachines.MAX + " edges");
+    }
+    return new SiteMachines(site, ids);
+  }
+
+  private List<SiteSpec> sites(List<YamlValue> entries) {
+    Map<String, SiteMachines> bySite = new HashMap<>();
+    entries.forEach(entry -> bySite.put(entry.get("id").text(), machines(entry)));
+    List<SiteSpec> edges = new ArrayList<>();
+    for (YamlValue entry : entries) {
+      SiteMachines machines = machines(entry);
+      if (entry.find("edges").isEmpty()) {
+        entry.only(
+            Stream.of(EDGE_KEYS, SITE_KEYS).flatMap(Stream::of).distinct().toArray(String[]::new));
+        edges.add(edge(entry, entry, SitePlace.read(entry), bySite));
+        continue;
       }
-      if (neighbor.equals(member.id()) || neighbors.contains(neighbor)) {
-        throw item.error("neighbor '" + neighbor + "' is the site itself, or is given twice");
+      SitePlace place = SitePlace.read(entry.only(SITE_KEYS)).on(machines);
+      if (!machines.ids().contains(machines.site()) && !ids.add(machines.site())) {
+        throw entry.get("id").error("a node or another site has the id '" + machines.site() + "'");
+      }
+      for (YamlValue edge : entry.items("edges")) {
+        edges.add(edge(entry, edge.only(EDGE_KEYS), place, bySite));
+      }
+    }
+    return List.copyOf(edges);
+  }
+
+  private static List<SiteMachines> neighbors(YamlValue entry, Map<String, SiteMachines> bySite) {
+    List<SiteMachines> neighbors = new ArrayList<>();
+    for (YamlValue item : entry.items("neighbors")) {
+      SiteMachines neighbor = bySite.get(item.text());
+      if (neighbor == null) {
+        throw item.error("neighbor '" + item.text() + "' is not a site");
+      }
+      if (item.text().equals(entry.get("id").text()) || neighbors.contains(neighbor)) {
+        throw item.error("neighbor '" + item.text() + "' is the site itself, or is given twice");
       }
       neighbors.add(neighbor);
     }
+    return neighbors;
+  }
+
+  /** Takes the site's entry and the machine's, which are the same if it lists no edges. */
+  private SiteSpec edge(
+      YamlValue entry, YamlValue edge, SitePlace place, Map<String, SiteMachines> bySite) {
+    Member member = member(edge, Role.EDGE);
+    Address viewerAddress = advertised(edge.get("viewer_address"), member.id());
+    List<String> neighbors =
+        place.machinesWith(member.id()).neighborsOf(member.id(), neighbors(entry, bySite).stream());
     return new SiteSpec(
         member,
         viewerAddress,
-        entry.find("viewer_listen").map(this::address).orElse(viewerAddress),
+        edge.find("viewer_listen").map(this::address).orElse(viewerAddress),
         entry.get("link_mbps").number(0.001, 1_000_000),
         entry.find("real_size").map(YamlValue::flag).orElse(false),
         entry
@@ -170,13 +219,13 @@ final class ClusterReader {
             .orElse(OptionalInt.empty()),
         entry.find("max_guests").stream().mapToInt(v -> v.integer(0, 200_000)).findAny(),
         neighbors,
-        SitePlace.read(entry),
-        entry
-            .find("cache_memory_mb")
+        place,
+        edge.find("cache_memory_mb")
+            .or(() -> entry.find("cache_memory_mb"))
             .map(v -> v.integer(1, 4_000_000))
             .orElse(SiteSpec.DEFAULT_CACHE_MEMORY_MB),
-        entry
-            .find("cache_disk_mb")
+        edge.find("cache_disk_mb")
+            .or(() -> entry.find("cache_disk_mb"))
             .map(v -> v.integer(0, 1_000_000_000))
             .orElse(SiteSpec.DEFAULT_CACHE_DISK_MB));
   }

@@ -75,7 +75,7 @@ final class ClusterWriter {
     root.put("origins", members(cluster.origins()));
     root.put("registrar_groups", groups(cluster.registrarGroups()));
     root.put("trace_groups", groups(cluster.traceGroups()));
-    root.put("sites", cluster.sites().stream().map(this::site).toList());
+    root.put("sites", cluster.wholeSites().stream().map(site -> site(site, cluster)).toList());
     return root;
   }
 
@@ -103,12 +103,21 @@ final class ClusterWriter {
     return entry;
   }
 
-  private Map<String, Object> site(SiteSpec site) {
-    Map<String, Object> entry = member(site.member());
-    entry.put("viewer_address", site.viewerAddress().toString());
-    if (!site.viewerListen().equals(site.viewerAddress())) {
-      entry.put("viewer_listen", site.viewerListen().toString());
+  private Map<String, Object> addresses(SiteSpec edge) {
+    Map<String, Object> entry = member(edge.member());
+    entry.put("viewer_address", edge.viewerAddress().toString());
+    if (!edge.viewerListen().equals(edge.viewerAddress())) {
+      entry.put("viewer_listen", edge.viewerListen().toString());
     }
+    return entry;
+  }
+
+  private Map<String, Object> site(SiteSpec site, ClusterFile cluster) {
+    boolean listsEdges = site.place().edges().isPresent();
+    Map<String, Object> entry =
+        listsEdges
+            ? new LinkedHashMap<>(Map.of("id", site.id()))
+            : addresses(cluster.site(site.id()));
     entry.put("link_mbps", site.linkMbps());
     if (site.realSize()) {
       entry.put("real_size", true);
@@ -118,6 +127,19 @@ final class ClusterWriter {
     entry.put("neighbors", site.neighbors().stream().toList());
     site.place().region().ifPresent(region -> entry.put("region", region));
     site.place().location().ifPresent(location -> entry.put("location", location.asList()));
+    if (!listsEdges) {
+      return withCache(entry, site);
+    }
+    entry.put(
+        "edges",
+        site.machines().ids().stream()
+            .map(cluster::site)
+            .map(edge -> withCache(addresses(edge), edge))
+            .toList());
+    return entry;
+  }
+
+  private Map<String, Object> withCache(Map<String, Object> entry, SiteSpec site) {
     entry.put("cache_memory_mb", site.cacheMemoryMb());
     entry.put("cache_disk_mb", site.cacheDiskMb());
     return entry;

@@ -6,9 +6,24 @@ import java.util.Optional;
  * Where the operator says that a site is.
  *
  * @param region the name of the sites that may fail together
+ * @param edges the site's machines, if it lists them
  */
-public record SitePlace(Optional<String> region, Optional<Coordinates> location) {
+public record SitePlace(
+    Optional<String> region, Optional<Coordinates> location, Optional<SiteMachines> edges) {
   public static final SitePlace UNSTATED = new SitePlace(Optional.empty(), Optional.empty());
+
+  public SitePlace(Optional<String> region, Optional<Coordinates> location) {
+    this(region, location, Optional.empty());
+  }
+
+  public SitePlace on(SiteMachines machines) {
+    return new SitePlace(region, location, Optional.of(machines));
+  }
+
+  /** The site of which the edge that stands here is a part, or the whole. */
+  public SiteMachines machinesWith(String edge) {
+    return edges.orElseGet(() -> SiteMachines.alone(edge));
+  }
 
   public static SitePlace in(String region) {
     return new SitePlace(Optional.of(region), Optional.empty());

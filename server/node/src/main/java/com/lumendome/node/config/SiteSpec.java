@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.OptionalInt;
 
 /**
- * One site: its edge, and what viewers see of it.
+ * One edge, and what viewers see of it. A site of several machines has one of these for each. The
+ * link and the capacity are then the whole site's, and the neighbors are machines, its own first.
  *
  * @param viewerAddress where viewers connect
  * @param viewerListen what the edge binds for them
@@ -61,6 +62,30 @@ public record SiteSpec(
         SitePlace.UNSTATED,
         DEFAULT_CACHE_MEMORY_MB,
         DEFAULT_CACHE_DISK_MB);
+  }
+
+  public SiteMachines machines() {
+    return place.machinesWith(id());
+  }
+
+  /** The other machines of its site. */
+  public List<String> siblings() {
+    return machines().without(id());
+  }
+
+  SiteSpec asWholeSite(List<String> neighborSites) {
+    return new SiteSpec(
+        new Member(machines().site(), Role.EDGE, member.address()),
+        viewerAddress,
+        viewerListen,
+        linkMbps,
+        realSize,
+        capacity,
+        maxGuests,
+        neighborSites,
+        place,
+        cacheMemoryMb,
+        cacheDiskMb);
   }
 
   public String id() {

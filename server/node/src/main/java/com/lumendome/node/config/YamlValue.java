@@ -151,6 +151,11 @@ public final class YamlValue {
     return items;
   }
 
+  /** A list, or a value that stands for a list of one. */
+  public List<YamlValue> oneOrMore() {
+    return node instanceof SequenceNode ? items() : List.of(this);
+  }
+
   /** The list under a key, which is empty if the key is absent. */
   public List<YamlValue> items(String key) {
     return find(key).map(YamlValue::items).orElse(List.of());
