@@ -110,6 +110,7 @@ final class MachineRunner {
     List<Member> members =
         cluster.members().stream().filter(node -> node.address().host().equals(host)).toList();
     linkShows(members, shows);
+    WarmDisks.lay(scenario, cluster, members, shows, listener::step);
     if (leads && hasBucket()) {
       publishToBucket();
     }

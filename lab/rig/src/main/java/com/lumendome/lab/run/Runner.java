@@ -100,6 +100,7 @@ public final class Runner {
       try (RunNetwork network = mode.build(staged, plan, cores, children)) {
         ClusterLayout layout = new ClusterLayout(plan, staged, folder);
         ClusterFile cluster = layout.write(network::place);
+        WarmDisks.lay(scenario, cluster, cluster.members(), shows, listener::step);
         Map<String, NodeProcess> nodes = new LinkedHashMap<>();
         for (String id : staged.nodes()) {
           List<String> command =

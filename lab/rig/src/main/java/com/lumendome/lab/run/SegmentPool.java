@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
 import com.lumendome.origin.Publisher;
@@ -14,7 +15,7 @@ import java.util.SplittableRandom;
  */
 public record SegmentPool(int stretches, double byteScale) {
   /** As in a file of an edge's disk cache, so that a warm disk can be made of links too. */
-  static final int STRETCH_SEGMENTS = 32;
+  private static final int STRETCH_SEGMENTS = ExtentName.SEGMENTS;
 
   /** They take 3.4 GB at real size. */
   private static final int USUAL_SEGMENTS = 192;

@@ -64,19 +64,21 @@ public final class ShowCache implements Closeable {
 
   /** Puts a link to each of the scenario's shows into each folder, publishing those not cached. */
   void linkInto(List<Path> folders, Scenario scenario, Consumer<String> steps) throws IOException {
-    boolean pooled = SegmentPool.isNeededOnDisk(scenario);
     for (Scenario.Show show : scenario.shows()) {
-      double byteScale = scenario.byteScaleOf(show);
-      Path published =
-          pooled && show.video() == null
-              ? getPooled(show, SegmentPool.of(scenario, show), steps)
-              : get(show, byteScale, steps);
+      Path published = get(scenario, show, steps);
       for (Path shows : folders) {
         Path link = Files.createDirectories(shows).resolve(published.getFileName());
         Files.deleteIfExists(link);
         Files.createSymbolicLink(link, published);
       }
     }
+  }
+
+  /** The same as below, but made of the pool if the scenario needs that. */
+  Path get(Scenario scenario, Scenario.Show show, Consumer<String> steps) throws IOException {
+    return show.video() == null && SegmentPool.isNeededOnDisk(scenario)
+        ? getPooled(show, SegmentPool.of(scenario, show), steps)
+        : get(show, scenario.byteScaleOf(show), steps);
   }
 
   /** The show's folder, which is named by its id. */

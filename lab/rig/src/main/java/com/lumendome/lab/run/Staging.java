@@ -167,6 +167,7 @@ public final class Staging {
       if (!shelves.isEmpty()) {
         shows.linkInto(shelves, scenario, listener::step);
       }
+      WarmDisks.lay(scenario, cluster, members, shows, listener::step);
       Files.createDirectories(folder.root().resolve("logs"));
       for (Member member : members) {
         Process process =

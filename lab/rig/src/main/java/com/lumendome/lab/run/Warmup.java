@@ -39,7 +39,7 @@ record Warmup(
       listener.step("Uploading the traces of " + earlierViewers + " earlier viewers");
       HistoryUploader.upload(scenario, cluster);
     }
-    if (scenario.backend().cache().warm()) {
+    if (scenario.backend().cache().warm() && !WarmDisks.areNeededFor(scenario)) {
       listener.step("Warming the sites' caches");
       warmCaches();
     }
@@ -62,9 +62,6 @@ record Warmup(
   }
 
   private void warmCaches() throws IOException, InterruptedException {
-    if (SegmentPool.isNeededOnDisk(scenario)) {
-      throw new IOException("a catalogue this large can be played only with cold disks");
-    }
     String origin = cluster.origins().getFirst().id();
     List<FolderStorage.Show> shelf =
         List.of(operator.get(origin, OriginServer.SHOWS_PATH, FolderStorage.Show[].class));
