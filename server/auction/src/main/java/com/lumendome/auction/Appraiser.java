@@ -45,6 +45,7 @@ final class Appraiser {
         viewTime.addUp(
             bid.windows(), Math.max(lot.startUs(), fromUs), lot.startUs() + Grid.SEGMENT_US);
     lot.bid = bid;
+    lot.wake();
     lot.maxLevel = Math.min(bid.maxLevel(), lot.book.bidder.maxLevel(lot.segment));
     lot.lift = DemandTable.decay(fromUs - lot.startUs());
     float total = lot.wants.list(seconds);

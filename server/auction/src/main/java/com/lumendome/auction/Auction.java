@@ -102,7 +102,7 @@ public final class Auction implements Allocator {
     lineup.sort(nowUs, price);
     for (int i = 0; i < lineup.size() && market.bytesLeft() > 0; i++) {
       Lot lot = lineup.get(i);
-      lot.book.offered(seller.sell(lot, priceFor()), table, nowUs);
+      lot.book.offered(seller.sell(lot, priceFor(), nowUs), table, nowUs);
     }
     hardship.endTick(market.tickUs());
     appraiser.quote(price, Math.max(0, (int) floor - Price.STEPS_PER_OCTAVE));

@@ -96,4 +96,14 @@ public interface Bidder {
 
   /** Tells the cache that this tile is likely to be sent soon. */
   void expect(int segment, int tile, int level);
+
+  /**
+   * Has any thread run {@code wake} when a tile of the segment that {@link #send} lacked has come,
+   * or will not come.
+   *
+   * @return false if no such tile is on its way
+   */
+  default boolean awaitTile(int segment, Runnable wake) {
+    return false;
+  }
 }

@@ -65,6 +65,9 @@ final class Lot {
   /** Where it stands in the {@link Lineup}. */
   int place = NONE;
 
+  /** It is not offered until then, since it waits for a tile. The cache's thread ends the wait. */
+  private volatile long sleepsUntilUs = Long.MIN_VALUE;
+
   Lot(Book book) {
     this.book = book;
   }
@@ -76,5 +79,22 @@ final class Lot {
 
   long startUs() {
     return segment * Grid.SEGMENT_US;
+  }
+
+  /** Once its segment is on screen, a lower level that is at hand may do. */
+  void sleep(long nowUs) {
+    long leadUs = startUs() - book.bidder.reachUs();
+    sleepsUntilUs = leadUs > 0 ? nowUs + leadUs : Long.MAX_VALUE;
+    if (!book.bidder.awaitTile(segment, this::wake)) {
+      wake();
+    }
+  }
+
+  void wake() {
+    sleepsUntilUs = Long.MIN_VALUE;
+  }
+
+  boolean isAsleep(long nowUs) {
+    return nowUs < sleepsUntilUs;
   }
 }

@@ -19,11 +19,11 @@ final class Seller {
   }
 
   /** Returns false if the lot wants something at this price and can take none of it. */
-  boolean sell(Lot lot, int price) {
+  boolean sell(Lot lot, int price, long nowUs) {
     Bidder bidder = lot.book.bidder;
     Ladder ladder = lot.ladder;
     Bid bid = lot.bid;
-    if (ladder == null || bid == null || !bidder.hasRoom()) {
+    if (ladder == null || bid == null || lot.isAsleep(nowUs) || !bidder.hasRoom()) {
       return false;
     }
     long fromUs = lot.book.fromUs();
@@ -39,6 +39,7 @@ final class Seller {
     int bytes = 0;
     int sent = 0;
     int forgone = 0;
+    int lacked = 0;
     for (int i = 0; i < count && bidder.hasRoom(); i++) {
       int tile = lot.wants.tile(LotDemand.want(orders[i]));
       int level = bidder.obtain(lot.segment, tile, LotDemand.level(orders[i]));
@@ -47,6 +48,8 @@ final class Seller {
       } else if (bidder.send(lot.segment, tile, level)) {
         bytes += ladder.index().size(tile, level);
         sent++;
+      } else {
+        lacked++;
       }
     }
     boolean reopened = lot.served; // its place in the lineup and the table depend on this
@@ -59,6 +62,9 @@ final class Seller {
       appraiser.close(lot);
     } else if (sent > 0 || reopened) {
       appraiser.redraw(lot, ladder, fromUs);
+    }
+    if (lacked > 0 && sent + forgone + lacked == count) {
+      lot.sleep(nowUs);
     }
     return sent > 0 || count == forgone;
   }

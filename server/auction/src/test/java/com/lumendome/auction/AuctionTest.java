@@ -17,6 +17,23 @@ class AuctionTest {
   private final FakeSite site = new FakeSite(CROWD * SHARE);
 
   @Test
+  void aLotThatLacksItsTilesIsLeftAloneUntilTheyCome() {
+    FakeSite cold = new FakeSite(1e9);
+    FakeSite.Viewer viewer = cold.join("a", _ -> FakeSite.view(0, 12, 1));
+    viewer.lacksTiles = true;
+    cold.run(25);
+    int misses = viewer.misses;
+
+    cold.run(150);
+    assertThat(viewer.misses).isPositive().isEqualTo(misses);
+
+    viewer.lacksTiles = false;
+    viewer.sleepers.forEach(Runnable::run);
+    cold.run(25);
+    assertThat(viewer.bytes).isPositive();
+  }
+
+  @Test
   void aFullSiteSellsItsWholeLinkAndAlmostAllOfItOnTime() {
     fill();
     site.run(10_000);

@@ -77,6 +77,9 @@ class FakeSite implements Market {
     double yawDeg;
     long bytes;
     long lateBytes;
+    boolean lacksTiles;
+    int misses;
+    final List<Runnable> sleepers = new ArrayList<>();
     private Bid bid;
 
     Viewer(String name, IntFunction<float[]> sharesByBid) {
@@ -141,12 +144,21 @@ class FakeSite implements Market {
 
     @Override
     public boolean send(int segment, int tile, int level) {
+      if (lacksTiles) {
+        misses++;
+        return false;
+      }
       int size = INDEX.size(tile, level);
       levels.put(segment * Grid.TILES + tile, level);
       left -= size;
       bytes += size;
       lateBytes += reachUs() > segment * Grid.SEGMENT_US ? size : 0;
       return true;
+    }
+
+    @Override
+    public boolean awaitTile(int segment, Runnable wake) {
+      return sleepers.add(wake);
     }
 
     @Override

@@ -1,10 +1,13 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.cache.machine.port.ReadBuffer;
 import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cache's memory, with no bytes.
@@ -35,7 +38,32 @@ record PhantomSlabs(Consumer<Runnable> afterTick, ObjIntConsumer<SegmentIndex> r
   }
 
   @Override
+  public SegmentIndex copy(SegmentIndex lodged) {
+    return lodged;
+  }
+
+  @Override
+  public SegmentIndex lodge(SegmentIndex index, int slot) {
+    return index;
+  }
+
+  @Override
+  public ReadBuffer bufferFor(SegmentIndex index, int piece) {
+    return new NoBytes(read(0, 0, 0, index, piece));
+  }
+
+  @Override
   public void afterReaders(Runnable task) {
     afterTick.accept(task);
+  }
+
+  private record NoBytes(Payload payload) implements ReadBuffer {
+    @Override
+    public @Nullable ByteBuffer bytes() {
+      return null;
+    }
+
+    @Override
+    public void free() {}
   }
 }

@@ -4,6 +4,7 @@ import static com.lumendome.lab.link.AccessLink.LOST;
 
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.lab.sim.Outages.Way;
@@ -15,9 +16,12 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +125,10 @@ final class Pipe {
     }
   }
 
+  /** A burst whose turn has come. It may have to wait for the disk. */
+  private record Held(
+      List<SiteMessage> burst, Consumer<List<SiteMessage>> write, long leavesAtUs) {}
+
   private final class SiteEnd implements ViewerLink, Carrier.Delivery {
     private final List<Runnable> unread = new ArrayList<>();
     private final List<ViewerAction> deafness = List.copyOf(caller.deafness());
@@ -130,6 +138,8 @@ final class Pipe {
     private boolean closed;
     private boolean repeating;
     private int unwritten;
+    private final UnreadMedia unreadMedia = new UnreadMedia();
+    private final Queue<Held> held = new ArrayDeque<>(1);
     private long lastArrivalUs = Long.MIN_VALUE;
 
     /** A request that meets a fault after TCP has connected is repeated, with backoff. */
@@ -242,7 +252,12 @@ final class Pipe {
     @Override
     public boolean writable() {
       // As on an edge, a burst may wait behind that of the last tick.
-      return unwritten <= 1 && carrier.writable();
+      return unwritten <= 1 && carrier.writable() && unreadMedia.isEmpty();
+    }
+
+    @Override
+    public List<SiteMessage> takeBack() {
+      return unwritten == 0 ? unreadMedia.takeBack() : List.of();
     }
 
     @Override
@@ -253,7 +268,7 @@ final class Pipe {
     @Override
     public void send(List<SiteMessage> burst) {
       if (!closed && !burst.isEmpty()) {
-        write(burst, () -> carrier.send(burst));
+        write(burst, carrier::send);
       }
     }
 
@@ -261,11 +276,11 @@ final class Pipe {
     public void close() {
       if (!closed) {
         closed = true;
-        write(List.of(), carrier::close);
+        write(List.of(), _ -> carrier.close());
       }
     }
 
-    private void write(List<SiteMessage> burst, Runnable write) {
+    private void write(List<SiteMessage> burst, Consumer<List<SiteMessage>> write) {
       EdgeCpu cpu = edge.cpu();
       // A close counts as a byte, so that it waits behind the bursts.
       int size = 0;
@@ -277,9 +292,25 @@ final class Pipe {
       cpu.serving.run(
           cpu.costs.burstUs() + cpu.costs.byteUs() * bytes,
           () -> {
-            unwritten--;
-            write.run();
+            held.add(new Held(burst, write, host.lane().nowUs() + UnreadMedia.PATIENCE_US));
+            if (held.size() == 1) {
+              writeHeld(0);
+            }
           });
+    }
+
+    /** A disk that takes no time answers at this very instant, so the first wait is none. */
+    private void writeHeld(long waitUs) {
+      long nowUs = host.lane().nowUs();
+      for (Held next = held.peek(); next != null; next = held.peek()) {
+        if (nowUs < next.leavesAtUs() && UnreadMedia.isReading(next.burst())) {
+          host.later(nowUs + waitUs, () -> host.run(() -> writeHeld(UnreadMedia.LOOK_US)));
+          return;
+        }
+        held.remove();
+        unwritten--;
+        unreadMedia.write(next.burst(), next.write());
+      }
     }
 
     @Override

@@ -58,7 +58,7 @@ public record CacheFolder(Path root) {
   Answer read(Wanted wanted) throws IOException {
     return switch (wanted) {
       case Wanted.ShowFiles(Digest show) -> of(show).readShowFiles();
-      case Wanted.Head _ -> readHead(SegmentKey.of(wanted));
+      case Wanted.Head _ -> readHead(SegmentKey.of(wanted), true);
       case Wanted.Tiles tiles -> {
         ByteBuffer[] into =
             Arrays.stream(tiles.which().numbers())
@@ -88,9 +88,9 @@ public record CacheFolder(Path root) {
     }
   }
 
-  public Answer.Head readHead(SegmentKey key) throws IOException {
+  public Answer.Head readHead(SegmentKey key, boolean withBase) throws IOException {
     try {
-      return extents(key).readHead();
+      return extents(key).readHead(withBase);
     } catch (NoSuchFileException notConverted) {
       try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
         return old.readHead();

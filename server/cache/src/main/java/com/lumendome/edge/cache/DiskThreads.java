@@ -88,6 +88,14 @@ final class DiskThreads implements DiskPort {
   }
 
   @Override
+  public void readIndex(Wanted.Head wanted, Consumer<Answer> reply) {
+    run(
+        readersFor(wanted),
+        () -> tryToRead(() -> folder.readHead(SegmentKey.of(wanted), false)),
+        reply);
+  }
+
+  @Override
   public void readInto(
       Wanted.Tiles wanted, ByteBuffer[] into, Consumer<Optional<Answer.Failed>> reply) {
     Task read =

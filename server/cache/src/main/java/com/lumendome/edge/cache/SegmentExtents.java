@@ -41,14 +41,19 @@ record SegmentExtents(Path folder, SegmentKey key) {
     return name.stretch() + (name.kind() == Kind.BASE ? ".base" : ".sharp");
   }
 
-  /** The index, and the base layer if that is right. */
-  Answer.Head readHead() throws IOException {
+  /** The index, and the base layer if that is wanted and right. */
+  Answer.Head readHead(boolean withBase) throws IOException {
     try (ExtentFile file = toRead(Kind.BASE)) {
       ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
       read(file, new Item(INDEX_COLUMN, INDEX_KEY, flat));
       SegmentIndex index = SegmentIndex.ofFlat(flat);
-      ByteBuffer base = ByteBuffer.allocate(Pieces.size(index, Pieces.BASE));
+
       BitSet stored = storedTiles();
+      if (!withBase) {
+        stored.set(Pieces.BASE, file.has(BASE_COLUMN));
+        return new Answer.Head(index, null, stored);
+      }
+      ByteBuffer base = ByteBuffer.allocate(Pieces.size(index, Pieces.BASE));
       stored.set(Pieces.BASE, file.read(item(index, Pieces.BASE, base)));
       return new Answer.Head(index, stored.get(Pieces.BASE) ? new Bytes(base) : null, stored);
     }

@@ -10,6 +10,8 @@ import com.lumendome.edge.cache.FakeSource.Manner;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.site.link.PendingPayload;
+import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
@@ -33,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -432,13 +435,26 @@ class CacheTest {
   }
 
   private static void assertBase(Show show, int segment) {
-    assertThat(soon(() -> show.base(segment)).digest())
+    assertThat(soon(() -> digestAsSent(show.base(segment))))
         .isEqualTo(Digest.of(SHOW.files.get(segment + "/0.pack")));
   }
 
   private static void assertTile(Show show, int segment, int tile, int level) {
-    assertThat(soon(() -> show.tile(segment, tile, level)).digest())
+    assertThat(soon(() -> digestAsSent(show.tile(segment, tile, level))))
         .isEqualTo(SHOW.indexes.get(segment).tileDigest(tile, level));
+  }
+
+  /** What comes from disk is read as a burst has it read, and is null if that fails or hangs. */
+  private static @Nullable Digest digestAsSent(@Nullable Payload sold) throws InterruptedException {
+    Payload bytes = sold;
+    if (sold instanceof PendingPayload pending) {
+      pending.startAll(List.of(pending));
+      for (long us = 0; us < UnreadMedia.PATIENCE_US && pending.isReading(); us += 1_000) {
+        Thread.sleep(1);
+      }
+      bytes = pending.take();
+    }
+    return bytes == null ? null : bytes.digest();
   }
 
   /** Asks as the site does: again and again, until it is there. */

@@ -4,6 +4,7 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,10 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   public final List<byte[]> toNeighbors = new ArrayList<>();
   Set<Ability> abilities = Set.of();
   boolean startsPaused;
+
+  /** What the cache makes of each piece that it gives. */
+  UnaryOperator<Payload> cache = bytes -> bytes;
+
   boolean registrarUp = true;
   boolean storesUp = true;
   boolean hasShow = true;
@@ -91,6 +97,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   public final class Viewer implements ViewerLink {
     final List<SiteMessage> received = new ArrayList<>();
+    private final UnreadMedia unread = new UnreadMedia();
     final Session session;
     boolean closed;
     boolean reading = true;
@@ -159,6 +166,15 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
     @Override
     public void send(List<SiteMessage> burst) {
+      unread.write(burst, this::receive);
+    }
+
+    @Override
+    public List<SiteMessage> takeBack() {
+      return unread.takeBack();
+    }
+
+    private void receive(List<SiteMessage> burst) {
       received.addAll(burst);
       bytes += burst.stream().mapToLong(SiteCodec::size).sum();
     }
@@ -296,12 +312,12 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   @Override
   public Payload base(int segment) {
-    return BYTES.slice(0, INDEX.packBytes(0));
+    return cache.apply(BYTES.slice(0, INDEX.packBytes(0)));
   }
 
   @Override
   public Payload tile(int segment, int tile, int level) {
-    return BYTES.slice(0, INDEX.size(tile, level));
+    return cache.apply(BYTES.slice(0, INDEX.size(tile, level)));
   }
 
   @Override

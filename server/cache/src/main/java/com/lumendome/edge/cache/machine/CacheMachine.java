@@ -10,6 +10,7 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.show.BaseBackfill;
 import com.lumendome.edge.cache.machine.show.CachedShow;
 import com.lumendome.edge.cache.machine.show.MissRelay;
@@ -25,10 +26,10 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
@@ -51,14 +52,15 @@ public final class CacheMachine implements TileSource {
   private final DiskTier disk;
   private final Fetcher fetcher;
   private final Memory memory;
+  private final DiskReads reads;
   private final double linkBytesPerSecond;
   private final ShowTable shows;
   private final BaseBackfill backfill;
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
-  // What the site has asked for lately of shows that are not open. The site's thread only.
-  private final Set<Wish> wishes = new HashSet<>();
-  private long wishesSinceMs;
+  // What the site has asked for lately of shows that are not open. A race only repeats a wish.
+  private final Set<Wish> wishes = ConcurrentHashMap.newKeySet();
+  private volatile long wishesSinceMs;
 
   public CacheMachine(CacheLimits limits, CachePorts ports, long nowUs) {
     inbox = ports.inbox();
@@ -68,6 +70,7 @@ public final class CacheMachine implements TileSource {
     fetcher = new Fetcher(limits, ports, remotes, disk, time);
     linkBytesPerSecond = limits.linkBytesPerSecond();
     memory = new Memory(limits, ports.slabs(), time, ports.meters());
+    reads = new DiskReads(limits, ports.slabs(), ports.meters());
     ShowLoader.Tools tools =
         new ShowLoader.Tools(
             new MissRelay.Misses(ports.meters()),
@@ -77,6 +80,7 @@ public final class CacheMachine implements TileSource {
             fetcher,
             memory,
             disk,
+            reads,
             () -> shareBytesPerSecond.getAsDouble());
     shows = new ShowTable(tools);
     backfill = new BaseBackfill(limits, tools, shows::loaders);
@@ -93,6 +97,8 @@ public final class CacheMachine implements TileSource {
     time.set(nowUs);
     time.tick();
     memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble());
+    memory.tick();
+    reads.tick();
     remotes.tick();
     disk.tick();
     fetcher.tick(shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum());
@@ -152,7 +158,9 @@ public final class CacheMachine implements TileSource {
 
   @Override
   public double sharpBytesPerSecond(double sendingBytesPerSecond) {
-    return fetcher.supply.sharpBytesPerSecond(sendingBytesPerSecond);
+    return Math.min(
+        reads.sharpBytesPerSecond(sendingBytesPerSecond),
+        fetcher.supply.sharpBytesPerSecond(sendingBytesPerSecond));
   }
 
   /** For a neighbor, or the operator. */
@@ -164,7 +172,7 @@ public final class CacheMachine implements TileSource {
 
   /** For a neighbor. */
   public void index(Digest id, int segment, Waiter<SegmentIndex> waiter) {
-    segment(id, segment, Need.NEIGHBOR, waiter.after(it -> waiter.done().accept(it.index)));
+    segment(id, segment, Need.NEIGHBOR, waiter.after(it -> waiter.done().accept(it.indexToKeep())));
   }
 
   /** For a neighbor. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -42,6 +43,7 @@ public final class SocketLink implements ViewerLink {
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final AtomicInteger unwrittenBursts = new AtomicInteger();
   private final TcpWatch watch;
+  private final UnreadMedia unread = new UnreadMedia();
   private volatile boolean ended; // set by the event loop
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
@@ -75,6 +77,7 @@ public final class SocketLink implements ViewerLink {
     unwrittenBursts.incrementAndGet();
     sentBytes += bound;
     lastWrite = new WriteQueue.Write(bound, lastWrite, () -> write(burst, bound));
+    lastWrite.waitWhile(() -> UnreadMedia.isReading(burst));
     outbox.add(
         channel.eventLoop(), fromUs -> outbox.plan.place(bound, tcp(), fromUs), lastWrite, first);
   }
@@ -92,7 +95,20 @@ public final class SocketLink implements ViewerLink {
   @Override
   public boolean writable() {
     // The last tick's burst may still be waiting for its turn on the wire.
-    return !ended && queuedBytes.get() <= WRITABLE_BYTES && unwrittenBursts.get() <= 1;
+    return !ended
+        && queuedBytes.get() <= WRITABLE_BYTES
+        && unwrittenBursts.get() <= 1
+        && unread.isEmpty();
+  }
+
+  @Override
+  public List<SiteMessage> takeBack() {
+    if (unread.isEmpty() || unwrittenBursts.get() > 0) {
+      return List.of();
+    }
+    List<SiteMessage> unsent = unread.takeBack();
+    sentBytes -= Bursts.bound(unsent);
+    return unsent;
   }
 
   @Override
@@ -145,12 +161,16 @@ public final class SocketLink implements ViewerLink {
 
   private void write(List<SiteMessage> burst, int bound) {
     try {
-      if (!ended && channel.isActive()) {
-        writeOrDrop(burst, bound);
-        if (burst.getLast() instanceof Goodbye goodbye) {
-          goodbyes.accept(goodbye);
-        }
-      }
+      unread.write(
+          burst,
+          read -> {
+            if (!ended && channel.isActive()) {
+              writeOrDrop(read, read.size() == burst.size() ? bound : Bursts.bound(read));
+              if (burst.getLast() instanceof Goodbye goodbye) {
+                goodbyes.accept(goodbye);
+              }
+            }
+          });
     } finally {
       unwrittenBursts.decrementAndGet();
     }

@@ -3,12 +3,14 @@ package com.lumendome.edge.server.write;
 import static com.lumendome.node.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.lumendome.edge.site.link.UnreadMedia;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,10 @@ final class WriteQueue {
     private @Nullable Write earlier;
     private long atUs;
     private long passesAtUs;
+    private BooleanSupplier unread = () -> false;
+
+    /** When it goes without what it waits for, once it has been set aside. */
+    private long leavesAtUs = NEVER;
 
     Write(int bytes, @Nullable Write earlier, Runnable action) {
       this.bytes = bytes;
@@ -56,13 +62,22 @@ final class WriteQueue {
       this.action = action;
     }
 
+    /** At its turn it is set aside while this holds, and other sockets' writes pass it. */
+    void waitWhile(BooleanSupplier isReading) {
+      unread = isReading;
+    }
+
+    private boolean isAside() {
+      return leavesAtUs != NEVER;
+    }
+
     private boolean made() {
       return action == null;
     }
 
-    private Write oldestUnmade() {
+    private Write oldestInLine() {
       Write oldest = this;
-      while (oldest.earlier != null && !oldest.earlier.made()) {
+      while (oldest.earlier != null && !oldest.earlier.made() && !oldest.earlier.isAside()) {
         oldest = oldest.earlier;
       }
       return oldest;
@@ -72,6 +87,7 @@ final class WriteQueue {
       Runnable write = Objects.requireNonNull(action);
       action = null;
       earlier = null;
+      unread = () -> false;
       write.run();
     }
   }
@@ -86,8 +102,10 @@ final class WriteQueue {
 
   // The event loop only.
   private final List<LongPredicate> watched = new ArrayList<>();
+  private final List<Write> aside = new ArrayList<>();
   private long lookAtUs = NEVER;
   private long alarmUs = NEVER;
+  private long notBeforeUs;
 
   WriteQueue(EventLoop loop, BatchedReads naps, WireGate gate) {
     this.gate = gate;
@@ -128,46 +146,80 @@ final class WriteQueue {
   }
 
   private void work() {
-    long notBeforeUs = UNTIMED;
+    notBeforeUs = UNTIMED;
     try {
       long nowUs = nowUs();
       long untilUs = nowUs + EARLY_US;
       long yieldAtUs = nowUs + TURN_US;
-      for (Write next = due(untilUs); next != null && nowUs < yieldAtUs; next = due(untilUs)) {
-        if (next.bytes > SMALL_BYTES && !gate.pass(next.bytes, nowUs)) {
-          notBeforeUs = gate.opensAtUs() + EARLY_US;
-          break;
+      boolean goesOn = makeThoseAside(nowUs, yieldAtUs);
+      for (Write next = due(untilUs); next != null && goesOn; next = due(untilUs)) {
+        if (mustWait(next, !aside.isEmpty(), nowUs)) {
+          next.leavesAtUs = nowUs + UnreadMedia.PATIENCE_US;
+          aside.add(next);
+        } else {
+          goesOn = make(next, yieldAtUs);
         }
-        next.make();
-        nowUs = nowUs();
-        lookIfDue(nowUs);
       }
-      lookIfDue(nowUs);
+      lookIfDue(nowUs());
     } finally {
-      setAlarm(Math.min(lookAtUs, Math.max(nextDueUs(), notBeforeUs)));
+      long againUs = aside.isEmpty() ? NEVER : nowUs() + UnreadMedia.LOOK_US;
+      setAlarm(Math.min(lookAtUs, Math.max(Math.min(nextDueUs(), againUs), notBeforeUs)));
     }
   }
 
+  /** Returns whether the thread may go on writing. */
+  private boolean makeThoseAside(long nowUs, long yieldAtUs) {
+    boolean goesOn = true;
+    boolean anyWaits = false;
+    for (int i = 0; i < aside.size() && goesOn; i++) {
+      if (mustWait(aside.get(i), anyWaits, nowUs)) {
+        anyWaits = true;
+      } else {
+        goesOn = make(aside.get(i), yieldAtUs);
+      }
+    }
+    aside.removeIf(Write::made);
+    return goesOn;
+  }
+
+  private static boolean mustWait(Write write, boolean anyEarlierWaits, long nowUs) {
+    return (anyEarlierWaits && write.atUs == UNTIMED)
+        || (write.earlier != null && !write.earlier.made())
+        || (nowUs < write.leavesAtUs && write.unread.getAsBoolean());
+  }
+
+  /** Makes a write if the wire has room, and returns whether the thread may go on writing. */
+  private boolean make(Write write, long yieldAtUs) {
+    if (write.bytes > SMALL_BYTES && !gate.pass(write.bytes, nowUs())) {
+      notBeforeUs = gate.opensAtUs() + EARLY_US;
+      return false;
+    }
+    write.make();
+    long nowUs = nowUs();
+    lookIfDue(nowUs);
+    return nowUs < yieldAtUs;
+  }
+
   private @Nullable Write due(long byUs) {
-    Write first = firstUnmade(passing);
-    Write next = firstUnmade(writes);
+    Write first = firstInLine(passing);
+    Write next = firstInLine(writes);
     if (first != null
         && first.passesAtUs <= byUs
         && (next == null || first.passesAtUs - MOST_PASSED_US <= next.atUs)) {
-      return first.oldestUnmade();
+      return first.oldestInLine();
     }
     return next != null && next.atUs <= byUs ? next : null;
   }
 
   private long nextDueUs() {
-    Write first = firstUnmade(passing);
-    Write next = firstUnmade(writes);
+    Write first = firstInLine(passing);
+    Write next = firstInLine(writes);
     return Math.min(first == null ? NEVER : first.passesAtUs, next == null ? NEVER : next.atUs);
   }
 
-  private static @Nullable Write firstUnmade(Queue<Write> queue) {
+  private static @Nullable Write firstInLine(Queue<Write> queue) {
     Write first = queue.peek();
-    for (; first != null && first.made(); first = queue.peek()) {
+    for (; first != null && (first.made() || first.isAside()); first = queue.peek()) {
       queue.remove();
     }
     return first;

@@ -60,6 +60,25 @@ class WriteQueueTest {
   }
 
   @Test
+  void aBurstThatWaitsForAHungDiskIsPassedOnlyByOtherViewersAndLeavesInTheEnd() {
+    long dueUs = nowUs() - 1_000_000;
+    List<String> order = new ArrayList<>();
+    CompletableFuture<List<String>> written = new CompletableFuture<>();
+    Write unread = new Write(100, null, () -> order.add("unread"));
+    unread.waitWhile(() -> true);
+
+    queue.add(unread, dueUs);
+    queue.add(new Write(100, unread, () -> order.add("own next")), dueUs);
+    queue.add(new Write(0, null, () -> written.complete(List.copyOf(order))), WriteQueue.UNTIMED);
+    queue.add(new Write(100, null, () -> order.add("other")), dueUs);
+    queue.wake();
+
+    assertThat(written)
+        .succeedsWithin(10, TimeUnit.SECONDS)
+        .isEqualTo(List.of("other", "unread", "own next"));
+  }
+
+  @Test
   void beatsDoNotPassMediaThatIsLongOverdue() {
     long dueUs = nowUs() - 1_000_000;
     List<String> order = new ArrayList<>();

@@ -23,6 +23,7 @@ public final class BurstBuilder {
   private final ViewerPath path;
   private final List<SiteMessage> media = new ArrayList<>();
   private final List<SiteMessage> notices = new ArrayList<>();
+  private final List<PendingPayload> reads = new ArrayList<>();
   private long grantNumber;
   private int grantBytes;
   private long mediaBytes;
@@ -48,6 +49,17 @@ public final class BurstBuilder {
     if (path.takeProbe(nowUs)) {
       link.probeAgain();
     }
+  }
+
+  /** The media that never left because it could not be read, which no longer counts as sent. */
+  public List<SiteMessage> takeBack() {
+    List<SiteMessage> unsent = link.takeBack();
+    for (int i = 0; i < unsent.size(); i++) {
+      int bytes = SiteCodec.size(unsent.get(i));
+      path.takeBack(bytes);
+      mediaBytes -= Math.min(mediaBytes, bytes);
+    }
+    return unsent;
   }
 
   /** What fits in the site's tick without making the viewer's queue longer than {@code queueUs}. */
@@ -150,6 +162,7 @@ public final class BurstBuilder {
       burst.add(charged(grant()));
     }
     burst.addAll(media);
+    startReads();
     for (SiteMessage notice : notices) {
       burst.add(charged(notice));
     }
@@ -184,6 +197,19 @@ public final class BurstBuilder {
 
   public void close() {
     link.close();
+  }
+
+  private void startReads() {
+    for (SiteMessage message : media) {
+      PendingPayload pending = UnreadMedia.pendingOf(message);
+      if (pending != null) {
+        reads.add(pending);
+      }
+    }
+    if (!reads.isEmpty()) {
+      reads.getFirst().startAll(reads);
+      reads.clear();
+    }
   }
 
   private SiteMessage charged(SiteMessage message) {

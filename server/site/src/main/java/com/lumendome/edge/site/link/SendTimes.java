@@ -20,6 +20,12 @@ final class SendTimes {
     }
   }
 
+  /** Takes the total that is left after the last bytes have been taken back. */
+  void cutAt(long sentBytes) {
+    total = Math.min(total, sentBytes);
+    parts.removeIf(part -> part.endsAtByte > sentBytes);
+  }
+
   void forgetUpTo(long receivedBytes) {
     while (!parts.isEmpty() && parts.getFirst().endsAtByte <= receivedBytes) {
       parts.removeFirst();

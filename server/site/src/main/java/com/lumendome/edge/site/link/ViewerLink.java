@@ -22,6 +22,11 @@ public interface ViewerLink {
   /** False while earlier bursts are still queued above the socket. The site then adds no media. */
   boolean writable();
 
+  /** The media that {@link UnreadMedia} has left out, once no burst is waiting. */
+  default List<SiteMessage> takeBack() {
+    return List.of();
+  }
+
   /** What TCP knew of the connection a moment ago, or null if that cannot be had. */
   default @Nullable TcpState tcp() {
     return null;

@@ -193,6 +193,14 @@ public final class ViewerPath {
     queuedBytes += bytes;
   }
 
+  /** For bytes that were counted as sent, and never left. */
+  void takeBack(int bytes) {
+    sentBytes -= bytes;
+    queuedBytes = Math.max(0, queuedBytes - bytes);
+    deliveredBytes = Math.min(deliveredBytes, sentBytes);
+    sendTimes.cutAt(sentBytes);
+  }
+
   /** What may be added without making the queue longer than this. */
   long roomBytes(long queueUs) {
     double bytes = bytesPerSecond * queueUs / 1e6 - queuedBytes;

@@ -1,13 +1,17 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.link.BurstBuilder;
+import com.lumendome.edge.site.link.PendingPayload;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
+import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one viewer's base layer, segment after segment. It needs neither a grant nor a seat. */
 public final class BaseFeed {
@@ -22,6 +26,12 @@ public final class BaseFeed {
   private int offset;
   private boolean headSent;
   private boolean started;
+
+  /** Of the next segment if it comes from disk, where it is read once for all its pieces. */
+  private @Nullable PendingPayload read;
+
+  /** Since the viewer last said where to go on. Earlier ones are not sent again. */
+  private long messages;
 
   /**
    * Begins at byte {@code held} of segment {@code first}. {@code slackUs} says how long a fetch of
@@ -56,9 +66,34 @@ public final class BaseFeed {
   }
 
   void moveTo(int segment) {
+    begin(segment);
+    messages = 0;
+  }
+
+  /** Goes back to the first of its messages that never left. None has left since that one. */
+  void takeBack(List<SiteMessage> unsent) {
+    for (SiteMessage message : unsent.reversed()) {
+      if (messages > 0 && message instanceof BasePiece piece) {
+        begin(piece.segment());
+        offset = piece.offset();
+        headSent = true;
+        allowance.spend(
+            -piece.payload().length() / show.catalog().manifest().bitrates().baseBytes());
+        messages--;
+      } else if (messages > 0 && message instanceof SegmentHead head) {
+        int held = head.segment() == next ? offset : 0;
+        begin(head.segment());
+        offset = held;
+        messages--;
+      }
+    }
+  }
+
+  private void begin(int segment) {
     next = segment;
     offset = 0;
     headSent = false;
+    read = null;
   }
 
   /** Sends what fits of the next segment, and returns whether that finished it. */
@@ -66,21 +101,22 @@ public final class BaseFeed {
     if (!show.hasBase(next, slackUs.getAsLong())) {
       return false;
     }
-    SegmentIndex index = show.index(next);
-    Payload pack = show.base(next);
-    if (index == null || pack == null) {
-      return false;
-    }
     // Small pieces cost a flush each, so wait until a quarter of the viewer's queue is free.
     if (outbox.roomBytes(queueUs * 3 / 4) <= 0) {
       return false;
     }
+    SegmentIndex index = show.index(next);
+    Payload pack = read != null ? read : show.base(next);
+    if (index == null || pack == null) {
+      return false;
+    }
+    read = pack instanceof PendingPayload pending ? pending : null;
     if (!headSent) {
       SegmentHead head = head(index);
       if (!outbox.siteHasRoom(SiteCodec.size(head))) {
         return false;
       }
-      outbox.addBase(head);
+      add(head);
       headSent = true;
     }
     long pieceBytes = Math.min(outbox.bytesIn(PIECE_US), SiteCodec.MAX_PIECE_BYTES);
@@ -91,13 +127,18 @@ public final class BaseFeed {
       if (length <= 0) {
         return false;
       }
-      outbox.addBase(new BasePiece(next, offset, pack.slice(offset, length)));
+      add(new BasePiece(next, offset, pack.slice(offset, length)));
       allowance.spend((double) length / pack.length());
       started = true;
       offset += length;
     }
-    moveTo(next + 1);
+    begin(next + 1);
     return true;
+  }
+
+  private void add(SiteMessage message) {
+    outbox.addBase(message);
+    messages++;
   }
 
   private SegmentHead head(SegmentIndex index) {

@@ -281,6 +281,11 @@ public final class MediaSession implements Bidder {
     }
   }
 
+  @Override
+  public boolean awaitTile(int segment, Runnable wake) {
+    return show.awaitTile(segment, wake);
+  }
+
   private long leadUs(int segment) {
     return segment * Grid.SEGMENT_US - reachUs();
   }

@@ -300,6 +300,11 @@ public final class Session {
     if (misses.missed(this, nowUs)) {
       site.counts().missedBase();
     }
+    List<SiteMessage> unsent = outbox.takeBack();
+    if (stream != null && !unsent.isEmpty()) {
+      stream.base.takeBack(unsent);
+      stream.tiles.takeBack(unsent);
+    }
     outbox.startTick(nowUs);
     if (stream != null) {
       stream.advance(nowUs);

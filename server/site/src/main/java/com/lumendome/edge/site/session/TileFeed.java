@@ -1,14 +1,17 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.link.BurstBuilder;
+import com.lumendome.edge.site.link.PendingPayload;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one viewer's sharp tiles, one at a time and in pieces, and remembers what it has sent. */
 public final class TileFeed {
@@ -28,6 +31,9 @@ public final class TileFeed {
   private int level;
   private int replacedLevel;
   private int offset;
+
+  /** If it comes from disk, where it is read once for all its pieces. */
+  private @Nullable PendingPayload read;
 
   TileFeed(TileSource.Show show, BurstBuilder outbox) {
     this.show = show;
@@ -54,6 +60,17 @@ public final class TileFeed {
     }
   }
 
+  /** The level that such a tile was to replace is forgotten, which at worst sends that again. */
+  void takeBack(List<SiteMessage> unsent) {
+    for (SiteMessage message : unsent) {
+      if (message instanceof TilePiece piece
+          && level(piece.segment(), piece.tile()) > Grid.BASE_LEVEL) {
+        levels[piece.segment() % SLOTS * Grid.TILES + piece.tile()] = Grid.BASE_LEVEL;
+        segment = piece.segment() == segment && piece.tile() == tile ? NONE : segment;
+      }
+    }
+  }
+
   public boolean underWay() {
     return segment != NONE;
   }
@@ -69,7 +86,8 @@ public final class TileFeed {
   }
 
   boolean start(int newSegment, int newTile, int newLevel, long tickUs) {
-    if (show.tile(newSegment, newTile, newLevel) == null) {
+    Payload payload = show.tile(newSegment, newTile, newLevel);
+    if (payload == null) {
       return false;
     }
     replacedLevel = level(newSegment, newTile);
@@ -78,14 +96,18 @@ public final class TileFeed {
     level = newLevel;
     offset = 0;
     setLevel(level);
-    proceed(tickUs);
+    proceed(payload, tickUs);
     return true;
   }
 
   /** Sends as much of the tile under way as both links take in this tick. */
   void proceed(long tickUs) {
+    proceed(read != null ? read : show.tile(segment, tile, level), tickUs);
+  }
+
+  private void proceed(@Nullable Payload payload, long tickUs) {
     SegmentIndex index = show.index(segment);
-    Payload payload = show.tile(segment, tile, level);
+    read = payload instanceof PendingPayload pending ? pending : null;
     while (underWay() && index != null && payload != null) {
       int head = SiteCodec.tileHeadBytes(offset);
       long room = outbox.roomBytes(tickUs);

@@ -2,6 +2,7 @@ package com.lumendome.edge.site.session;
 
 import com.lumendome.auction.Bidder;
 import com.lumendome.edge.site.link.PeerShare;
+import com.lumendome.edge.site.link.PendingPayload;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -10,8 +11,8 @@ import com.lumendome.media.SegmentIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A site's cache. Calls come on the site's thread and never block: what is not at hand is null and
- * starts to load, and the site asks again at its next tick. All that it returns has been verified.
+ * A site's cache. Calls come on any of the site's threads and never block: what is not at hand is
+ * null and starts to load. All that it returns has been verified.
  */
 public interface TileSource {
   @Nullable Show show(Digest id);
@@ -52,7 +53,8 @@ public interface TileSource {
 
   /**
    * One show, which the site holds while it has viewers of it. A payload need only stay valid until
-   * the tick ends: the site asks again for each piece.
+   * the tick ends: the site asks again for each piece. What lies on disk comes as a {@link
+   * PendingPayload}, which the site keeps until it has sent all of it.
    */
   interface Show {
     Catalog catalog();
@@ -98,6 +100,11 @@ public interface TileSource {
     /** See {@link Bidder#obtain}. The viewer comes to the segment in {@code leadUs}. */
     default int obtain(int segment, int tile, int level, long leadUs) {
       return level;
+    }
+
+    /** See {@link Bidder#awaitTile}. */
+    default boolean awaitTile(int segment, Runnable wake) {
+      return false;
     }
 
     /** A viewer has come to this segment. Called at most twice a second for a viewer. */

@@ -28,6 +28,7 @@ final class DiskReader {
   /** The reads for bursts that began in one tick, and how many are still under way. */
   private record Batch(long atMs, AtomicInteger open) {}
 
+  final String name;
   private final DiskPace pace = new DiskPace();
   private final Queue<Batch> batches = new ArrayDeque<>();
   private final AtomicInteger burstReads = new AtomicInteger();
@@ -41,6 +42,7 @@ final class DiskReader {
   private volatile Batch batch;
 
   DiskReader(String name, DiskPort disk, DiskContents contents, CachePorts ports, CacheTime time) {
+    this.name = name;
     this.disk = disk;
     this.contents = contents;
     this.time = time;
@@ -77,10 +79,9 @@ final class DiskReader {
     return pace.hasRoom(lastResort);
   }
 
-  void read(Wanted wanted, long patienceMs, Consumer<Answer> reply) {
+  void read(Wanted wanted, boolean urgent, long patienceMs, Consumer<Answer> reply) {
     DiskPace.Read read = pace.begin(time.nowMs() + patienceMs);
-    disk.read(
-        wanted,
+    Consumer<Answer> take =
         answer -> {
           watch.answered();
           boolean onTime = pace.end(read);
@@ -96,7 +97,12 @@ final class DiskReader {
             contents.saw(SegmentKey.of(wanted), head.stored());
           }
           reply.accept(answer);
-        });
+        };
+    if (wanted instanceof Wanted.Head head && !urgent && !isSlow()) {
+      disk.readIndex(head, take);
+    } else {
+      disk.read(wanted, take);
+    }
   }
 
   void readInto(Wanted.Tiles wanted, ByteBuffer[] into, Consumer<Boolean> done) {

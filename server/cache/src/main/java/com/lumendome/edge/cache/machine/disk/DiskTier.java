@@ -248,8 +248,9 @@ public final class DiskTier {
     return !disk.reader.isSlow() && disk.contents.hasBase(key);
   }
 
-  public void read(Wanted wanted, Consumer<Answer> reply) {
-    toRead(SegmentKey.of(wanted)).reader.read(wanted, patienceMs(), reply);
+  /** A head that is not {@code urgent} leaves its base layer on a sound disk until that is sent. */
+  public void read(Wanted wanted, boolean urgent, Consumer<Answer> reply) {
+    toRead(SegmentKey.of(wanted)).reader.read(wanted, urgent, patienceMs(), reply);
   }
 
   /** Stores a show's own files, which mends any that are there. */

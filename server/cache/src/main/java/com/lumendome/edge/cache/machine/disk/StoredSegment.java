@@ -29,6 +29,10 @@ public final class StoredSegment {
     return pieces.nextClearBit(0) == Pieces.IN_SEGMENT;
   }
 
+  public String diskName() {
+    return reader.name;
+  }
+
   public boolean isSlow() {
     return reader.isSlow();
   }

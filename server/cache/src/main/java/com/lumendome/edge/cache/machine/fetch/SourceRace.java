@@ -354,6 +354,7 @@ public final class SourceRace {
         .disk()
         .read(
             fetch.wanted,
+            isUrgent(),
             answer -> {
               awaitsDisk = false;
               take(null, shared.requests().checked(fetch, answer));

@@ -19,6 +19,15 @@ public final class AtomicFlags {
     return BitSet.valueOf(copy).stream().toArray();
   }
 
+  public boolean isAnyRaised() {
+    for (int i = 0; i < words.length(); i++) {
+      if (words.get(i) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean isRaised(int flag) {
     return (words.get(flag / Long.SIZE) & 1L << flag) != 0;
   }

@@ -10,7 +10,11 @@ import com.lumendome.media.SegmentIndex;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class CachedSegment {
   public final ResidentShow show;
   public final int number;
-  public final SegmentIndex index;
+
+  /**
+   * While the segment is in memory, its digests and proofs are only lent, as its pieces are.
+   * Whoever hands it to another thread takes {@link #indexToKeep}.
+   */
+  public volatile SegmentIndex index;
+
+  /** Where its hash trees lie while it is in memory. The machine's thread only. */
+  IndexSlots.@Nullable Slot slot;
+
+  /** Reads from disk that are under way, and so still use the lent index. */
+  public final AtomicInteger reads = new AtomicInteger();
+
+  /** When the last viewer who is known to be coming will have come. A hint, from any thread. */
+  private volatile long wantedAtMs;
 
   // Raised by the site's thread, and lowered by the machine's once the piece has come or failed.
   public final AtomicFlags missed = new AtomicFlags(Pieces.IN_SEGMENT);
@@ -45,6 +63,11 @@ public final class CachedSegment {
   /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
   private volatile @Nullable StoredSegment onDisk;
 
+  // A read for a burst has failed, so these pieces now come by fetches, which can try other
+  // sources.
+  private volatile boolean doubtsBase;
+  private volatile boolean doubtsSharp;
+
   /** The fetch that will bring each piece. The machine's thread only. */
   public final Map<Integer, Fetch<List<Payload>>> running = new HashMap<>();
 
@@ -54,6 +77,9 @@ public final class CachedSegment {
    */
   private volatile AtomicLongArray pieces = new AtomicLongArray(2);
 
+  /** Who waits for a piece that was missed. */
+  private final Queue<Runnable> sleepers = new ConcurrentLinkedQueue<>();
+
   public CachedSegment(ResidentShow show, int number, SegmentIndex index) {
     this.show = show;
     this.number = number;
@@ -61,7 +87,22 @@ public final class CachedSegment {
   }
 
   public Wanted.Tiles wanted(Pieces which) {
-    return new Wanted.Tiles(show.id, number, index, which);
+    return new Wanted.Tiles(show.id, number, indexToKeep(), which);
+  }
+
+  /** The machine's thread only. */
+  public SegmentIndex indexToKeep() {
+    return slot == null ? index : slot.copy();
+  }
+
+  public void wantAt(long atMs) {
+    if (atMs > wantedAtMs) {
+      wantedAtMs = atMs;
+    }
+  }
+
+  boolean isUnwantedSince(long sinceMs) {
+    return Math.max(usedAtMs, wantedAtMs) < sinceMs;
   }
 
   public void touch(int piece, long nowMs) {
@@ -86,6 +127,25 @@ public final class CachedSegment {
   public boolean isOnDisk(int piece) {
     StoredSegment stored = onDisk;
     return stored != null && stored.has(piece);
+  }
+
+  /** Whether a piece can be sold from disk, without coming into memory first. */
+  public boolean isReadable(int piece) {
+    return isOnDisk(piece) && !isDiskSlow() && !(piece == Pieces.BASE ? doubtsBase : doubtsSharp);
+  }
+
+  /** Only of a segment that has been on disk. */
+  public StoredSegment stored() {
+    return Objects.requireNonNull(onDisk);
+  }
+
+  /** No piece of this one's layer is readable from now on. */
+  public void doubt(int piece) {
+    if (piece == Pieces.BASE) {
+      doubtsBase = true;
+    } else {
+      doubtsSharp = true;
+    }
   }
 
   public boolean isWholeOnDisk() {
@@ -128,8 +188,18 @@ public final class CachedSegment {
     pieces.setRelease(2 * piece, place);
   }
 
+  /** Returns whether a missed piece is still on its way. Any thread may call it. */
+  public boolean await(Runnable wake) {
+    // It is asked twice, since the last piece may come between the question and the entry.
+    return missed.isAnyRaised() && sleepers.add(wake) && missed.isAnyRaised();
+  }
+
+  /** The piece has come or failed. */
   public void lowerFlags(int piece) {
     missed.lower(piece);
     expected.lower(piece);
+    for (Runnable wake = sleepers.poll(); wake != null; wake = sleepers.poll()) {
+      wake.run();
+    }
   }
 }

@@ -9,6 +9,7 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Comparator;
@@ -24,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * read ahead. The machine's thread only, but for {@link #lend}.
  */
 public final class Memory {
-  /** An index with its hash trees and tables, on the heap. */
-  public static final int SEGMENT_BYTES = 46_000;
+  /** The most that a segment takes of the heap: its sizes, its PSNRs and its pieces' places. */
+  private static final int SEGMENT_HEAP_BYTES = 10_000;
 
-  /** Any edge's heap has room for this many bytes of indexes, however small its share is. */
-  private static final long LEAST_INDEX_BYTES = 128 << 20;
+  /** With its hash trees, which lie outside the heap. */
+  public static final int SEGMENT_BYTES = SEGMENT_HEAP_BYTES + SegmentIndex.TREES_BYTES;
+
+  /** Any edge's heap has this much room for segments, however small its share is. */
+  private static final long LEAST_HEAP_BYTES = 64 << 20;
+
+  /** An index that the disk can give again goes when nobody has wanted it for this long. */
+  private static final long IDLE_INDEX_MS = 2_000;
 
   /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
   private static final long BASE_GRACE_MS = 5_000;
@@ -61,11 +68,15 @@ public final class Memory {
   private final SlabPort port;
   private final CacheTime time;
   private final Slabs slabs;
+  private final IndexSlots slots;
   private final Set<CachedSegment> resident = new LinkedHashSet<>();
   private final AtomicLong bytes = new AtomicLong();
   private final Counter evictedBytes;
   private final Counter skippedBytes;
   private long sweptAtMs;
+
+  /** Pieces that came before this have been evicted, unless they were in use. */
+  private long evictedUpToMs;
 
   /** It never falls, so that slabs are not freed and taken again as indexes come and go. */
   private volatile long mostIndexBytes;
@@ -79,6 +90,7 @@ public final class Memory {
     this.port = port;
     this.time = time;
     slabs = new Slabs(limits.memoryBytes(), port, time);
+    slots = new IndexSlots(port, time);
     limitBytes = Math.min(limits.memoryBytes(), slabs.maxBytes());
     heapBytes = Math.min(limits.heapBytes(), limitBytes / 2);
     reserveBytes =
@@ -96,9 +108,18 @@ public final class Memory {
     audienceBytes = Math.max(kept, (long) (IDLE_BYTES + BYTES_A_VIEWER * viewers));
   }
 
+  public void tick() {
+    long nowMs = time.nowMs();
+    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
+      sweptAtMs = nowMs;
+      resident.stream().filter(this::isStale).toList().forEach(this::drop);
+      bytes.set(slabs.filledBytes() + indexBytes());
+    }
+  }
+
   /** The most that indexes have taken of the heap. Any thread may ask. */
   public long mostIndexBytes() {
-    return mostIndexBytes;
+    return mostIndexBytes / SEGMENT_BYTES * SEGMENT_HEAP_BYTES;
   }
 
   /** A piece where it lies, for a reader that {@link SlabPort#afterReaders} waits for. */
@@ -122,6 +143,7 @@ public final class Memory {
           .forEach(use -> drop(use.segment()));
     }
     segment.usedAtMs = time.nowMs() - (farAhead ? AHEAD_AGE_MS : 0);
+    slots.moveIn(segment);
     resident.add(segment);
     mostIndexBytes = Math.max(mostIndexBytes, indexBytes());
     segment.show.resident++;
@@ -166,7 +188,7 @@ public final class Memory {
     while (slabs.filledBytes()
         > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - reserveBytes))) {
       empty(slabs.takeOldest());
-      dropStaleIndexes();
+      evictedUpToMs = slabs.oldestMs();
     }
     bytes.set(slabs.filledBytes() + indexBytes());
   }
@@ -197,20 +219,19 @@ public final class Memory {
     evictedBytes.increment((double) evicted);
   }
 
-  /** Drops the segments that have not been used for longer than any piece has stayed. */
-  private void dropStaleIndexes() {
-    long nowMs = time.nowMs();
-    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
-      sweptAtMs = nowMs;
-      long staleMs = slabs.oldestMs() - BASE_GRACE_MS;
-      resident.stream().filter(held -> held.usedAtMs < staleMs).toList().forEach(this::drop);
-    }
+  private boolean isStale(CachedSegment segment) {
+    boolean onlyAnIndex = !segment.has(Pieces.BASE) && !segment.hasHadSharp();
+    return segment.isUnwantedSince(
+        onlyAnIndex && segment.isOnDisk(Pieces.BASE)
+            ? time.nowMs() - IDLE_INDEX_MS
+            : evictedUpToMs - BASE_GRACE_MS);
   }
 
   private void drop(CachedSegment segment) {
     resident.remove(segment);
     segment.show.resident--;
     segment.show.segments.set(segment.number, null);
+    slots.moveOut(segment);
     // A fetch may still hold the segment, and its slabs will no longer find it.
     long evicted = SEGMENT_BYTES;
     for (int piece = 0; piece < segment.placesKnown(); piece++) {
@@ -225,7 +246,8 @@ public final class Memory {
   }
 
   private long indexLimitBytes() {
-    return Math.max(heapBytes, Math.min(LEAST_INDEX_BYTES, limitBytes * 2 / 3));
+    long byHeap = Math.max(heapBytes, LEAST_HEAP_BYTES) / SEGMENT_HEAP_BYTES * SEGMENT_BYTES;
+    return Math.min(byHeap, limitBytes * 2 / 3);
   }
 
   private long slabLimitBytes() {

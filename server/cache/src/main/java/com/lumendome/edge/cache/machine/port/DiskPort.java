@@ -25,6 +25,9 @@ public interface DiskPort {
 
   void read(Wanted wanted, Consumer<Answer> reply);
 
+  /** The same for a head, which may then lack its base layer. */
+  void readIndex(Wanted.Head wanted, Consumer<Answer> reply);
+
   /**
    * Fills what remains of each buffer with one piece, and leaves the positions alone. Any thread
    * may call it, and the reply, which is empty if all are right, comes on a thread of the disk's.

@@ -20,6 +20,15 @@ public interface SlabPort {
   /** What was lent, for the caller to keep. */
   Payload copy(Payload lent);
 
+  /** The same index with its hash trees in a numbered slot, until that is given to another. */
+  SegmentIndex lodge(SegmentIndex index, int slot);
+
+  /** An index that was lodged, for the caller to keep. */
+  SegmentIndex copy(SegmentIndex lodged);
+
+  /** Any thread may call it. */
+  ReadBuffer bufferFor(SegmentIndex index, int piece);
+
   /** Hands the machine a task once nobody can still be using what has been lent so far. */
   void afterReaders(Runnable task);
 }

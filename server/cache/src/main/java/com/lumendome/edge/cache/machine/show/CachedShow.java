@@ -9,6 +9,7 @@ import com.lumendome.edge.cache.machine.memory.ResidentShow;
 import com.lumendome.edge.cache.machine.memory.TileWishes;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -36,6 +37,12 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   /** Its tiles fit in the first window of a connection. */
   private static final int HURRIED_LEVEL = 2;
 
+  /** An index is not kept for a viewer who comes to it any later, such as one who has paused. */
+  private static final long MOST_SLACK_MS = 15_000;
+
+  /** A base layer with less slack does not wait for room at a busy disk, but is fetched. */
+  private static final long LEAST_DISK_SLACK_US = 3_000_000;
+
   /** Segments whose index the site has missed and still waits for. */
   final AtomicFlags missed;
 
@@ -43,6 +50,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   volatile boolean held;
 
   private final Memory memory;
+  private final DiskReads reads;
   private final CacheTime time;
   private final Fetcher fetcher;
   private final TileBuyer buyer;
@@ -53,6 +61,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   CachedShow(Digest id, Catalog catalog, ShowLoader loader, ShowLoader.Tools tools) {
     super(id, catalog, new StoreLevel(tools.remotes().hasStores(), tools.time().nowMs()));
     memory = tools.memory();
+    reads = tools.reads();
     time = tools.time();
     remotes = tools.remotes();
     fetcher = tools.fetcher();
@@ -101,7 +110,17 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   @Override
   public boolean hasBase(int segment, long slackUs) {
     CachedSegment cached = has(segment) ? segments.get(segment) : null;
+    if (cached != null && slackUs != Long.MAX_VALUE) {
+      cached.wantAt(time.tickedAtMs() + Math.min(slackUs / 1_000, MOST_SLACK_MS));
+    }
     boolean here = cached != null && cached.has(Pieces.BASE);
+    if (!here && cached != null && cached.isReadable(Pieces.BASE)) {
+      boolean room = reads.hasRoom(cached);
+      if (room || slackUs > LEAST_DISK_SLACK_US) {
+        return room;
+      }
+      cached.doubt(Pieces.BASE);
+    }
     if (!here && has(segment) && slackUs != Long.MAX_VALUE) {
       relay.awaitBase(segment, time.tickedAtMs() + slackUs / 1_000);
     }
@@ -156,9 +175,18 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   public void expect(int segment, int tile, int level) {
     int piece = Pieces.piece(tile, level);
     CachedSegment cached = use(segment, piece);
-    if (cached != null && !cached.has(piece) && cached.expected.raise(piece)) {
+    if (cached != null
+        && !cached.has(piece)
+        && !cached.isReadable(piece)
+        && cached.expected.raise(piece)) {
       relay.flagged(cached);
     }
+  }
+
+  @Override
+  public boolean awaitTile(int segment, Runnable wake) {
+    CachedSegment cached = has(segment) ? segments.get(segment) : null;
+    return cached != null && cached.await(wake);
   }
 
   boolean has(int segment) {
@@ -171,6 +199,9 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
       return null;
     }
     Payload payload = memory.lend(cached, piece);
+    if (payload == null && cached.isReadable(piece)) {
+      return reads.hasRoom(cached) ? reads.sell(cached, piece) : null;
+    }
     if (payload == null && cached.missed.raise(piece)) {
       relay.missed(cached, piece);
     }

@@ -7,8 +7,8 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Carries the site's misses of one show to the machine's thread, where they become fetches. */
@@ -25,10 +25,10 @@ public final class MissRelay {
   private final Counter baseMisses;
   private final Counter sharpMisses;
 
-  /** The deadlines that have been passed on lately, by segment. The site's thread only. */
-  private final Map<Integer, Long> awaitedByMs = new HashMap<>();
+  /** The deadlines that have been passed on lately, by segment. A race only repeats one. */
+  private final Map<Integer, Long> awaitedByMs = new ConcurrentHashMap<>();
 
-  private long awaitedSinceMs;
+  private volatile long awaitedSinceMs;
 
   /** Of all shows. They exist from the start, so that the first miss shows as an increase. */
   public record Misses(Counter base, Counter sharp) {

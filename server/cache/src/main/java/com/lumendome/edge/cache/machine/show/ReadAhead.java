@@ -111,7 +111,8 @@ public final class ReadAhead {
         need,
         waiter.after(
             cached -> {
-              if (cached.has(Pieces.BASE)) {
+              if (cached.has(Pieces.BASE) || cached.isReadable(Pieces.BASE)) {
+                cached.wantAt(Math.min(need.dueAtMs(), tools.time().nowMs() + FetchClass.AHEAD_MS));
                 waiter.done().accept(List.of());
               } else {
                 loader.pieces.load(cached, Pieces.BASE_LAYER, need, waiter);

@@ -14,6 +14,7 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Catalog;
@@ -47,6 +48,7 @@ public final class ShowLoader {
       Fetcher fetcher,
       Memory memory,
       DiskTier disk,
+      DiskReads reads,
       DoubleSupplier shareBytesPerSecond) {}
 
   final Digest id;

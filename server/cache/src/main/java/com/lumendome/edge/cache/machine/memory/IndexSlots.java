@@ -1,0 +1,52 @@
+package com.lumendome.edge.cache.machine.memory;
+
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.SlabPort;
+import com.lumendome.media.SegmentIndex;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+
+/** Keeps the hash trees of the segments in memory outside the heap. The machine's thread only. */
+final class IndexSlots {
+  private static final long RECHECK_MS = 1_000;
+
+  private final Deque<Integer> free = new ArrayDeque<>();
+  private final SlabPort port;
+  private final CacheTime time;
+  private int count;
+
+  /** One segment's place. */
+  record Slot(SlabPort port, int number, SegmentIndex index) {
+    SegmentIndex copy() {
+      return port.copy(index);
+    }
+  }
+
+  IndexSlots(SlabPort port, CacheTime time) {
+    this.port = port;
+    this.time = time;
+  }
+
+  void moveIn(CachedSegment segment) {
+    int number = free.isEmpty() ? count++ : free.pop();
+    segment.slot = new Slot(port, number, port.lodge(segment.index, number));
+    segment.index = segment.slot.index();
+  }
+
+  /** A fetch may still hold the segment, so its index goes back to the heap. */
+  void moveOut(CachedSegment segment) {
+    Slot slot = Objects.requireNonNull(segment.slot);
+    segment.index = slot.copy();
+    segment.slot = null;
+    port.afterReaders(() -> freeAfterReads(segment, slot.number()));
+  }
+
+  private void freeAfterReads(CachedSegment segment, int number) {
+    if (segment.reads.get() == 0) {
+      free.push(number);
+    } else {
+      time.after(RECHECK_MS, () -> freeAfterReads(segment, number));
+    }
+  }
+}

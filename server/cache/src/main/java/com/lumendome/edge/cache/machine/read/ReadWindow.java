@@ -1,0 +1,47 @@
+package com.lumendome.edge.cache.machine.read;
+
+import com.lumendome.edge.site.link.LinkBudget;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * How many bytes may be sold from one disk and not yet read. It keeps the disk's queue near one
+ * tick, so that a disk which is too slow for the link raises the price and loses no read.
+ */
+final class ReadWindow {
+  /** Of the link's bytes in one tick. A disk that keeps up is never held back. */
+  private static final double MOST_TICKS = 3;
+
+  private static final double SHRINKS_A_TICK = 0.8;
+
+  /** It is back from a tenth within a second, so a passing delay costs little. */
+  private static final double GROWS_A_TICK = 1.06;
+
+  /** Of the most. */
+  private static final double LEAST_SHARE = 1.0 / 512;
+
+  private final AtomicLong unreadBytes = new AtomicLong();
+  private final double mostBytes;
+  private volatile double bytes;
+
+  /** Whether this tick has found a read late. The machine's thread only. */
+  boolean late;
+
+  ReadWindow(double linkBytesPerSecond) {
+    mostBytes = MOST_TICKS * linkBytesPerSecond * LinkBudget.TICK_US / 1e6;
+    bytes = mostBytes;
+  }
+
+  boolean hasRoom() {
+    return unreadBytes.get() < bytes;
+  }
+
+  void add(int moreBytes) {
+    unreadBytes.addAndGet(moreBytes);
+  }
+
+  void tick() {
+    double next = bytes * (late ? SHRINKS_A_TICK : GROWS_A_TICK);
+    bytes = Math.clamp(next, mostBytes * LEAST_SHARE, mostBytes);
+    late = false;
+  }
+}
