@@ -10,7 +10,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lumen-sample</artifactId>
-  <description>A headset application at its smallest. It depends on the player alone.</description>
+  <description>A headset application at its smallest. Of this project, it needs the player alone.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
@@ -19,6 +19,11 @@
       <groupId>com.lumendome</groupId>
       <artifactId>lumen-player</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.github.jaredmdobson</groupId>
+      <artifactId>concentus</artifactId>
+      <version>1.0.2</version>
     </dependency>
   </dependencies>
 </project>

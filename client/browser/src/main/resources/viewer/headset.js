@@ -60,7 +60,7 @@ export class Headset {
       if (!head) return;
       this.#follow(head, front);
       this.#page.beforeDraw();
-      const eyes = head.views.map(view => ({ rays: rays(view, front), viewport: /** @type {XRViewport} */ (layer.getViewport(view)) }));
+      const eyes = head.views.map(view => ({ rays: rays(view, front), isRight: view.eye === 'right', viewport: /** @type {XRViewport} */ (layer.getViewport(view)) }));
       this.#scene.drawEyes(layer.framebuffer, eyes);
     };
     session.requestAnimationFrame(draw);

@@ -3,7 +3,7 @@ import { COLUMNS, ROWS, TILES } from './sphere.js';
 
 /**
  * @typedef {object} Surface what the sphere shows
- * @property {string} shader GLSL that defines `vec3 picture(vec2 place, vec2 cell, float detail)`, where a tile is a unit square
+ * @property {string} shader GLSL that defines `vec3 picture(vec2 place, vec2 cell, float detail)`, where a tile is a unit square. `eye` is 1 for a right eye, and else 0
  * @property {string[]} samplers its uniforms, by texture unit
  * @property {(gl: WebGL2RenderingContext) => WebGLTexture[]} prepare makes its textures
  * @property {(gl: WebGL2RenderingContext) => Uint8Array | undefined} update refills them, and returns each tile's detail if the picture has changed
@@ -13,6 +13,7 @@ import { COLUMNS, ROWS, TILES } from './sphere.js';
  * @typedef {object} Eye
  * @property {number[]} rays a matrix, by columns, from a point (x, y, 1) of the viewport to its direction: right, up and ahead
  * @property {{x: number, y: number, width: number, height: number}} viewport
+ * @property {boolean} [isRight]
  */
 
 /** The dashboard's colours for levels 0 to 5. */
@@ -35,7 +36,7 @@ const pixels = ({ shader }) => `#version 300 es
 precision highp float;
 in vec3 ray;
 out vec4 color;
-uniform float frameWidth;
+uniform float frameWidth, eye;
 uniform sampler2D tiles;
 const float PI = 3.14159265;
 const vec2 GRID = vec2(${COLUMNS}, ${ROWS});
@@ -135,7 +136,8 @@ export class Scene {
     }
     gl.activeTexture(gl.TEXTURE0 + TILES_UNIT);
     gl.texSubImage2D(gl.TEXTURE_2D, 0, 0, 0, COLUMNS, ROWS, gl.RGBA, gl.UNSIGNED_BYTE, texels);
-    for (const { rays, viewport } of eyes) {
+    for (const { rays, viewport, isRight } of eyes) {
+      gl.uniform1f(this.#uniform('eye'), isRight ? 1 : 0);
       gl.viewport(viewport.x, viewport.y, viewport.width, viewport.height);
       gl.uniformMatrix3fv(this.#uniform('rays'), false, rays);
       gl.drawArrays(gl.TRIANGLES, 0, 3);

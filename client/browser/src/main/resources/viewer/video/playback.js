@@ -34,6 +34,7 @@ export class Playback {
     const shares = this.#view.shares(gaze.yaw, gaze.pitch, MARGIN_ERROR_DEG);
     this.film.follow(playhead, shares.map(share => (share > LEAST_SHARE ? share : 0)));
     this.sound?.follow(playhead, nowMs);
+    this.sound?.ears.turn(gaze, lens.rollDeg);
     const [{ atMs, frames: before }, { frames }] = [this.#counted, this.surface];
     if (nowMs - atMs >= 1000) this.#counted = { atMs: nowMs, frames, perS: (1000 * (frames - before)) / (nowMs - atMs) };
   }

@@ -4,45 +4,57 @@ import { SEGMENT_MS } from '../playhead.js';
 import { SOUND_CONFIG, SOUND_PACKETS } from './format.js';
 
 /** @import { Bytes } from '../bytes.js' */
-/** @typedef {{run: number, segment: number, packets: Bytes[]}} Order the segments of one run follow each other */
+/** @typedef {{run: number, segment: number, streams: Bytes[][]}} Order the segments of one run follow each other */
 /** @typedef {{run: number, segment: number, channels?: Float32Array<ArrayBuffer>[], error?: string}} Outcome */
 
 const SEGMENT_SAMPLES = (SOUND_CONFIG.sampleRate * SEGMENT_MS) / 1000;
 
 /** Decodes one unbroken stretch of the show. */
 class Run {
-  /** @type {{segment: number, channels: Float32Array<ArrayBuffer>[], filled: number}[]} */
+  /** What is filled is counted by stream. @type {{segment: number, channels: Float32Array<ArrayBuffer>[], filled: number[]}[]} */
   #awaited = [];
-  #decoder = new AudioDecoder({ output: packet => this.#keep(packet), error: error => this.#fail(error) });
+
+  /** By stream. @type {AudioDecoder[]} */
+  #decoders = [];
 
   /** @param {number} number */
   constructor(number) {
     this.number = number;
-    this.#decoder.configure(SOUND_CONFIG);
   }
 
   /** @param {Order} order */
-  decode({ segment, packets }) {
-    if (this.#decoder.state !== 'configured') return;
-    this.#awaited.push({ segment, channels: Array.from({ length: SOUND_CONFIG.numberOfChannels }, () => new Float32Array(SEGMENT_SAMPLES)), filled: 0 });
-    for (const [packet, data] of packets.entries()) {
-      this.#decoder.decode(new EncodedAudioChunk({ type: 'key', timestamp: 1000 * SEGMENT_MS * (segment + packet / SOUND_PACKETS), data }));
+  decode({ segment, streams }) {
+    if (this.#decoders.some(({ state }) => state !== 'configured')) return;
+    const channels = Array.from({ length: 2 * streams.length }, () => new Float32Array(SEGMENT_SAMPLES));
+    this.#awaited.push({ segment, channels, filled: streams.map(() => 0) });
+    for (const [stream, packets] of streams.entries()) {
+      this.#decoders[stream] ??= this.#open(stream);
+      for (const [packet, data] of packets.entries()) {
+        this.#decoders[stream].decode(new EncodedAudioChunk({ type: 'key', timestamp: 1000 * SEGMENT_MS * (segment + packet / SOUND_PACKETS), data }));
+      }
     }
   }
 
   close() {
-    if (this.#decoder.state === 'configured') this.#decoder.close();
+    for (const decoder of this.#decoders.filter(({ state }) => state === 'configured')) decoder.close();
   }
 
-  /** Packets come out in order, each of the same length. @param {AudioData} packet */
-  #keep(packet) {
-    const [entry] = this.#awaited;
-    for (const [planeIndex, channel] of entry.channels.entries()) packet.copyTo(channel.subarray(entry.filled), { planeIndex, format: 'f32-planar' });
-    entry.filled += packet.numberOfFrames;
+  /** @param {number} stream */
+  #open(stream) {
+    const decoder = new AudioDecoder({ output: packet => this.#keep(stream, packet), error: error => this.#fail(error) });
+    decoder.configure(SOUND_CONFIG);
+    return decoder;
+  }
+
+  /** A stream's packets come out in order, each of the same length. @param {number} stream @param {AudioData} packet */
+  #keep(stream, packet) {
+    const [entry] = this.#awaited.filter(({ filled }) => filled[stream] < SEGMENT_SAMPLES);
+    const { segment, channels, filled } = entry;
+    for (const planeIndex of [0, 1]) packet.copyTo(channels[2 * stream + planeIndex].subarray(filled[stream]), { planeIndex, format: 'f32-planar' });
+    filled[stream] += packet.numberOfFrames;
     packet.close();
-    if (entry.filled < SEGMENT_SAMPLES) return;
-    const { segment, channels } = entry;
-    this.#awaited.shift();
+    if (Math.min(...filled) < SEGMENT_SAMPLES) return;
+    this.#awaited = this.#awaited.filter(other => other !== entry);
     postMessage({ run: this.number, segment, channels }, { transfer: channels.map(({ buffer }) => buffer) });
   }
 

@@ -1,12 +1,13 @@
 import { SEGMENT_MS } from '../playhead.js';
-import { chunks, SOUND_CONFIG, SOUND_PACKETS } from './format.js';
+import { Ears } from './ears.js';
+import { SOUND_CONFIG, soundStreams } from './format.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Playhead } from '../playhead.js' */
 /** @import { VideoFormat } from './format.js' */
 /** @import { Outcome } from './sound-worker.js' */
 
-const { sampleRate, numberOfChannels } = SOUND_CONFIG;
+const { sampleRate } = SOUND_CONFIG;
 
 /** A listener notices sound that leads the picture by about 45 ms. The device's two clocks take many minutes to drift so far. */
 const MOST_DRIFT_S = 0.03;
@@ -18,6 +19,7 @@ const START_LEAD_S = 0.03;
 export class Sound {
   #context = new AudioContext({ sampleRate, latencyHint: 'playback' });
   #gain = new GainNode(this.#context);
+  ears = new Ears(this.#gain);
 
   /** By segment. @type {Map<number, {sound?: AudioBuffer, source?: AudioBufferSourceNode}>} */
   #segments = new Map();
@@ -81,7 +83,7 @@ export class Sound {
       const startS = this.#originS + (number * SEGMENT_MS) / 1000;
       const lateS = Math.max(0, this.#context.currentTime + START_LEAD_S - startS);
       entry.source = new AudioBufferSourceNode(this.#context, { buffer: entry.sound });
-      entry.source.connect(this.#gain);
+      entry.source.connect(entry.sound.numberOfChannels > 2 ? this.ears.input : this.#gain);
       entry.source.start(startS + lateS, lateS);
     }
   }
@@ -103,8 +105,8 @@ export class Sound {
     for (let bytes = this.#buffer.base(this.#next); bytes && this.#next <= segment + 1; bytes = this.#buffer.base(++this.#next)) {
       this.#segments.set(this.#next, {});
       // A view would take the whole base layer with it.
-      const packets = chunks(bytes, this.#frameRate + SOUND_PACKETS).slice(this.#frameRate).map(packet => packet.slice());
-      this.#worker?.postMessage({ run: this.#run, segment: this.#next, packets });
+      const streams = soundStreams(bytes, this.#frameRate).map(packets => packets.map(packet => packet.slice()));
+      this.#worker?.postMessage({ run: this.#run, segment: this.#next, streams });
     }
   }
 
@@ -143,7 +145,7 @@ export class Sound {
     if (!channels) {
       this.#fail(error);
     } else if (entry) {
-      entry.sound = new AudioBuffer({ sampleRate, numberOfChannels, length: channels[0].length });
+      entry.sound = new AudioBuffer({ sampleRate, numberOfChannels: channels.length, length: channels[0].length });
       for (const [channel, samples] of channels.entries()) entry.sound.copyToChannel(samples, channel);
     }
   }

@@ -27,7 +27,7 @@ export class DecoderStream {
   #schedule;
   #sink;
 
-  /** @param {{index: number, side: number, inTurns: boolean, frameRate: number, config: VideoDecoderConfig}} setup @param {Schedule} schedule @param {Sink} sink */
+  /** @param {{index: number, side: number, eyes: number, inTurns: boolean, frameRate: number, config: VideoDecoderConfig}} setup @param {Schedule} schedule @param {Sink} sink */
   constructor(setup, schedule, sink) {
     this.#setup = setup;
     this.#schedule = schedule;
@@ -95,10 +95,10 @@ export class DecoderStream {
   }
 
   #restart() {
-    const { index, side, inTurns } = this.#setup;
+    const { index, side, eyes, inTurns } = this.#setup;
     if (this.#decoder?.state !== 'closed') this.#decoder?.close();
     this.#decoder = undefined;
-    this.#turns = inTurns ? new Turns(side) : undefined;
+    this.#turns = inTurns ? new Turns(side, eyes) : undefined;
     this.#places = new Map();
     this.#fed = 0;
     this.#schedule.restart(index);

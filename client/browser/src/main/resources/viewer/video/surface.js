@@ -5,13 +5,16 @@ import { TILES } from '../sphere.js';
 /** @import { Frame } from './worker.js' */
 
 // Each picture is one layer of two textures: its luma, and its U above its V. A tile may fill only a corner of its layer.
-// Sampling stops half a texel inside a tile, or it would blend with what is beside it there, and draw a seam.
-const SHADER = `
+// Sampling stops half a texel inside a tile, or it would blend with what is beside it there, and draw a seam. So it does within an eye's half.
+const shader = (/** @type {number} */ eyes) => `
+const float EYES = ${eyes}.;
 uniform mediump sampler2DArray baseLuma, baseChroma, tileLuma, tileChroma;
 vec3 yuv(mediump sampler2DArray luma, mediump sampler2DArray chroma, float layer, vec2 part, vec2 size, vec2 inset) {
   vec2 room = vec2(textureSize(luma, 0).xy);
-  vec2 y = clamp(part * size, inset, size - inset) / room;
-  vec2 u = clamp(part * size / 2. + vec2(.25, 0), inset, size / 2. - inset) * vec2(2, 1) / room;
+  vec2 own = size / vec2(1, EYES);
+  vec2 corner = vec2(0, min(eye, EYES - 1.) * own.y);
+  vec2 y = (corner + clamp(part * own, inset, own - inset)) / room;
+  vec2 u = (corner / 2. + clamp(part * own / 2. + vec2(.25, 0), inset, own / 2. - inset)) * vec2(2, 1) / room;
   return vec3(
     textureLod(luma, vec3(y, layer), 0.).r,
     textureLod(chroma, vec3(u, layer), 0.).r,
@@ -19,7 +22,7 @@ vec3 yuv(mediump sampler2DArray luma, mediump sampler2DArray chroma, float layer
 }
 vec3 picture(vec2 place, vec2 cell, float detail) {
   vec3 found = detail > 0.
-    ? yuv(tileLuma, tileChroma, cell.y * GRID.x + cell.x, place - cell, vec2(16. * detail), vec2(.5))
+    ? yuv(tileLuma, tileChroma, cell.y * GRID.x + cell.x, place - cell, 16. * detail * vec2(1, EYES), vec2(.5))
     : yuv(baseLuma, baseChroma, 0., place / GRID, vec2(textureSize(baseLuma, 0).xy), vec2(-1, .5)); // It wraps around in yaw.
   // BT.709, in limited range.
   return mat3(1.1644, 1.1644, 1.1644, 0, -.2132, 2.1124, 1.7927, -.5329, 0) * (found - vec3(16, 128, 128) / 255.);
@@ -27,7 +30,6 @@ vec3 picture(vec2 place, vec2 cell, float detail) {
 
 /** The textures of a real show. A tile's detail is its side in units of 16 pixels, or 0 for the base layer. */
 export class VideoSurface {
-  shader = SHADER;
   samplers = ['baseLuma', 'baseChroma', 'tileLuma', 'tileChroma'];
 
   /** How many different frames it has been given. */
@@ -36,10 +38,13 @@ export class VideoSurface {
   /** What the textures hold. @type {Picture | undefined} */
   #held;
   #widths;
+  #eyes;
   #film;
 
   /** @param {VideoFormat} format @param {{picture: Picture | undefined}} film */
-  constructor({ widths }, film) {
+  constructor({ widths, eyes }, film) {
+    this.shader = shader(eyes);
+    this.#eyes = eyes;
     this.#widths = widths;
     this.#film = film;
   }
@@ -53,7 +58,7 @@ export class VideoSurface {
       const texture = gl.createTexture();
       gl.activeTexture(gl.TEXTURE0 + unit);
       gl.bindTexture(gl.TEXTURE_2D_ARRAY, texture);
-      gl.texStorage3D(gl.TEXTURE_2D_ARRAY, 1, gl.R8, across, down, layers);
+      gl.texStorage3D(gl.TEXTURE_2D_ARRAY, 1, gl.R8, across, this.#eyes * down, layers);
       gl.texParameteri(gl.TEXTURE_2D_ARRAY, gl.TEXTURE_MIN_FILTER, gl.LINEAR);
       return texture;
     });

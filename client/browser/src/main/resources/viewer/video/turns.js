@@ -9,7 +9,7 @@ export const SLOTS = 16;
 
 const FRAME_NUM_BITS = 16;
 const [SLICE, IDR_SLICE, SPS, PPS, REFERENCE] = [1, 5, 7, 8, 0x60];
-const [HIGH_PROFILE, LEVEL] = [100, 42];
+const [HIGH_PROFILE, LEVEL, STEREO_LEVEL] = [100, 42, 51];
 
 export class Turns {
   /** By slot: the number of its last picture, and the length of frame_num in its tile. @type {Map<number, {picture: number, frameNumBits: number}>} */
@@ -17,9 +17,11 @@ export class Turns {
   #pictures = 0;
   #pps = '';
   #macroblocks;
+  #eyes;
 
-  /** @param {number} side */
-  constructor(side) {
+  /** @param {number} side @param {number} eyes */
+  constructor(side, eyes) {
+    this.#eyes = eyes;
     this.#macroblocks = side / 16;
   }
 
@@ -72,10 +74,10 @@ export class Turns {
   }
 
   #sps() {
-    const to = new NalWriter(REFERENCE | SPS).bits(8, HIGH_PROFILE).bits(8, 0).bits(8, LEVEL);
+    const to = new NalWriter(REFERENCE | SPS).bits(8, HIGH_PROFILE).bits(8, 0).bits(8, this.#eyes === 1 ? LEVEL : STEREO_LEVEL);
     to.numbers(0, 1, 0, 0).bits(2, 0);
     to.numbers(FRAME_NUM_BITS - 4, 2, SLOTS).bits(1, 0);
-    to.numbers(this.#macroblocks - 1, this.#macroblocks - 1).bits(4, 0b1101);
+    to.numbers(this.#macroblocks - 1, this.#eyes * this.#macroblocks - 1).bits(4, 0b1101);
     to.bits(3, 0b001).bits(5, 0b10101).bits(24, 0x010101);
     to.bits(5, 0).bits(2, 0b11).numbers(0, 0, 15, 15, 0, SLOTS);
     return to.bits(1, 1).finish(0);
@@ -87,7 +89,7 @@ export class Turns {
     const frameNumBits = from.number() + 4;
     insist(frameNumBits <= FRAME_NUM_BITS && from.number() === 2 && from.number() <= 1);
     from.bits(1);
-    insist(areNext(from, this.#macroblocks - 1, this.#macroblocks - 1) && from.bits(1) === 1);
+    insist(areNext(from, this.#macroblocks - 1, this.#eyes * this.#macroblocks - 1) && from.bits(1) === 1);
     return frameNumBits;
   }
 

@@ -55,14 +55,14 @@ addEventListener('message', (/** @type {MessageEvent<Order>} */ { data: { config
 
 /** @param {VideoDecoderConfig} config @param {VideoFormat} format */
 function open(config, format) {
-  const [sides, { frameRate }] = [sidesByDecoder(format), format];
+  const [sides, { frameRate, eyes }] = [sidesByDecoder(format), format];
   // AV1 has too few reference pictures for turns, so its tiles go in one after another.
   const inTurns = format.codec === 'H.264';
   const made = new Schedule(sides, inTurns ? SLOTS : 1, frameRate);
   streams = sides.map((side, index) => {
     // A tile that fails is only left out.
     const failed = (/** @type {unknown} */ error) => index === 0 && postMessage({ error: String(error) });
-    return new DecoderStream({ index, side, inTurns: inTurns && index > 0, frameRate, config }, made, { take: send, failed, hasRoom: feed });
+    return new DecoderStream({ index, side, eyes, inTurns: inTurns && index > 0, frameRate, config }, made, { take: send, failed, hasRoom: feed });
   });
   return made;
 }

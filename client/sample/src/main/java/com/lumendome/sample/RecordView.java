@@ -7,20 +7,24 @@ import com.lumendome.media.VideoFormat;
 import com.lumendome.player.Frame;
 import com.lumendome.player.headset.DecoderStream;
 import com.lumendome.player.headset.HeadsetPlayer;
+import com.lumendome.player.headset.SegmentMedia;
 import com.lumendome.player.headset.ShowInfo;
 import com.lumendome.player.headset.VideoClip;
 import com.lumendome.player.headset.Viewing;
+import io.github.jaredmdobson.concentus.OpusException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Watches a real show through three decoders while turning to the right, and writes what it sees as
- * a silent film. Takes a ticket, a site, the CA's file and the film's name. It needs ffmpeg.
+ * Watches a real show through three decoders while turning to the right, and writes what its left
+ * eye sees as a film, with what it hears in a WAV file beside it. Takes a ticket, a site, the CA's
+ * file and the film's name. It needs ffmpeg.
  */
 public final class RecordView {
   public static final double TURN_DEG_PER_S = 20;
@@ -32,20 +36,24 @@ public final class RecordView {
   private final ConcurrentSkipListMap<Long, Map<VideoClip.Area, DecodedPicture>> pictures =
       new ConcurrentSkipListMap<>();
 
-  private RecordView(HeadsetPlayer player) {
+  private final HeardSound sound = new HeardSound();
+  private int heardSeconds;
+
+  private RecordView(HeadsetPlayer player) throws OpusException {
     this.player = player;
   }
 
-  public static void main(String[] args) throws IOException, InterruptedException {
+  public static void main(String[] args) throws IOException, InterruptedException, OpusException {
     Viewing viewing = new Viewing(args[0], args[1]).trust(Path.of(args[2]));
-    viewing.codecs(VideoCodec.values()).decoders(3, 960); // A Snapdragon 865's frames.
+    viewing.codecs(VideoCodec.values()).twoEyes();
+    viewing.decoders(3, 960); // A Snapdragon 865's frames.
     try (HeadsetPlayer player = viewing.open()) {
       new RecordView(player).writeTo(Path.of(args[3]));
       System.out.println(player.stats());
     }
   }
 
-  private void writeTo(Path file) throws IOException, InterruptedException {
+  private void writeTo(Path file) throws IOException, InterruptedException, OpusException {
     while (player.show().isEmpty()) {
       step();
       Thread.sleep(4);
@@ -58,6 +66,7 @@ public final class RecordView {
       }
       System.out.println("Recording '" + show.title() + "' with " + decoders.size() + " decoders");
       int sharpFrames = 0;
+
       for (long frame = 0; frame < show.length().toSeconds() * video.frameRate(); frame++) {
         long timeUs = frame * Grid.SEGMENT_US / video.frameRate();
         while (step() < timeUs) {
@@ -68,6 +77,8 @@ public final class RecordView {
         sharpFrames += due.size() > 1 ? 1 : 0;
         pictures.headMap(timeUs, true).clear();
       }
+
+      sound.write(Path.of(file + ".wav"));
       System.out.println(sharpFrames + " frames have sharp tiles");
     } finally {
       decoders.forEach(PipedDecoder::close);
@@ -75,7 +86,12 @@ public final class RecordView {
   }
 
   /** Tells the player where the head points, and returns the time that is due on screen. */
-  private long step() throws IOException {
+  private long step() throws IOException, OpusException {
+    for (Optional<SegmentMedia> next;
+        (next = player.media(heardSeconds)).isPresent();
+        heardSeconds++) {
+      sound.add(next.get(), timeUs -> new Pose(yawDeg(timeUs), 0));
+    }
     for (PipedDecoder decoder : decoders) {
       decoder.requireAlive();
     }

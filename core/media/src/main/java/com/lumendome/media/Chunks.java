@@ -32,12 +32,20 @@ public final class Chunks {
     return chunks;
   }
 
+  /** Whether any bytes follow the first {@code count} chunks. */
+  public static boolean goOnAfter(ByteBuffer bytes, int count) {
+    return size(split(bytes, count)) < bytes.remaining();
+  }
+
   public static byte[] join(List<ByteBuffer> chunks) {
-    int bytes = chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.remaining()).sum();
-    ByteBuffer out = ByteBuffer.allocate(bytes);
+    ByteBuffer out = ByteBuffer.allocate(size(chunks));
     for (ByteBuffer chunk : chunks) {
       out.putInt(chunk.remaining()).put(chunk.duplicate());
     }
     return out.array();
+  }
+
+  private static int size(List<ByteBuffer> chunks) {
+    return chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.remaining()).sum();
   }
 }

@@ -2,6 +2,7 @@ package com.lumendome.media;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -13,12 +14,14 @@ import java.util.stream.Collectors;
  * video1 FRAME-RATE opus|none WIDTH,... MEAN-KILOBYTES,... PEAK-BASE-KILOBYTES
  * </pre>
  *
- * That is H.264. An AV1 show has {@code video2 av1} in place of {@code video1}.
+ * That is one eye in H.264. Other shows have {@code video2 av1}, {@code video2 av1 stereo} or
+ * {@code video2 h264 stereo} in place of {@code video1}.
  *
  * @param frameRate the frames in every segment
  * @param widths of the whole sphere at each level, in pixels
  * @param meanKilobytes of a segment's pack at each level
  * @param peakBaseKilobytes of the largest base layer
+ * @param eyes 1, or 2 if every picture has the left eye's above the right eye's
  */
 public record VideoFormat(
     int frameRate,
@@ -26,7 +29,8 @@ public record VideoFormat(
     List<Integer> widths,
     List<Integer> meanKilobytes,
     int peakBaseKilobytes,
-    VideoCodec codec) {
+    VideoCodec codec,
+    int eyes) {
   /** H.264 High profile at level 4.2, which covers the largest base picture at 60 frames. */
   public static final String CODEC = "avc1.64002a";
 
@@ -50,7 +54,7 @@ public record VideoFormat(
   private static final String BY_LEVEL = NUMBER + "(?:," + NUMBER + "){" + Grid.TOP_LEVEL + "}";
   private static final Pattern LINE =
       Pattern.compile(
-          "(?:video1|video2 av1) ("
+          "(?:video1|video2 av1|video2 (?:av1|h264) stereo) ("
               + NUMBER
               + ") (opus|none) ("
               + BY_LEVEL
@@ -67,6 +71,7 @@ public record VideoFormat(
       throw new BadInputException("a video has " + Grid.LEVELS + " levels");
     }
     check(frameRate, 1, MAX_FRAME_RATE, "frame rate");
+    check(eyes, 1, 2, "number of eyes");
     check(peakBaseKilobytes, 1, MAX_KILOBYTES, "peak rate");
     for (int level = 0; level < Grid.LEVELS; level++) {
       check(widths.get(level), WIDTH_STEP, MAX_WIDTH, "width");
@@ -74,14 +79,14 @@ public record VideoFormat(
     }
   }
 
-  /** In H.264. */
+  /** One eye, in H.264. */
   public VideoFormat(
       int frameRate,
       boolean sound,
       List<Integer> widths,
       List<Integer> meanKilobytes,
       int peakBaseKilobytes) {
-    this(frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, VideoCodec.H264);
+    this(frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, VideoCodec.H264, 1);
   }
 
   static VideoFormat parse(String line) {
@@ -95,13 +100,15 @@ public record VideoFormat(
         numbers(fields.group(3)),
         numbers(fields.group(4)),
         Integer.parseInt(fields.group(5)),
-        line.startsWith("video1") ? VideoCodec.H264 : VideoCodec.AV1);
+        line.contains(" av1 ") ? VideoCodec.AV1 : VideoCodec.H264,
+        line.contains(" stereo ") ? 2 : 1);
   }
 
   String line() {
+    String coding = codec.name().toLowerCase(Locale.ROOT) + (eyes == 2 ? " stereo" : "");
     return String.join(
         " ",
-        codec == VideoCodec.H264 ? "video1" : "video2 av1",
+        coding.equals("h264") ? "video1" : "video2 " + coding,
         Integer.toString(frameRate),
         sound ? "opus" : "none",
         text(widths),
@@ -109,12 +116,15 @@ public record VideoFormat(
         Integer.toString(peakBaseKilobytes));
   }
 
-  /** The width of the whole sphere, and so of the base picture at level 0. The height is half. */
+  /**
+   * The width of the whole sphere, and so of the base picture at level 0. The height is half for
+   * each eye.
+   */
   public int width(int level) {
     return widths.get(level);
   }
 
-  /** The width and height of a sharp tile. */
+  /** The width of a sharp tile, and its height for each eye. */
   public int tileSide(int level) {
     return width(level) / Grid.COLUMNS;
   }

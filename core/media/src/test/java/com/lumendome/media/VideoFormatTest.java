@@ -33,6 +33,23 @@ class VideoFormatTest {
   }
 
   @Test
+  void soHasAShowOfTwoEyes() {
+    for (VideoCodec codec : VideoCodec.values()) {
+      VideoFormat longest =
+          new VideoFormat(
+              60,
+              true,
+              Collections.nCopies(6, 7_680),
+              Collections.nCopies(6, 99_999),
+              99_999,
+              codec,
+              2);
+      assertThat(longest.line()).matches("video2 (h264|av1) stereo 60 .*").hasSizeLessThan(100);
+      assertThat(VideoFormat.parse(longest.line())).isEqualTo(longest);
+    }
+  }
+
+  @Test
   void theLongestRealManifestIsOneThatEarlierReleasesTake() {
     VideoFormat longest =
         new VideoFormat(

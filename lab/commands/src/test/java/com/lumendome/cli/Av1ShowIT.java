@@ -59,11 +59,7 @@ class Av1ShowIT {
 
   @Test
   void chromiumPlaysItThroughASiteCrashAndABrowserWithoutAv1SaysSo() throws Exception {
-    String dashboard = cluster.up().output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1");
-    Launched ticket =
-        Launched.lumen(
-            folder, "ticket", "cluster.yaml", "film", "cy", "--link", dashboard, "--site", "s2");
-    URI link = URI.create(ticket.exitsWith(0).strip());
+    URI link = VideoPage.link(cluster, folder, "cy", "--site=s2");
     try (Browser browser = new Browser("--enable-unsafe-swiftshader")) {
       browser.resize(286, 240);
       String noAv1 =
@@ -75,8 +71,7 @@ class Av1ShowIT {
       }
 
       browser.open(URI.create("about:blank"));
-      browser.beforeEachPage(
-          "setInterval(() => document.body?.dataset.state === 'ended' && play.click(), 100)");
+      browser.beforeEachPage(VideoPage.PLAY_IN_A_LOOP);
       try (AutoCloseable _ = DecoderProbe.inEachPage(browser)) {
         browser.open(link);
         browser.awaitTrue("tilePictureCount() > 200 && site.textContent.startsWith('s2')");

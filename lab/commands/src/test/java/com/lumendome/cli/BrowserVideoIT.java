@@ -26,8 +26,6 @@ import org.openqa.selenium.interactions.Actions;
 @Timeout(240)
 class BrowserVideoIT {
   private static final Path PROBE = Path.of("src/test/resources/drawn-frames.js");
-  private static final Path EMULATOR =
-      Path.of("../../client/browser/node_modules/iwer/build/iwer.min.js");
 
   /** Pixels are drawn by the CPU here, so the window is small. This shape has the standard lens. */
   private static final int WIDTH = 286;
@@ -43,10 +41,6 @@ class BrowserVideoIT {
 
   private static final double SEAM_EXCESS = 1;
 
-  /** The film is short, and a test takes as long as its machine needs. */
-  private static final String PLAY_IN_A_LOOP =
-      "setInterval(() => document.body?.dataset.state === 'ended' && play.click(), 100)";
-
   @TempDir static Path folder;
   private static Browser browser;
   private static LiveCluster cluster;
@@ -57,7 +51,7 @@ class BrowserVideoIT {
     browser = new Browser("--enable-unsafe-swiftshader");
     browser.resize(WIDTH, HEIGHT);
     browser.beforeEachPage(Files.readString(PROBE));
-    browser.beforeEachPage(PLAY_IN_A_LOOP);
+    browser.beforeEachPage(VideoPage.PLAY_IN_A_LOOP);
     PatternFilm.write(folder.resolve("film.mkv"));
     cluster =
         LiveCluster.start(folder, 1, file -> file.replace("security: tls", "security: plain"));
@@ -204,13 +198,7 @@ class BrowserVideoIT {
 
   @Test
   void aHeadsetShowsEachEyeWhatTheHeadFacesAndItsTriggerPauses() throws Exception {
-    assumeTrue(Files.exists(EMULATOR), "needs `npm ci` in client/browser");
-    String headset =
-        """
-        ;window.device = new IWER.XRDevice(IWER.metaQuest3, {stereoEnabled: true});
-        device.installRuntime({forceInstall: true});
-        """;
-    try (AutoCloseable _ = browser.beforeEachPage(Files.readString(EMULATOR) + "\n" + headset)) {
+    try (AutoCloseable _ = browser.beforeEachPage(VideoPage.headset())) {
       play("di");
     }
     keys(Keys.ARROW_RIGHT.toString().repeat(4));
@@ -315,9 +303,6 @@ class BrowserVideoIT {
   }
 
   private static URI link(String viewer) throws Exception {
-    String dashboard = cluster.up().output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1");
-    Launched ticket =
-        Launched.lumen(folder, "ticket", "cluster.yaml", "film", viewer, "--link", dashboard);
-    return URI.create(ticket.exitsWith(0).strip());
+    return VideoPage.link(cluster, folder, viewer);
   }
 }

@@ -53,7 +53,7 @@ class TileTurnsTest {
     assertThat(alone).hasSize(frames.size() * PICTURE_BYTES);
 
     SplittableRandom random = new SplittableRandom(rate);
-    H264Turns turns = new H264Turns(SIDE);
+    H264Turns turns = new H264Turns(SIDE, 1);
     int[] next = new int[H264Turns.SLOTS];
     int[] order = new int[PICTURES];
     List<ByteBuffer> stream = new ArrayList<>();
@@ -79,12 +79,12 @@ class TileTurnsTest {
   @Test
   void aMalformedFrameIsRefusedAndAStreamWithAnIdleSlotEndsInTime() throws Exception {
     List<ByteBuffer> frames = publishedFrames(2);
-    H264Turns turns = new H264Turns(SIDE);
+    H264Turns turns = new H264Turns(SIDE, 1);
     for (ByteBuffer bad :
         List.of(frames.get(1), frames.get(0).slice(0, 9), ByteBuffer.allocate(9))) {
       assertThatThrownBy(() -> turns.join(bad, 0)).isInstanceOf(BadInputException.class);
     }
-    assertThatThrownBy(() -> new H264Turns(2 * SIDE).join(frames.get(0), 0))
+    assertThatThrownBy(() -> new H264Turns(2 * SIDE, 1).join(frames.get(0), 0))
         .isInstanceOf(BadInputException.class);
 
     List<ByteBuffer> stream = new ArrayList<>(List.of(turns.join(frames.get(0), 0)));

@@ -27,13 +27,18 @@ public final class FfmpegOutputs {
       throw new BadInputException("not JSON", e);
     }
     // A file's tags must not be able to add an option or a filter.
-    SourcePicture.SphereTurn turn = SourcePicture.SphereTurn.of(stream);
-    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn).downmix())
-        .matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1");
-    SourcePicture picture = SourcePicture.of(stream, stream);
-    int width = LadderCalibration.forSource(picture.detail()).widths().getLast();
+    SphereTurn turn = SphereTurn.of(stream);
+    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn).mixes())
+        .allMatch(mix -> mix.matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1"));
+    SourcePicture picture =
+        SourcePicture.of(stream, stream, stream.toString(), FilmLayout.AS_TAGGED);
+    int width =
+        LadderCalibration.forSource(picture.detail(), picture.eyes(), picture.cover())
+            .widths()
+            .getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);
-    assertThat(picture.deinterlace() + picture.filters(width)).matches("[a-z0-9_=:,.+-]+");
+    String filters = picture.filters(width).replaceAll(";?\\[(a|b|left|right)]", "");
+    assertThat(picture.deinterlace() + filters).matches("[a-z0-9_=:,.+-]+");
   }
 
   public static void packets(byte[] input) {

@@ -64,13 +64,13 @@ public record SegmentFiles(ShowFolder show, int segment) {
     sync();
   }
 
-  /** Makes this segment a synced copy of another of the show. */
-  public void copyFrom(int other) throws IOException {
+  /** Makes this segment a synced copy of another. */
+  public void copyFrom(ShowFolder source, int other) throws IOException {
     Files.createDirectories(show.segment(segment));
     for (int level = 0; level < LEVELS; level++) {
-      Files.copy(show.pack(other, level), show.pack(segment, level), REPLACE_EXISTING);
+      Files.copy(source.pack(other, level), show.pack(segment, level), REPLACE_EXISTING);
     }
-    Files.copy(show.index(other), show.index(segment), REPLACE_EXISTING);
+    Files.copy(source.index(other), show.index(segment), REPLACE_EXISTING);
     sync();
   }
 

@@ -34,8 +34,8 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
   List<CodedTile> encodeAndMeasure() throws IOException {
     sphereInputs()
         .options(
-            "-filter_complex [0][1][2][3][4][5]vstack=%d,scale=%d:%d:flags=lanczos+accurate_rnd+bitexact",
-            ROWS, width, width / 2)
+            "-filter_complex [0][1][2][3][4][5]vstack=%d,%s,scale=%d:%d:flags=lanczos+accurate_rnd+bitexact",
+            ROWS, second.stackEyes(), width, height(width))
         .options("-f rawvideo base.yuv")
         .run(second.folder());
     byte[] pack = fit();
@@ -48,13 +48,18 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
             tile -> {
               int from = (int) (length * tile / TILES);
               int to = (int) (length * (tile + 1) / TILES);
-              return new CodedTile(padded.slice(from, to - from), psnrsDb[tile]);
+              // No sharp tile can better an empty cell, so none is ever sold for it.
+              boolean empty = !second.picture().fills(tile % COLUMNS);
+              return new CodedTile(
+                  padded.slice(from, to - from), empty ? Distortion.MAX_PSNR_DB : psnrsDb[tile]);
             })
         .toList();
   }
 
   private byte[] fit() throws IOException {
-    int budget = encoder.baseBytes();
+    int soundBytes = Chunks.join(sound).length;
+    int budget =
+        soundBytes + (encoder.baseBytes() - soundBytes) * second.picture().cover().shape / 2;
     double crf = FIRST_CRF;
     for (int tries = 1; ; tries++) {
       byte[] pack = encode(crf);
@@ -72,7 +77,7 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
 
   private byte[] encode(double crf) throws IOException {
     Ffmpeg.ffmpeg()
-        .options(second.rawInput(width, width / 2, "base.yuv"))
+        .options(second.rawInput(width, height(width), "base.yuv"))
         .options(encoder.baseOutput(crf, second.frameRate(), "base"))
         .run(second.folder());
     byte[] stream = Files.readAllBytes(second.folder().resolve("base"));
@@ -84,16 +89,26 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
 
   /** A player enlarges the base picture with a bilinear texture look-up. */
   private double[] measure() throws IOException {
-    String cells = "untile=" + COLUMNS + "x" + ROWS + "," + Distortion.prepare(second.frameRate());
+    String cells =
+        "untile="
+            + COLUMNS
+            + "x"
+            + ROWS * second.eyes()
+            + ","
+            + Distortion.prepare(second.frameRate());
     sphereInputs()
         .options(encoder.input("base"))
         .options(
-            "-filter_complex [0][1][2][3][4][5]vstack=%d,%s[source];[%d]scale=%d:%d:flags=bilinear+accurate_rnd+bitexact,%s[decoded];[source][decoded]psnr=f=base.log",
-            ROWS, cells, ROWS, second.width(), second.width() / 2, cells)
+            "-filter_complex [0][1][2][3][4][5]vstack=%d,%s,%s[source];[%d]scale=%d:%d:flags=bilinear+accurate_rnd+bitexact,%s[decoded];[source][decoded]psnr=f=base.log",
+            ROWS, second.stackEyes(), cells, ROWS, second.width(), height(second.width()), cells)
         .options("-fps_mode passthrough -f null -")
         .run(second.folder());
     String log = Files.readString(second.folder().resolve("base.log"));
-    return Distortion.psnrsDb(log, TILES, second.frameRate(), line -> line % TILES);
+    return Distortion.psnrsDb(log, TILES, second.eyes() * second.frameRate(), line -> line % TILES);
+  }
+
+  private int height(int sphereWidth) {
+    return second.eyes() * sphereWidth / 2;
   }
 
   private Ffmpeg.Command sphereInputs() {

@@ -12,7 +12,7 @@ final class Conversions {
   static List<String> of(
       Tracks tracks, SourcePicture picture, Optional<SourceSound> sound, PacketTimes times) {
     List<String> all = new ArrayList<>();
-    if (picture.eye() != SourcePicture.Eye.WHOLE) {
+    if (picture.layout() != EyeLayout.ONE && picture.eyes() == 1) {
       all.add("its right eye is dropped, and both eyes will see the left one's picture");
     }
     picture

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** Has ffmpeg's {@code psnr} filter compare decoded tiles with their source. */
 final class Distortion {
   /** A flat tile can be exact, and no eye tells that from this. */
-  private static final double MAX_PSNR_DB = 60;
+  static final double MAX_PSNR_DB = 60;
 
   /** The log's mean squared errors have only two decimals, which is too few at the top level. */
   private static final Pattern LUMA_PSNR =

@@ -1,14 +1,32 @@
 package com.lumendome.packager;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.Digest;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.List;
 import java.util.Map;
 
 /** Shows whether a path still leads to the same bytes, since each run of ffmpeg opens it anew. */
 record FileStamp(Path file, Map<String, Object> attributes) {
   static FileStamp of(Path file) throws IOException {
     return new FileStamp(file, Files.readAttributes(file, "unix:ino,size,lastModifiedTime"));
+  }
+
+  /** Of a text and then of the files' bytes. */
+  static Digest digest(String text, List<Path> files) throws IOException {
+    MessageDigest sha = Digest.sha256();
+    sha.update(text.getBytes(UTF_8));
+    for (Path file : files) {
+      Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), sha));
+    }
+    return Digest.read(ByteBuffer.wrap(sha.digest()));
   }
 
   void requireUnchanged() throws IOException {

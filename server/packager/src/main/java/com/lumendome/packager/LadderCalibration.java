@@ -16,9 +16,13 @@ import java.util.stream.IntStream;
  * already look as good as the level needs to.
  *
  * @param widths of the sphere at each level
+ * @param cover half a sphere gets half the bytes
  */
-record LadderCalibration(List<Integer> widths) {
+record LadderCalibration(List<Integer> widths, SphereCover cover) {
   private static final int MAX_BASE_WIDTH = 1_920;
+
+  /** Two eyes of this width have about the pixels of one of that. */
+  private static final int MAX_STEREO_BASE_WIDTH = 1_344;
 
   /** From this width on, levels 1 and 2 have too few bits for all the pixels, and take half. */
   private static final int HALVING_WIDTH = 5_760;
@@ -38,7 +42,7 @@ record LadderCalibration(List<Integer> widths) {
   private static final int MAX_SAMPLES = 24;
 
   /** {@code detail} is the source's width, which is rounded up so that none is lost. */
-  static LadderCalibration forSource(int detail) {
+  static LadderCalibration forSource(int detail, int eyes, SphereCover cover) {
     // The margin keeps 3841 pixels from becoming 4032.
     int top = roundUp(Math.clamp(detail - detail / 100, 1, VideoFormat.MAX_WIDTH));
     return new LadderCalibration(
@@ -46,11 +50,12 @@ record LadderCalibration(List<Integer> widths) {
             .mapToObj(
                 level ->
                     level == Grid.BASE_LEVEL
-                        ? Math.min(top, MAX_BASE_WIDTH)
+                        ? Math.min(top, eyes == 1 ? MAX_BASE_WIDTH : MAX_STEREO_BASE_WIDTH)
                         : top >= HALVING_WIDTH && level <= LAST_HALVED_LEVEL
                             ? roundUp(top / 2)
                             : top)
-            .toList());
+            .toList(),
+        cover);
   }
 
   /** The seconds to try, evenly spread. */
@@ -71,7 +76,8 @@ record LadderCalibration(List<Integer> widths) {
   Rendition choose(int level, double[] trialBytes, double maxCrf) {
     double crf = MIN_CRFS[level];
     while (crf < maxCrf
-        && expectedBytes(trial(widths.get(level), crf), trialBytes) > Grid.sphereBytes(level)) {
+        && expectedBytes(trial(widths.get(level), crf), trialBytes)
+            > Grid.sphereBytes(level) * cover.shape / 2.0) {
       crf += 0.25;
     }
     return new Rendition(

@@ -2,6 +2,7 @@ package com.lumendome.packager;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
+import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * @param frameRate the show's: the usual rate, rounded, and divided until it is within the limit
  * @param divisor how many of the file's frames go to one of the show's
  * @param pictureSeconds from the first frame to the end of the last
+ * @param shownS when each frame is shown, in that order
  * @param jumps of a transport stream
  * @param reordered whether any frame is stored before one that it follows
  */
@@ -24,6 +26,7 @@ record PacketTimes(
     int frameRate,
     int divisor,
     double pictureSeconds,
+    DoubleBuffer shownS,
     Optional<ClockJumps> jumps,
     boolean reordered,
     Map<Integer, Extent> streams) {
@@ -90,6 +93,7 @@ record PacketTimes(
         Math.clamp(Math.round(rate / divisor), 1, VideoFormat.MAX_FRAME_RATE),
         (int) divisor,
         Arrays.stream(intervals).sum() + usual,
+        DoubleBuffer.wrap(times),
         jumps,
         !Arrays.equals(frames, times),
         streams);

@@ -36,18 +36,18 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
     List<List<CodedTile>> tiles = new ArrayList<>();
     for (int i = 0; i < renditions.size(); i++) {
       String log = Files.readString(second.folder().resolve(name(i) + ".log"));
-      double[] psnrsDb = Distortion.psnrsDb(log, COLUMNS, frames, line -> line / frames);
+      double[] psnrsDb = Distortion.psnrsDb(log, columns().size(), frames, line -> line / frames);
       List<byte[]> level = coded.get(i);
       tiles.add(
           IntStream.range(0, COLUMNS)
-              .mapToObj(
-                  column -> new CodedTile(ByteBuffer.wrap(level.get(column)), psnrsDb[column]))
+              .map(column -> Math.max(0, columns().indexOf(column)))
+              .mapToObj(clip -> new CodedTile(ByteBuffer.wrap(level.get(clip)), psnrsDb[clip]))
               .toList());
     }
     return tiles;
   }
 
-  /** The tiles' bytes, by rendition and then by column. */
+  /** The bytes of the {@link #columns} that are encoded, by rendition. */
   List<List<byte[]>> encode() throws IOException {
     int frames = second.frameRate();
     StringBuilder graph = new StringBuilder(tileByTile());
@@ -74,23 +74,35 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
     List<List<byte[]>> tiles = new ArrayList<>();
     for (int i = 0; i < renditions.size(); i++) {
       byte[] stream = Files.readAllBytes(second.folder().resolve(name(i)));
-      tiles.add(encoder.split(stream, COLUMNS, frames).stream().map(Chunks::join).toList());
+      tiles.add(
+          encoder.split(stream, columns().size(), frames).stream().map(Chunks::join).toList());
     }
     return tiles;
+  }
+
+  /** Those that are encoded. Where the first is empty, it stands for all that are. */
+  private List<Integer> columns() {
+    return IntStream.range(0, COLUMNS)
+        .filter(it -> it == 0 || second.picture().fills(it))
+        .boxed()
+        .toList();
   }
 
   /** Filters that give all frames of the first tile, then all of the second, and so on. */
   private String tileByTile() {
     int frames = second.frameRate();
+    List<Integer> columns = columns();
+    String cut = "[0]" + second.stackEyes() + ",untile=" + COLUMNS + "x1,shuffleframes=";
     return IntStream.range(0, COLUMNS * frames)
-        .mapToObj(i -> Integer.toString(i % frames * COLUMNS + i / frames))
-        .collect(Collectors.joining("|", "[0]untile=" + COLUMNS + "x1,shuffleframes=", ""));
+        .map(i -> i / frames < columns.size() ? i % frames * COLUMNS + columns.get(i / frames) : -1)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining("|", cut, ""));
   }
 
   /** It does nothing to a tile that has this size. */
-  private static String scale(int sphereWidth) {
+  private String scale(int sphereWidth) {
     int side = sphereWidth / COLUMNS;
-    return "scale=" + side + ":" + side + ":flags=bicubic+accurate_rnd+bitexact";
+    return "scale=" + side + ":" + side * second.eyes() + ":flags=bicubic+accurate_rnd+bitexact";
   }
 
   private String name(int rendition) {

@@ -16,8 +16,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A show's sound as one Opus stream, so that segments join with no click. Its rate is constant, so
- * the file is packets of one size, end to end.
+ * Two channels of a show's sound as one Opus stream, so that segments join with no click. Its rate
+ * is constant, so the file is packets of one size, end to end.
  *
  * @param errors the last damage that the decoder hid, or nothing
  */
@@ -41,11 +41,11 @@ record SoundTrack(Path file, String errors) {
    * Decoder and encoder are two programs. ffmpeg sets its filters up again when the channels change
    * in mid-stream, and those that keep the time must not start again.
    */
-  static SoundTrack encode(SourceVideo video, SourceSound sound, int maxSeconds, Path work)
+  static SoundTrack encode(SourceVideo video, SourceSound sound, int mix, int maxSeconds, Path work)
       throws IOException {
-    Path file = work.resolve("sound");
+    Path file = work.resolve("sound" + mix);
     String errors;
-    try (Ffmpeg decoder = decoder(video, sound, maxSeconds).start(work);
+    try (Ffmpeg decoder = decoder(video, sound, mix, maxSeconds).start(work);
         Ffmpeg encoder = encoder(file).start(work)) {
       try (OutputStream samples = encoder.input()) {
         decoder.output().transferTo(samples);
@@ -85,13 +85,14 @@ record SoundTrack(Path file, String errors) {
     return (double) Files.size(file) / PACKET_BYTES / SOUND_PACKETS_A_SEGMENT;
   }
 
-  private static Ffmpeg.Command decoder(SourceVideo video, SourceSound sound, int maxSeconds) {
+  private static Ffmpeg.Command decoder(
+      SourceVideo video, SourceSound sound, int mix, int maxSeconds) {
     return video.keepInStep(
         video
             .openWith(Ffmpeg.ffmpeg().options("-t %d", maxSeconds + 1))
             .options(
                 "-filter_complex %s[sound] -map [sound]",
-                sound.graph(video.times(), video.startSeconds()))
+                sound.graph(sound.mixes().get(mix), video.times(), video.startSeconds()))
             .options("-c:a pcm_f32le -f nut pipe:1"),
         video.picture().stream());
   }

@@ -7,14 +7,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.DoubleBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
 /**
- * Decodes a video second by second, at the show's size and frame rate. One process reads the whole
- * file: seeking is not exact in a transport stream or at a variable frame rate.
+ * Decodes a video second by second, at the show's size and frame rate. One process reads all that
+ * is wanted, since the place of a frame in time depends on the frames before it.
  */
 final class SourceDecoder implements AutoCloseable {
   /** Fixed, so that a show's bytes do not depend on the machine's cores. */
@@ -31,28 +32,50 @@ final class SourceDecoder implements AutoCloseable {
   /** How much of the picture a run that meets errors must give all the same. */
   private final double owedSeconds;
 
+  /** Counted from the start of the film. */
   private long frames;
+
   private long leastFrames;
   private boolean ended;
   private String errors = "";
+  private final long firstFrame;
 
   private SourceDecoder(
-      SourceVideo video, int width, Path work, double owedSeconds, Ffmpeg.Command command)
+      SourceVideo video,
+      int width,
+      Path work,
+      double owedSeconds,
+      int fromSecond,
+      Ffmpeg.Command command)
       throws IOException {
+    firstFrame = (long) fromSecond * video.frameRate();
+    frames = firstFrame;
     this.owedSeconds = owedSeconds;
     this.video = video;
     this.width = width;
     this.work = work;
-    strips = new byte[ROWS][RawSecond.stripBytes(width)];
+    strips = new byte[ROWS][video.picture().eyes() * RawSecond.stripBytes(width)];
     ffmpeg = command.start(work);
   }
 
-  /** The first frame is repeated back to the start of the sound. */
-  static SourceDecoder whole(SourceVideo video, int width, Path work) throws IOException {
-    String rate = video.retiming() + onGrid(video) + ",fps=" + video.frameRate() + ":start_time=0";
-    Ffmpeg.Command command = decode(Ffmpeg.ffmpeg(), video, width, rate, "");
+  /**
+   * From a second to the end, with the same frames from whichever it starts. The first frame is
+   * repeated back to the start of the sound.
+   */
+  static SourceDecoder from(int second, SourceVideo video, int width, Path work)
+      throws IOException {
+    String rate =
+        "%s%s,fps=%s:start_time=%s"
+            .formatted(video.retiming(), onGrid(video), video.frameRate(), second);
+    Ffmpeg.Command ffmpeg = Ffmpeg.ffmpeg();
+    int seek = video.indexed() ? lastFirmSecond(video, second - 1) : 0;
+    if (seek > 0) {
+      // The offset gives the frames the times that they have without a seek.
+      ffmpeg.options("-noaccurate_seek -ss %1$d -itsoffset %1$d", seek);
+    }
+    Ffmpeg.Command command = decode(ffmpeg, video, width, rate, "");
     video.sound().ifPresent(sound -> sound.streams().forEach(it -> video.keepInStep(command, it)));
-    return new SourceDecoder(video, width, work, video.times().pictureSeconds(), command);
+    return new SourceDecoder(video, width, work, video.times().pictureSeconds(), second, command);
   }
 
   /** At most one second, from about that time. */
@@ -63,6 +86,7 @@ final class SourceDecoder implements AutoCloseable {
         video,
         width,
         work,
+        0,
         0,
         decode(
             seek,
@@ -81,6 +105,22 @@ final class SourceDecoder implements AutoCloseable {
     return "settb=1/"
         + 1000L * video.frameRate() * video.times().divisor()
         + ",setpts='if(lt(abs(PTS-PREV_OUTPTS-1000),750),PREV_OUTPTS+1000,1000*round(PTS/1000))'";
+  }
+
+  /**
+   * A whole second that lies before a frame, shown by {@code until}, which is within a quarter of a
+   * frame of the grid. {@link #onGrid} puts such a frame in one place whatever came before it.
+   */
+  private static int lastFirmSecond(SourceVideo video, int until) {
+    DoubleBuffer shownS = video.times().shownS();
+    for (int frame = shownS.limit() - 1; frame > 0; frame--) {
+      double seconds = shownS.get(frame) - video.startSeconds();
+      double place = seconds * video.frameRate() * video.times().divisor();
+      if (seconds <= until && Math.abs(place - Math.rint(place)) < 0.2) {
+        return (int) (shownS.get(frame - 1) - video.startSeconds());
+      }
+    }
+    return 0;
   }
 
   private static Ffmpeg.Command decode(
@@ -106,7 +146,8 @@ final class SourceDecoder implements AutoCloseable {
       return Optional.empty();
     }
     RawSecond second =
-        new RawSecond(Files.createTempDirectory(work, "second"), width, video.frameRate());
+        new RawSecond(
+            Files.createTempDirectory(work, "second"), width, video.frameRate(), video.picture());
     for (int frame = 0; frame < video.frameRate(); frame++) {
       if (frame > 0) {
         readFrame();
@@ -147,7 +188,7 @@ final class SourceDecoder implements AutoCloseable {
         }
       }
     }
-    boolean any = !ended || (frames > 0 && frames < leastFrames);
+    boolean any = !ended || (frames > firstFrame && frames < leastFrames);
     frames += any ? 1 : 0;
     return any;
   }

@@ -1,12 +1,12 @@
 package com.lumendome.packager;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.packager.SourcePicture.SphereTurn;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ShortBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -16,10 +16,11 @@ import tools.jackson.databind.JsonNode;
  * A file's sound.
  *
  * @param streams one, or the left and the right channel
- * @param downmix the filter that makes them stereo, within full scale
+ * @param mixes the filter that makes them stereo, within full scale, and for ambisonics another
+ *     that gives half of Z and of X
  * @param conversions what that loses, in words
  */
-record SourceSound(List<Integer> streams, String downmix, List<String> conversions) {
+record SourceSound(List<Integer> streams, List<String> mixes, List<String> conversions) {
   /** Ambisonics of the first two orders, and of the second and third with a head-locked pair. */
   private static final Set<Integer> AMBISONIC_COUNTS = Set.of(4, 9, 11, 18);
 
@@ -43,7 +44,7 @@ record SourceSound(List<Integer> streams, String downmix, List<String> conversio
     List<Integer> indexes = streams.stream().map(Tracks::index).toList();
     if (streams.size() == 2) {
       return new SourceSound(
-          indexes, "join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR", List.of());
+          indexes, List.of("join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR"), List.of());
     }
     int channels = streams.getFirst().path("channels").asInt(0);
     String layout = streams.getFirst().path("channel_layout").asString("");
@@ -56,20 +57,17 @@ record SourceSound(List<Integer> streams, String downmix, List<String> conversio
               + " tag them as ambisonic, or export it in stereo");
     }
     if (tagged || (untagged && AMBISONIC_COUNTS.contains(channels))) {
-      return new SourceSound(
-          indexes,
-          "pan=stereo|" + cardioid(0, channels, turn) + "|" + cardioid(1, channels, turn),
-          List.of("its ambisonic sound is converted to stereo, which will not turn with the head"));
+      return ambisonic(indexes, channels, turn);
     }
     if ((untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)) {
       return new SourceSound(
           indexes,
-          "pan=stereo|c0=c0|c1=c1",
+          List.of("pan=stereo|c0=c0|c1=c1"),
           List.of("all but the first two of its " + channels + " channels of sound are dropped"));
     }
     return new SourceSound(
         indexes,
-        "aresample=ochl=stereo:rematrix_maxval=1",
+        List.of("aresample=ochl=stereo:rematrix_maxval=1"),
         channels > 2
             ? List.of("its " + channels + " channels of sound are converted to stereo")
             : List.of());
@@ -123,10 +121,10 @@ record SourceSound(List<Integer> streams, String downmix, List<String> conversio
         && !SURROUND_CODECS.contains(stream.path("codec_name").asString(""));
   }
 
-  /** The filters from the file's streams to stereo. */
-  String graph(PacketTimes times, double startSeconds) {
+  /** The filters from the file's streams through one of the mixes. */
+  String graph(String mix, PacketTimes times, double startSeconds) {
     if (streams.size() == 1) {
-      return "[0:" + streams.getFirst() + "]" + downmix;
+      return "[0:" + streams.getFirst() + "]" + mix;
     }
     // Joining ignores timestamps and stops with the shorter track, so both are filled out first.
     double endSeconds =
@@ -136,19 +134,36 @@ record SourceSound(List<Integer> streams, String downmix, List<String> conversio
         "aresample=%s,apad=whole_dur=%sms"
             .formatted(FILL_GAPS, Math.max(0, Math.round(1_000 * endSeconds)));
     return "[0:%1$s]%3$s[left];[0:%2$s]%3$s[right];[left][right]%4$s"
-        .formatted(streams.getFirst(), streams.getLast(), filled, downmix);
+        .formatted(streams.getFirst(), streams.getLast(), filled, mix);
   }
 
-  /** One that faces left or right, from AmbiX's W, Y, Z and X, with any head-locked channel. */
-  private static String cardioid(int ear, int channels, SphereTurn turn) {
+  /**
+   * From AmbiX's W, Y, Z and X. The stereo is of two cardioids that face left and right, so W is
+   * its sum and Y its difference.
+   */
+  private static SourceSound ambisonic(List<Integer> streams, int channels, SphereTurn turn) {
     boolean pair = Math.sqrt(channels - 2) % 1 == 0;
     double gain = pair ? 0.25 : 0.5;
-    StringBuilder sum = new StringBuilder("c" + ear + "=" + gain + "*c0");
-    double[] leftward = turn.leftward();
-    for (int axis = 0; axis < leftward.length; axis++) {
-      double weight = (ear == 0 ? gain : -gain) * leftward[axis];
-      sum.append(String.format(Locale.ROOT, "%+.4f*c%d", weight, axis + 1));
+    double[][] axes = turn.axes();
+    StringBuilder stereo = new StringBuilder("pan=stereo");
+    for (int ear = 0; ear < 2; ear++) {
+      stereo.append("|c" + ear + "=" + gain + "*c0" + along(axes[0], ear == 0 ? gain : -gain));
+      stereo.append(pair ? "+0.5*c" + (channels - 2 + ear) : "");
     }
-    return sum + (pair ? "+0.5*c" + (channels - 2 + ear) : "");
+    String depth = "pan=stereo|c0=0*c0" + along(axes[1], gain) + "|c1=0*c0" + along(axes[2], gain);
+    List<String> conversions = new ArrayList<>();
+    if (channels > 6) {
+      conversions.add("its ambisonic sound is reduced to the first order");
+    }
+    if (pair) {
+      conversions.add(
+          "its head-locked sound is placed left and right of the stage, and turns with the rest");
+    }
+    return new SourceSound(streams, List.of(stereo.toString(), depth), conversions);
+  }
+
+  private static String along(double[] axis, double gain) {
+    return String.format(
+        Locale.ROOT, "%+.4f*c1%+.4f*c2%+.4f*c3", gain * axis[0], gain * axis[1], gain * axis[2]);
   }
 }

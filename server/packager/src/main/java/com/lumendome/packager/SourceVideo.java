@@ -21,6 +21,7 @@ import tools.jackson.databind.node.MissingNode;
  *
  * @param startSeconds the time on the file's clock from which ffmpeg counts
  * @param byIndex whether it is an AVI of which frames would be missed if it were read straight on
+ * @param indexed whether it lists its key frames, so that a seek finds one with its true time
  * @param retiming nothing, or a filter and a comma for frames whose times are missing or wrong
  * @param ffmpegVersion what {@code ffmpeg -version} says
  * @param conversions what the show will lack, or have in another form
@@ -32,6 +33,7 @@ record SourceVideo(
     PacketTimes times,
     double startSeconds,
     boolean byIndex,
+    boolean indexed,
     String retiming,
     String ffmpegVersion,
     List<String> conversions) {
@@ -75,8 +77,13 @@ record SourceVideo(
     return (int) times.segments();
   }
 
-  /** Looks at the file, and refuses it with its name and the cause. */
+  /** As its tags describe it. */
   static SourceVideo probe(Path file) throws IOException {
+    return probe(file, FilmLayout.AS_TAGGED);
+  }
+
+  /** Looks at the file, and refuses it with its name and the cause. */
+  static SourceVideo probe(Path file, FilmLayout layout) throws IOException {
     try {
       if (!Files.isRegularFile(file)) {
         throw new BadInputException(Files.exists(file) ? "it is not a file" : "no such file");
@@ -84,7 +91,7 @@ record SourceVideo(
       if (!Files.isReadable(file)) {
         throw new BadInputException("this user may not read it");
       }
-      return read(file, checkFfmpeg());
+      return read(file, layout, checkFfmpeg());
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException(
           file
@@ -96,7 +103,8 @@ record SourceVideo(
     }
   }
 
-  private static SourceVideo read(Path file, String ffmpegVersion) throws IOException {
+  private static SourceVideo read(Path file, FilmLayout layout, String ffmpegVersion)
+      throws IOException {
     FileStamp stamp = FileStamp.of(file);
     JsonNode facts =
         json(Ffmpeg.ffprobe().options("-show_streams -show_programs -show_format"), file);
@@ -104,10 +112,9 @@ record SourceVideo(
     String container = tracks.container();
     boolean transportStream = container.equals(TransportStream.CONTAINER);
     JsonNode stream = tracks.picture();
-    SourcePicture.requireWholeSphere(
-        tags(file, tracks, stream).bytes() + stream.path("tags").toString());
+    String pictureTags = tags(file, tracks, stream).bytes() + stream.path("tags").toString();
     JsonNode keyFrame = firstKeyFrame(file, stream);
-    SourcePicture picture = SourcePicture.of(stream, keyFrame);
+    SourcePicture picture = SourcePicture.of(stream, keyFrame, pictureTags, layout);
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
@@ -121,7 +128,7 @@ record SourceVideo(
     checkLength(statedSeconds - startSeconds);
     if (transportStream) {
       TransportHeaders.check(file, tracks);
-      PictureChanges.check(file, stream, keyFrame);
+      PictureChanges.check(file, stream, keyFrame, layout);
     }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
     boolean byIndex = container.equals("avi") && AviFile.missesFrames(file, stream);
@@ -152,6 +159,7 @@ record SourceVideo(
         times,
         startSeconds,
         byIndex,
+        container.equals("mov") || container.equals("matroska"),
         retiming,
         ffmpegVersion,
         Conversions.of(tracks, picture, sound, times));

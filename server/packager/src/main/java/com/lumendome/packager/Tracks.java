@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
  * The streams of a file that make its show, as ffprobe describes them.
@@ -157,5 +158,15 @@ record Tracks(
 
   private static long height(JsonNode stream) {
     return stream.path("height").asInt(0);
+  }
+
+  /** A missing node if the stream or frame has none of that type. */
+  static JsonNode sideData(JsonNode stream, String type) {
+    for (JsonNode data : stream.path("side_data_list")) {
+      if (data.path("side_data_type").asString("").equals(type)) {
+        return data;
+      }
+    }
+    return MissingNode.getInstance();
   }
 }

@@ -42,22 +42,39 @@ record VideoEncoding(
   /** The samples may be simpler than the show. */
   private static final double DISK_MARGIN = 1.2;
 
-  /** Returns how many segments the show has. */
-  int run(Consumer<String> damage) throws IOException {
+  /**
+   * What a pass has made.
+   *
+   * @param end the segment after its last
+   * @param firstPixels a digest of its first second as it was decoded, or empty at the show's start
+   * @param nextPixels the same of the second after its last, or empty at the video's end
+   */
+  record Made(int end, String firstPixels, String nextPixels) {}
+
+  private interface Witness {
+    void see(int segment, RawSecond second) throws IOException;
+  }
+
+  /** Makes the segments from one until another, or until the video ends. */
+  Made run(int from, int until, Consumer<String> damage) throws IOException {
+    int own = Math.min(until, seconds()) - from;
     // Decoded seconds are as large again with their base picture and tiles, at the most.
     long workBytes =
         2L
+            * video.picture().eyes()
             * RawSecond.stripBytes(width())
             * ROWS
             * video.frameRate()
             * Math.min(seconds(), EncodingPool.SECONDS_AT_ONCE + 1);
-    draft.requireRoom(seconds(), 0, workBytes);
+    draft.requireRoom(own, 0, workBytes);
     draft.progress().accept(0);
     video.picture().writeTables(work);
-    Optional<Future<SoundTrack>> encodingSound =
-        video
-            .sound()
-            .map(sound -> pool.job(() -> SoundTrack.encode(video, sound, maxSeconds, work)));
+    List<Future<SoundTrack>> encodingSound = new ArrayList<>();
+    for (SourceSound source : video.sound().stream().toList()) {
+      IntStream.range(0, source.mixes().size())
+          .mapToObj(mix -> pool.job(() -> SoundTrack.encode(video, source, mix, maxSeconds, work)))
+          .forEach(encodingSound::add);
+    }
     double[] trialBytes = trialBytes();
     List<Rendition> sharp =
         IntStream.rangeClosed(1, TOP_LEVEL)
@@ -66,25 +83,36 @@ record VideoEncoding(
     double segmentBytes =
         Grid.sphereBytes(BASE_LEVEL)
             + sharp.stream().mapToDouble(level -> ladder.expectedBytes(level, trialBytes)).sum();
-    draft.requireRoom(seconds(), (long) (segmentBytes * DISK_MARGIN), workBytes);
-    Optional<SoundTrack> sound =
-        encodingSound.isPresent()
-            ? Optional.of(EncodingPool.result(encodingSound.get()))
-            : Optional.empty();
-    int segments = 0;
-    try (SourceDecoder decoder = SourceDecoder.whole(video, width(), work)) {
-      if (sound.isPresent() && video.times().jumps().map(ClockJumps::soundGoesOn).orElse(true)) {
+    draft.requireRoom(own, (long) (segmentBytes * DISK_MARGIN), workBytes);
+    List<SoundTrack> sound = new ArrayList<>();
+    for (Future<SoundTrack> track : encodingSound) {
+      sound.add(EncodingPool.result(track));
+    }
+    int segments = from;
+    StringBuilder firstPixels = new StringBuilder();
+    String nextPixels = "";
+    try (SourceDecoder decoder = SourceDecoder.from(from, video, width(), work)) {
+      if (!sound.isEmpty() && video.times().jumps().map(ClockJumps::soundGoesOn).orElse(true)) {
         // Rounded, since sound often runs on for a packet or two.
-        decoder.holdUntil(Math.round(sound.get().seconds()));
+        decoder.holdUntil(Math.round(sound.getFirst().seconds()));
       }
-      while (segments < maxSeconds && take(decoder, segments, sharp, sound)) {
+      Witness witness =
+          (segment, second) ->
+              firstPixels.append(segment == from && from > 0 ? second.digest() : "");
+      while (segments < Math.min(until, maxSeconds)
+          && take(decoder, segments, sharp, sound, witness)) {
         SourceVideo.checkLength(++segments);
         draft.progress().accept(segments - pool.underWay());
+      }
+      if (segments == until) {
+        for (RawSecond next : decoder.next().stream().toList()) {
+          nextPixels = next.digest().toString();
+        }
       }
       if (segments == 0) {
         throw new BadInputException("none of its frames can be decoded: " + decoder.errors());
       }
-      Stream.concat(Stream.of(decoder.errors()), sound.map(SoundTrack::errors).stream())
+      Stream.concat(Stream.of(decoder.errors()), sound.stream().map(SoundTrack::errors))
           .filter(errors -> !errors.isEmpty())
           .findFirst()
           .ifPresent(damage);
@@ -94,7 +122,7 @@ record VideoEncoding(
       pool.awaitAtMost(pool.underWay() - 1);
       draft.progress().accept(segments - pool.underWay());
     }
-    return segments;
+    return new Made(segments, firstPixels.toString(), nextPixels);
   }
 
   /** What a mean second of the samples costs in each of the ladder's trials. */
@@ -146,7 +174,11 @@ record VideoEncoding(
 
   /** False at the end of the video. */
   private boolean take(
-      SourceDecoder decoder, int segment, List<Rendition> sharp, Optional<SoundTrack> sound)
+      SourceDecoder decoder,
+      int segment,
+      List<Rendition> sharp,
+      List<SoundTrack> sound,
+      Witness witness)
       throws IOException {
     if (!draft.needs(segment)) {
       return decoder.skip();
@@ -164,7 +196,11 @@ record VideoEncoding(
     }
     video.stamp().requireUnchanged();
     if (second.isPresent()) {
-      List<ByteBuffer> packets = sound.isPresent() ? sound.get().packets(segment) : List.of();
+      witness.see(segment, second.get());
+      List<ByteBuffer> packets = new ArrayList<>();
+      for (SoundTrack track : sound) {
+        packets.addAll(track.packets(segment));
+      }
       // A resumed publish looks for whole segments up to the first that has no folder.
       Files.createDirectories(draft.folder().segment(segment));
       pool.add(() -> encode(second.get(), segment, sharp, packets));

@@ -2,7 +2,6 @@ package com.lumendome.packager;
 
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
@@ -18,13 +17,8 @@ import com.lumendome.origin.ShowDraft;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.ShowMaker;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
@@ -37,7 +31,7 @@ public final class VideoShow implements ShowMaker {
   /**
    * Raise it with any change to the bytes that a video gives, or old and new segments would mix.
    */
-  private static final int ENCODING_VERSION = 6;
+  private static final int ENCODING_VERSION = 7;
 
   private final String title;
   private final SourceVideo video;
@@ -60,22 +54,37 @@ public final class VideoShow implements ShowMaker {
     this(title, file, length, VideoCodec.H264, warnings);
   }
 
-  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  /** As its tags describe it. */
   public VideoShow(
       String title, Path file, OptionalInt length, VideoCodec codec, Consumer<String> warnings)
+      throws IOException {
+    this(title, file, length, codec, FilmLayout.AS_TAGGED, warnings);
+  }
+
+  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  public VideoShow(
+      String title,
+      Path file,
+      OptionalInt length,
+      VideoCodec codec,
+      FilmLayout layout,
+      Consumer<String> warnings)
       throws IOException {
     this.codec = codec;
     this.length = length;
     this.title = title;
     this.warnings = warnings;
-    video = SourceVideo.probe(file);
+    video = SourceVideo.probe(file, layout);
     encoder = ClipEncoder.of(codec);
     try {
       encoder.requireFit(video.ffmpegVersion(), video.frameRate());
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage(), e);
     }
-    ladder = LadderCalibration.forSource(Math.max(video.picture().detail(), encoder.leastWidth()));
+    SourcePicture picture = video.picture();
+    ladder =
+        LadderCalibration.forSource(
+            Math.max(picture.detail(), encoder.leastWidth()), picture.eyes(), picture.cover());
     // A manifest checks the title and the length.
     var _ =
         new Manifest(
@@ -95,22 +104,20 @@ public final class VideoShow implements ShowMaker {
 
   @Override
   public Digest recipe() throws IOException {
-    MessageDigest sha = Digest.sha256();
-    sha.update(
+    SourcePicture picture = video.picture();
+    String settings =
         String.join(
-                "\0",
-                "video" + ENCODING_VERSION,
-                video.ffmpegVersion().lines().findFirst().orElseThrow(),
-                codec.name(),
-                Integer.toString(length.orElse(0)),
-                title,
-                "")
-            .getBytes(UTF_8));
-    try (InputStream file = Files.newInputStream(video.file())) {
-      file.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), sha));
-    }
+            "\0",
+            "video" + ENCODING_VERSION,
+            video.ffmpegVersion().lines().findFirst().orElseThrow(),
+            codec.name(),
+            picture.layout() + " " + picture.eyes() + " " + picture.cover(),
+            Integer.toString(length.orElse(0)),
+            title,
+            "");
+    Digest recipe = FileStamp.digest(settings, List.of(video.file()));
     video.stamp().requireUnchanged();
-    return Digest.read(ByteBuffer.wrap(sha.digest()));
+    return recipe;
   }
 
   @Override
@@ -120,27 +127,30 @@ public final class VideoShow implements ShowMaker {
 
   @Override
   public int write(ShowDraft draft) throws IOException {
+    // Repeats are copied from the draft, so it needs every second of the video.
+    boolean mayRepeat = length.orElse(0) >= video.seconds();
+    ShowDraft target = mayRepeat ? draft.keepingOnlyItsOwn() : draft;
+    return repeat(target, encode(target, 0, Integer.MAX_VALUE).end());
+  }
+
+  /** About how many of the show's seconds are encoded, and not repeated. */
+  int encodedSeconds() {
+    return Math.min(seconds(), video.seconds());
+  }
+
+  VideoEncoding.Made encode(ShowDraft draft, int from, int until) throws IOException {
     Path work = draft.folder().path().resolve("work");
     Folders.delete(work);
     Files.createDirectory(work);
     try (EncodingPool pool = new EncodingPool()) {
-      // Repeats are copied from the draft, so it needs every second of the video.
-      boolean mayRepeat = length.orElse(0) >= video.seconds();
-      ShowDraft target = mayRepeat ? draft.keepingOnlyItsOwn() : draft;
-      int encoded =
-          new VideoEncoding(
-                  video,
-                  encoder,
-                  length.orElse(Manifest.MAX_SEGMENTS + 1),
-                  ladder,
-                  target,
-                  work,
-                  pool)
-              .run(
-                  errors ->
-                      warnings.accept(
-                          video.file() + " has damage, which may be seen in the show: " + errors));
-      return length.orElse(0) > encoded ? repeat(target, encoded) : encoded;
+      int maxSeconds = length.orElse(Manifest.MAX_SEGMENTS + 1);
+      return new VideoEncoding(video, encoder, maxSeconds, ladder, draft, work, pool)
+          .run(
+              from,
+              until,
+              errors ->
+                  warnings.accept(
+                      video.file() + " has damage, which may be seen in the show: " + errors));
     } catch (BadInputException e) {
       throw new BadInputException(video.file() + ": " + e.getMessage(), e);
     } catch (Ffmpeg.Failure e) {
@@ -150,7 +160,11 @@ public final class VideoShow implements ShowMaker {
     }
   }
 
-  private int repeat(ShowDraft draft, int encoded) throws IOException {
+  /** Fills the show up to any length that it was given, and returns its segments. */
+  int repeat(ShowDraft draft, int encoded) throws IOException {
+    if (length.orElse(0) <= encoded) {
+      return encoded;
+    }
     ShowFolder folder = draft.folder();
     draft.requireRoom(seconds() - encoded, PathUtils.sizeOfDirectory(folder.segment(0)), 0);
     EachSegment.map(
@@ -158,7 +172,7 @@ public final class VideoShow implements ShowMaker {
         _ -> {},
         segment -> {
           if (segment >= encoded) {
-            new SegmentFiles(folder, segment).copyFrom(segment % encoded);
+            new SegmentFiles(folder, segment).copyFrom(folder, segment % encoded);
           }
           return segment;
         });
@@ -192,7 +206,8 @@ public final class VideoShow implements ShowMaker {
         ladder.widths(),
         meanKilobytes,
         peakBaseKilobytes,
-        codec);
+        codec,
+        video.picture().eyes());
   }
 
   private static IntStream packBytes(List<SegmentSizes> sizes, int level) {

@@ -447,7 +447,7 @@ class BroadcastFilesTest {
 
   private int decodedSeconds(SourceVideo video) throws IOException {
     int seconds = 0;
-    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, 384, folder)) {
       while (decoder.skip()) {
         seconds++;
       }
@@ -457,7 +457,7 @@ class BroadcastFilesTest {
 
   private double whiteS(SourceVideo video) throws IOException {
     int frames = 0;
-    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, 384, folder)) {
       while (true) {
         byte[] strips = Files.readAllBytes(decoder.next().orElseThrow().file(0));
         for (int at = 0; at < strips.length; at += RawSecond.stripBytes(384), frames++) {
@@ -475,7 +475,7 @@ class BroadcastFilesTest {
 
   private FloatBuffer samples(SourceVideo video) throws IOException {
     assertThat(video.sound()).isPresent();
-    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 60, folder);
+    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 60, folder);
     List<ByteBuffer> packets = new ArrayList<>();
     for (int segment = 0; segment < track.seconds(); segment++) {
       packets.addAll(track.packets(segment));

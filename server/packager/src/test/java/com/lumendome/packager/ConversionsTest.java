@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,23 +31,26 @@ class ConversionsTest {
   }
 
   @Test
-  void anEyeHdrAmbisonicsAndFurtherTracksAreNamed() throws IOException {
+  void hdrHigherOrdersAndFurtherTracksAreNamed() throws IOException {
     Files.writeString(folder.resolve("words.srt"), "1\n00:00:00,000 --> 00:00:01,000\nLa\n");
     assertThat(
             notes(
                 "rich.mkv",
                 TestFilms.picture("384x384", "10"),
-                TestFilms.sound("TONE|TONE|0|0", "4.0"),
+                TestFilms.sound("TONE|TONE|0|0|0|0|0|0|0|0|0", "0x7FF"),
                 SOUND,
                 "-i words.srt -map 0 -map 1 -map 2 -map 3 -c:a pcm_s16le",
                 "-metadata:s:v stereo_mode=top_bottom -metadata:s:a:1 language=deu",
                 "-vf setparams=colorspace=bt2020nc:color_primaries=bt2020:color_trc=smpte2084"))
         .containsExactly(
-            "its right eye is dropped, and both eyes will see the left one's picture",
             "its HDR is converted to BT.709, with the highlights compressed",
-            "its ambisonic sound is converted to stereo, which will not turn with the head",
+            "its ambisonic sound is reduced to the first order",
+            "its head-locked sound is placed left and right of the stage, and turns with the rest",
             "its sound track 2 (deu) is dropped",
             "its subtitle track 3 is dropped");
+    FilmLayout oneEye = new FilmLayout(Optional.empty(), Optional.empty(), true);
+    assertThat(SourceVideo.probe(folder.resolve("rich.mkv"), oneEye).conversions())
+        .startsWith("its right eye is dropped, and both eyes will see the left one's picture");
   }
 
   @Test

@@ -83,7 +83,7 @@ class FrameOrderTest {
 
   private List<Integer> numbers(SourceVideo video) throws IOException {
     List<Integer> numbers = new ArrayList<>();
-    try (SourceDecoder decoder = SourceDecoder.whole(video, WIDTH, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, WIDTH, folder)) {
       for (Optional<RawSecond> next = decoder.next(); next.isPresent(); next = decoder.next()) {
         byte[] row = Files.readAllBytes(next.get().file(0));
         for (int at = 0; at < row.length; at += RawSecond.stripBytes(WIDTH)) {

@@ -281,10 +281,12 @@ class OrdinaryFilesTest {
   }
 
   private void check(Film film, Path file) throws IOException {
-    SourceVideo video = SourceVideo.probe(file);
+    SourceVideo video =
+        SourceVideo.probe(file, new FilmLayout(Optional.empty(), Optional.empty(), true));
     assertThat(video.frameRate()).isEqualTo(film.frameRate());
     assertThat(video.seconds()).isEqualTo(2);
-    assertThat(LadderCalibration.forSource(video.picture().detail()).widths()).containsOnly(WIDTH);
+    assertThat(LadderCalibration.forSource(video.picture().detail(), 1, SphereCover.WHOLE).widths())
+        .containsOnly(WIDTH);
 
     List<ByteBuffer> top = topRows(video);
     assertThat(top).hasSize(2 * film.frameRate());
@@ -297,7 +299,7 @@ class OrdinaryFilesTest {
 
     assertThat(video.sound().isEmpty()).isEqualTo(Double.isNaN(film.toneS()));
     if (video.sound().isPresent()) {
-      SoundTrack track = SoundTrack.encode(video, video.sound().get(), 2, folder);
+      SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 2, folder);
       List<ByteBuffer> packets = new ArrayList<>(track.packets(0));
       packets.addAll(track.packets(1));
       FloatBuffer samples = TestFilms.samples(folder, packets);
@@ -312,7 +314,7 @@ class OrdinaryFilesTest {
     List<ByteBuffer> frames = new ArrayList<>();
     video.picture().writeTables(folder);
     int bytes = RawSecond.stripBytes(WIDTH);
-    try (SourceDecoder decoder = SourceDecoder.whole(video, WIDTH, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, WIDTH, folder)) {
       for (Optional<RawSecond> next = decoder.next(); next.isPresent(); next = decoder.next()) {
         ByteBuffer row = ByteBuffer.wrap(Files.readAllBytes(next.get().file(0)));
         for (int at = 0; at < row.limit(); at += bytes) {

@@ -25,8 +25,19 @@ class SourcePictureTest {
         .hasMessageContaining("not a whole equirectangular sphere");
     assertThatThrownBy(() -> picture(3840, 3840, ""))
         .hasMessageEndingWith("it lacks the tag that says so");
-    assertThat(picture(3840, 1920, SIDE_BY_SIDE + "," + projection("equirectangular")).eye())
-        .isEqualTo(SourcePicture.Eye.LEFT);
+    assertThat(picture(3840, 1920, SIDE_BY_SIDE + "," + projection("equirectangular")).layout())
+        .isEqualTo(EyeLayout.LEFT_RIGHT);
+  }
+
+  @Test
+  void boundsThatLeaveTheFrontHalfMeanVr180() {
+    String bounds =
+        "{'side_data_type': 'Spherical Mapping', 'projection': 'tiled equirectangular', 'bound_left': %d, 'bound_right': %d}";
+    SourcePicture half = picture(3840, 1920, SIDE_BY_SIDE + "," + bounds.formatted(1920, 1919));
+    assertThat(half.cover()).isEqualTo(SphereCover.FRONT_HALF);
+    assertThat(half.detail()).isEqualTo(3840);
+    assertThatThrownBy(() -> picture(3840, 1920, SIDE_BY_SIDE + "," + bounds.formatted(0, 3840)))
+        .hasMessageEndingWith("nor the front half of one");
   }
 
   @Test
@@ -68,9 +79,9 @@ class SourcePictureTest {
 
   @Test
   void theLevelsKeepTheDetailUpTo8K() {
-    assertThat(LadderCalibration.forSource(4096).widths())
+    assertThat(LadderCalibration.forSource(4096, 1, SphereCover.WHOLE).widths())
         .containsExactly(1920, 4224, 4224, 4224, 4224, 4224);
-    assertThat(LadderCalibration.forSource(11_000).widths())
+    assertThat(LadderCalibration.forSource(11_000, 1, SphereCover.WHOLE).widths())
         .containsExactly(1920, 3840, 3840, 7680, 7680, 7680);
   }
 
@@ -82,6 +93,9 @@ class SourcePictureTest {
     String json =
         "{'width': " + width + ", 'height': " + height + ", 'side_data_list': [" + sideData + "]}";
     return SourcePicture.of(
-        new ObjectMapper().readTree(json.replace('\'', '"')), MissingNode.getInstance());
+        new ObjectMapper().readTree(json.replace('\'', '"')),
+        MissingNode.getInstance(),
+        "",
+        FilmLayout.AS_TAGGED);
   }
 }

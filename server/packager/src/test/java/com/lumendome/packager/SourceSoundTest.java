@@ -2,7 +2,6 @@ package com.lumendome.packager;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.packager.SourcePicture.SphereTurn;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -39,7 +38,7 @@ class SourceSoundTest {
             folder.resolve("samples"),
             TestFilms.sound(channels, "4.0"),
             "-af",
-            sound.downmix(),
+            sound.mixes().getFirst(),
             "-f f32le");
     FloatBuffer samples =
         ByteBuffer.wrap(Files.readAllBytes(raw)).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();

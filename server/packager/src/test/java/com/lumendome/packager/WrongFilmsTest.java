@@ -80,7 +80,7 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve(name), PICTURE, SOUND, STREAMED, late));
 
     assertThat(video.seconds()).isEqualTo(6);
-    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 100, folder).seconds())
+    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, folder).seconds())
         .isBetween(6.0, 6.2);
   }
 
@@ -151,7 +151,7 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve("film.mkv"), PICTURE, SOUND, H264, late));
 
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 4_000, folder),
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 4_000, folder),
         "its sound drops out for");
   }
 
@@ -175,7 +175,7 @@ class WrongFilmsTest {
     SourceVideo video = SourceVideo.probe(film);
 
     int seconds = 0;
-    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, 384, folder)) {
       while (decoder.skip()) {
         seconds++;
       }
@@ -187,7 +187,7 @@ class WrongFilmsTest {
   @Test
   void aPictureThatCannotBeReadToItsEndIsNoShorterShow() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
-    try (SourceDecoder decoder = SourceDecoder.whole(video, 384, folder)) {
+    try (SourceDecoder decoder = SourceDecoder.from(0, video, 384, folder)) {
       assertRefused(
           () -> {
             while (decoder.skip()) {
@@ -202,7 +202,7 @@ class WrongFilmsTest {
   void soundThatCannotBeReadToItsEndIsNotFilledWithSilence() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 100, folder),
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, folder),
         "it should last 6.0 s");
   }
 
@@ -302,7 +302,7 @@ class WrongFilmsTest {
     SourceVideo video =
         SourceVideo.probe(
             TestFilms.make(folder.resolve("film.mov"), PICTURE, String.join(" ", options)));
-    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 2, folder);
+    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 0, 2, folder);
     List<ByteBuffer> packets =
         Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
     return TestFilms.samples(folder, packets);

@@ -31,9 +31,14 @@ public final class H264Turns {
 
   private static final int HIGH_PROFILE = 100;
   private static final int LEVEL = 42;
+
+  /** Sixteen of the largest tiles of two eyes are too many references for the other. */
+  private static final int STEREO_LEVEL = 51;
+
   private static final byte[] START_CODE = {0, 0, 0, 1};
 
   private final int macroblocks;
+  private final int eyes;
 
   /** By slot: the number of its last picture, or -1. */
   private final long[] lastPicture = new long[SLOTS];
@@ -44,7 +49,8 @@ public final class H264Turns {
   private ByteBuffer pps = ByteBuffer.allocate(0);
   private long pictures;
 
-  public H264Turns(int side) {
+  public H264Turns(int side, int eyes) {
+    this.eyes = eyes;
     macroblocks = side / 16;
     Arrays.fill(lastPicture, -1);
   }
@@ -118,10 +124,15 @@ public final class H264Turns {
   }
 
   private byte[] sps() {
-    NalWriter out = new NalWriter(REFERENCE | SPS).bits(8, HIGH_PROFILE).bits(8, 0).bits(8, LEVEL);
+    NalWriter out =
+        new NalWriter(REFERENCE | SPS)
+            .bits(8, HIGH_PROFILE)
+            .bits(8, 0)
+            .bits(8, eyes == 1 ? LEVEL : STEREO_LEVEL);
     out.numbers(0, 1, 0, 0).bits(2, 0); // Id 0, 4:2:0, 8 bits, no scaling matrices.
     out.numbers(FRAME_NUM_BITS - 4, 2, SLOTS).bits(1, 0); // Pictures are shown as they come.
-    out.numbers(macroblocks - 1, macroblocks - 1).bits(4, 0b1101); // Frames, no crop, with a VUI.
+    out.numbers(macroblocks - 1, eyes * macroblocks - 1)
+        .bits(4, 0b1101); // Frames, no crop, with a VUI.
     out.bits(3, 0b001).bits(5, 0b10101).bits(24, 0x010101); // BT.709, in limited range.
     out.bits(5, 0).bits(2, 0b11).numbers(0, 0, 15, 15, 0, SLOTS); // No picture is held back.
     return out.bits(1, 1).finish(0);
@@ -135,7 +146,7 @@ public final class H264Turns {
     int frameNumBits = in.number() + 4;
     require(frameNumBits <= FRAME_NUM_BITS && in.number() == 2 && in.number() <= 1);
     in.bits(1);
-    require(areNext(in, macroblocks - 1, macroblocks - 1) && in.bits(1) == 1);
+    require(areNext(in, macroblocks - 1, eyes * macroblocks - 1) && in.bits(1) == 1);
     return frameNumBits;
   }
 

@@ -21,6 +21,7 @@ public final class DecoderStream {
   private final int decoder;
   private final String mimeType;
   private final int width;
+  private final int eyes;
   private final long stampStepUs;
 
   /** Null if the clips go in as they are, one after another. */
@@ -33,9 +34,10 @@ public final class DecoderStream {
       DecodeSchedule<VideoClip> schedule, DecodePlan plan, VideoFormat format, int decoder) {
     this.schedule = schedule;
     this.decoder = decoder;
+    eyes = format.eyes();
     width = decoder == 0 ? format.width(Grid.BASE_LEVEL) : plan.tileSide(decoder);
     stampStepUs = Grid.SEGMENT_US / format.frameRate();
-    turns = decoder > 0 && plan.takesTurns() ? new H264Turns(width) : null;
+    turns = decoder > 0 && plan.takesTurns() ? new H264Turns(width, eyes) : null;
     mimeType = format.codec().mimeType();
   }
 
@@ -49,9 +51,9 @@ public final class DecoderStream {
     return width;
   }
 
-  /** In pixels. */
+  /** In pixels, of both eyes if the show has two. */
   public int height() {
-    return decoder == 0 ? width / 2 : width;
+    return eyes * (decoder == 0 ? width / 2 : width);
   }
 
   /**
@@ -79,7 +81,7 @@ public final class DecoderStream {
   public void restart() {
     synchronized (schedule) {
       schedule.restart(decoder);
-      turns = turns == null ? null : new H264Turns(width);
+      turns = turns == null ? null : new H264Turns(width, eyes);
       begun = false;
     }
   }

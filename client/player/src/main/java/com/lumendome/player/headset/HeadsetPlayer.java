@@ -58,6 +58,7 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final AtomicLong seeksAsked = new AtomicLong();
   private final DecoderFeed feed;
   private final List<VideoCodec> codecs;
+  private final boolean twoEyes;
   private final Transport transport;
   private final boolean plainAllowed;
   private final HeadsetListener listener;
@@ -80,6 +81,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     this.transport = transport;
     feed = new DecoderFeed(viewing.decoders);
     codecs = viewing.codecs;
+    twoEyes = viewing.twoEyes;
     lens = viewing.lens;
     listener = viewing.listener;
     listenerThread = offThread(viewing.listenerThread);
@@ -368,15 +370,19 @@ public final class HeadsetPlayer implements AutoCloseable {
     public void welcomed(Manifest manifest) {
       show = ShowInfo.of(manifest);
       VideoFormat video = manifest.video();
-      if (video == null || codecs.contains(video.codec())) {
-        feed.format(video);
+      if (video != null && !codecs.contains(video.codec())) {
+        cannotShow(
+            "this show is in " + video.codec().label() + ", which this player cannot decode");
+      } else if (video != null && video.eyes() == 2 && !twoEyes) {
+        cannotShow("this show has a picture for each eye, which this player cannot draw");
       } else {
-        failure =
-            new PlayerException(
-                PlayerException.Kind.UNSUPPORTED_CODEC,
-                "this show is in " + video.codec().label() + ", which this player cannot decode");
-        post(HeadsetPlayer.this::stop);
+        feed.format(video);
       }
+    }
+
+    private void cannotShow(String why) {
+      failure = new PlayerException(PlayerException.Kind.UNSUPPORTED_CODEC, why);
+      post(HeadsetPlayer.this::stop);
     }
 
     @Override

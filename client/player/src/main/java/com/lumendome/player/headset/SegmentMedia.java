@@ -41,7 +41,15 @@ public final class SegmentMedia {
 
   /** Fifty Opus packets, which go on from the segment before; none if the show is silent. */
   public List<MediaSample> sound() {
-    return base.sound();
+    return base.sound(0);
+  }
+
+  /**
+   * The same of a second stereo stream, with which the first makes an ambisonic {@link SoundField};
+   * none if the show's sound is plain stereo.
+   */
+  public List<MediaSample> soundDepth() {
+    return base.sound(1);
   }
 
   /** This, if it already holds as sharp a tile there. */

@@ -59,9 +59,14 @@ public final class VideoClip {
     return isBase() ? format.width(level) : format.tileSide(level);
   }
 
-  /** In pixels. */
+  /** In pixels, of all its {@link #eyes}. */
   public int height() {
-    return isBase() ? width() / 2 : width();
+    return eyes() * (isBase() ? width() / 2 : width());
+  }
+
+  /** If 2, the upper half fills the area for the left eye, and the lower half for the right. */
+  public int eyes() {
+    return format.eyes();
   }
 
   /**
@@ -73,10 +78,14 @@ public final class VideoClip {
     return MediaSample.spread(segment, Chunks.split(chunks, format.frameRate()));
   }
 
-  /** Of the base layer, in which they follow the frames. */
-  List<MediaSample> sound() {
-    List<ByteBuffer> all = Chunks.split(chunks, format.frameRate() + format.soundPackets());
-    return MediaSample.spread(segment, all.subList(format.frameRate(), all.size()));
+  /** Stream 0 or 1 of the base layer, in which they follow the frames. */
+  List<MediaSample> sound(int stream) {
+    int first = format.frameRate() + stream * format.soundPackets();
+    if (stream > 0 && !Chunks.goOnAfter(chunks, first)) {
+      return List.of();
+    }
+    List<ByteBuffer> all = Chunks.split(chunks, first + format.soundPackets());
+    return MediaSample.spread(segment, all.subList(first, all.size()));
   }
 
   int position() {

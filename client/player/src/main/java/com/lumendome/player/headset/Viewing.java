@@ -40,6 +40,7 @@ public final class Viewing {
   int maxLevel = Grid.TOP_LEVEL;
   DecoderLimits decoders = DecoderLimits.DEFAULT;
   List<VideoCodec> codecs = List.of(VideoCodec.H264);
+  boolean twoEyes;
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   HeadsetListener listener = new HeadsetListener() {};
@@ -130,6 +131,15 @@ public final class Viewing {
       given(codec, "a codec");
     }
     codecs = List.of(decodable);
+    return this;
+  }
+
+  /**
+   * Says that the application draws pictures that have two {@link VideoClip#eyes}. Without it, a
+   * stereo show fails as an unknown codec does.
+   */
+  public Viewing twoEyes() {
+    twoEyes = true;
     return this;
   }
 

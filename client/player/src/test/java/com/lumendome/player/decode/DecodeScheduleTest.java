@@ -53,7 +53,7 @@ class DecodeScheduleTest {
   void av1TilesGoThroughTheirDecodersOneAfterAnotherAndStartASecondAhead() {
     VideoFormat h264 = DecodePlanTest.EIGHT_K;
     VideoFormat av1 =
-        new VideoFormat(RATE, false, h264.widths(), h264.meanKilobytes(), 1, VideoCodec.AV1);
+        new VideoFormat(RATE, false, h264.widths(), h264.meanKilobytes(), 1, VideoCodec.AV1, 1);
     plan = new DecodePlan(new DecoderLimits(3, 960), av1);
     schedule = new DecodeSchedule<>(plan);
     see(0, 20);

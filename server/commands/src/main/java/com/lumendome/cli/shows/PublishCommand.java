@@ -7,7 +7,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
-import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Causes;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.config.ClusterFile;
@@ -23,6 +22,9 @@ import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.SyntheticShow;
 import com.lumendome.origin.UploadLock;
 import com.lumendome.origin.VersionOrder;
+import com.lumendome.packager.FilmPart;
+import com.lumendome.packager.JoinedShow;
+import com.lumendome.packager.PartStore;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.store.S3Storage;
 import com.lumendome.store.ShowUpload;
@@ -59,12 +61,7 @@ public final class PublishCommand implements Callable<Integer> {
       description = "An equirectangular video to publish. Needs ffmpeg.")
   private @Nullable Path video;
 
-  @Option(
-      names = "--codec",
-      paramLabel = "h264|av1",
-      description =
-          "Of a video. AV1 needs less link, more CPU to encode, and newer devices; default h264.")
-  private VideoCodec codec = VideoCodec.H264;
+  @Mixin private FilmOptions film;
 
   @Option(
       names = "--seconds",
@@ -93,8 +90,18 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  private @Nullable PartStore joined;
+
   @Override
   public Integer call() throws IOException {
+    film.check(spec.commandLine().getParseResult());
+    Optional<FilmPart> part = film.part();
+    if (part.isPresent() && video != null && !keep) {
+      try (Progress progress = new Progress("Encoding")) {
+        spec.commandLine().getOut().println(parts(video).make(part.get(), progress::show));
+      }
+      return ExitStatus.OK;
+    }
     ClusterFile cluster = clusterFile.read();
     Optional<Bucket> bucket = cluster.settings().store().s3();
     if (bucket.isPresent() && origin != null) {
@@ -116,6 +123,9 @@ public final class PublishCommand implements Callable<Integer> {
         publication.commit(storage, copy);
       }
       spec.commandLine().getOut().println(copy.id());
+    }
+    if (joined != null) {
+      joined.clear();
     }
     return ExitStatus.OK;
   }
@@ -139,21 +149,31 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private ShowMaker maker(ClusterFile cluster) throws IOException {
-    ParseResult given = spec.commandLine().getParseResult();
     if (video == null) {
-      if (given.hasMatchedOption("--codec")) {
-        throw new BadInputException("--codec goes only with --video");
-      }
       return new SyntheticShow(title, seed, seconds, cluster.settings().byteScale());
     }
+    if (film.join == null) {
+      return show(video);
+    }
+    joined = parts(video);
+    return new JoinedShow(joined, film.join, this::note);
+  }
+
+  private PartStore parts(Path file) throws IOException {
+    return new PartStore(film.partsFolder(clusterFile.path()), show(file));
+  }
+
+  private VideoShow show(Path file) throws IOException {
+    ParseResult given = spec.commandLine().getParseResult();
     if (given.hasMatchedOption("--seed")) {
       throw new BadInputException("--seed is for synthetic shows, and does not go with --video");
     }
     return new VideoShow(
         title,
-        video,
+        file,
         given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
-        codec,
+        film.codec,
+        film.layout(),
         this::note);
   }
 

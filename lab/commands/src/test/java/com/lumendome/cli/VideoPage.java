@@ -1,0 +1,43 @@
+package com.lumendome.cli;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** What the tests need that open a show called "film" in the browser. */
+final class VideoPage {
+  /** The film is short, and a test takes as long as its machine needs. */
+  static final String PLAY_IN_A_LOOP =
+      "setInterval(() => document.body?.dataset.state === 'ended' && play.click(), 100)";
+
+  private static final Path EMULATOR =
+      Path.of("../../client/browser/node_modules/iwer/build/iwer.min.js");
+
+  private VideoPage() {}
+
+  /** A script that gives the page an emulated headset, as {@code device}. */
+  static String headset() throws IOException {
+    assumeTrue(Files.exists(EMULATOR), "needs `npm ci` in client/browser");
+    return Files.readString(EMULATOR)
+        + """
+
+        ;window.device = new IWER.XRDevice(IWER.metaQuest3, {stereoEnabled: true});
+        device.installRuntime({forceInstall: true});
+        """;
+  }
+
+  static URI link(LiveCluster cluster, Path folder, String viewer, String... options)
+      throws Exception {
+    String dashboard = cluster.up().output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1");
+    Stream<String> command =
+        Stream.of("ticket", "cluster.yaml", "film", viewer, "--link", dashboard);
+    return URI.create(
+        Launched.lumen(folder, Stream.concat(command, Stream.of(options)).toArray())
+            .exitsWith(0)
+            .strip());
+  }
+}

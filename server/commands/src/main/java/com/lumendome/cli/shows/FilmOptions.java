@@ -1,0 +1,100 @@
+package com.lumendome.cli.shows;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.packager.EyeLayout;
+import com.lumendome.packager.FilmLayout;
+import com.lumendome.packager.FilmPart;
+import com.lumendome.packager.SphereCover;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+
+/** The options of {@code publish} that go only with a video. */
+final class FilmOptions {
+  private static final List<String> NAMES =
+      List.of(
+          "--codec",
+          "--eyes",
+          "--degrees",
+          "--left-eye-only",
+          "--part",
+          "--join",
+          "--parts-folder");
+
+  @Option(
+      names = "--codec",
+      paramLabel = "h264|av1",
+      description =
+          "Of a video. AV1 needs less link, more CPU to encode, and newer devices; default h264.")
+  VideoCodec codec = VideoCodec.H264;
+
+  @Option(
+      names = "--eyes",
+      paramLabel = "LAYOUT",
+      description =
+          "Where a video has its left and right eye: one, top-bottom, left-right, bottom-top or right-left; by default as its tags say.")
+  private @Nullable String eyes;
+
+  @Option(
+      names = "--degrees",
+      paramLabel = "180|360",
+      description = "How far round a video goes; by default as its tags say, or 360.")
+  private @Nullable Integer degrees;
+
+  @Option(
+      names = "--left-eye-only",
+      description = "Drop a right eye, for players that cannot show two.")
+  private boolean leftEyeOnly;
+
+  @Option(
+      names = "--part",
+      paramLabel = "K/N",
+      description = "Only encode the Kth of N parts of a video, and print its folder.")
+  private @Nullable String part;
+
+  @Option(
+      names = "--join",
+      paramLabel = "N",
+      description = "Check a video's N parts, publish them as one show, and delete them.")
+  @Nullable Integer join;
+
+  @Option(
+      names = "--parts-folder",
+      paramLabel = "DIR",
+      description = "Where the parts are; by default 'parts' beside the cluster file.")
+  private @Nullable Path partsFolder;
+
+  void check(ParseResult given) {
+    for (String name : NAMES) {
+      if (given.hasMatchedOption(name) && !given.hasMatchedOption("--video")) {
+        throw new BadInputException(name + " goes only with --video");
+      }
+    }
+    if (part != null && join != null) {
+      throw new BadInputException("--part does not go with --join, which comes after all parts");
+    }
+    if (partsFolder != null && part == null && join == null) {
+      throw new BadInputException("--parts-folder goes only with --part or --join");
+    }
+  }
+
+  FilmLayout layout() {
+    return new FilmLayout(
+        Optional.ofNullable(eyes).map(EyeLayout::parse),
+        Optional.ofNullable(degrees).map(SphereCover::ofDegrees),
+        leftEyeOnly);
+  }
+
+  Optional<FilmPart> part() {
+    return Optional.ofNullable(part).map(FilmPart::parse);
+  }
+
+  Path partsFolder(Path clusterFile) {
+    return Objects.requireNonNullElse(partsFolder, clusterFile.resolveSibling("parts"));
+  }
+}
