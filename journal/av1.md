@@ -59,14 +59,15 @@ The p90 was 829 and 391 ms, worse than with H.264's mosaic, and was not looked i
 
 On a slow device AV1 is the worse choice. The cause is that a full site sends a segment's tiles just before it begins. A bid that asked for them half a second sooner should win most of that back, but the protocol has no field for it. That is the next thing to try.
 
-## Not built: a title in both codecs
+## A title in both codecs
 
-A ticket names one show's id, which the player checks the manifest against, and a site reserves for that show's base layer. The storefront should not have to know the device. The plan:
+A ticket names one show's id, which the player checks the manifest against, and the storefront should not have to know the device.
 
-1. The catalogue lets a version of a title have one show for each codec. `publish --codec av1` of the same film and length joins the version that has the same film digest, and does not replace it. Unpublishing the title takes both.
-2. A ticket keeps naming the H.264 show, and lists the other in a new claim. Older players and sites ignore it, and play H.264.
-3. The player chooses before it dials, from `codecs` and `decoders`: AV1 only if it can decode it at about 2,000 frames a second or more. It names its choice beside the ticket, and a site admits any id that the ticket lists. A pass keeps the list, so a failover keeps the codec.
-4. Seats and revocations stay by viewer. Traces and crowd maps go under the first id, so that both audiences teach one map. Warming takes both shows.
+**Which shows belong together.** Pairing by title, length and frame rate needs nothing new, but would give H.264 devices the old cut of a film that was graded again and published in AV1. An AV1 manifest that names its H.264 show would force an order on the two commands. So each show's folder has a small file, `film`, with a digest of the film and its options, which the catalogue keeps. A show from before that file must be published again to be paired.
+
+**Who chooses.** The ticket names the H.264 show, and the other in a `twin` claim that older players ignore. The first version had the player name the id that it wanted. Unpublishing the AV1 show would then have left every capable device with a dead ticket. Now the player says `av1` among its abilities, and the site gives it the twin unless that is unpublished. A player keeps to the show that it was first welcomed to, and counts a welcome to the other as that site's refusal.
+
+Traces and crowd maps go under the id that was watched, so the two audiences teach separate maps.
 
 One manifest with both codecs was rejected on paper: every index, pack path and cache key would gain a codec, and older nodes could not carry the H.264 half.
 

@@ -12,6 +12,7 @@ import { untilOpen } from './opening.js';
 import { Player } from './player.js';
 import { Scene } from './scene.js';
 import { Stadium } from './stadium.js';
+import { prefersAv1 } from './video/format.js';
 
 /** @import { Progress, Viewing } from './memory.js' */
 
@@ -35,7 +36,8 @@ async function start() {
   const stadium = new Stadium();
   const scene = new Scene(canvas, stadium);
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
-  play(viewing, scene, stadium, new Look(canvas, viewing.gaze), note);
+  const twin = viewing.twin && (await prefersAv1()) ? viewing.twin : undefined;
+  play({ ...viewing, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
 /** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */

@@ -3,7 +3,7 @@
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, opensAtMs: number, sites: string[], refuges?: string[]}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, sites: string[], refuges?: string[]}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -30,8 +30,8 @@ export function isSafeAddress(address) {
 /** @param {string} ticket */
 function claims(ticket) {
   try {
-    const { sub, show, nbf } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
-    return { viewer: String(sub), show: String(show), opensAtMs: new Date(1000 * nbf).getTime() || 0 };
+    const { sub, show, twin, nbf } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    return { viewer: String(sub), show: String(show), twin: twin && String(twin), opensAtMs: new Date(1000 * nbf).getTime() || 0 };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');
   }

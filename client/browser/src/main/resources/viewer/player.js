@@ -44,7 +44,7 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, pass, sites, refuges = [], heardOf, unsaved, positionMs, gaze }, nowMs) {
+  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, positionMs, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
@@ -52,7 +52,7 @@ export class Player {
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
     this.failover = new Failover(sites, this, this.deadline, refuges);
     for (const address of heardOf) this.failover.sites.knows(address);
-    this.receiver = new Receiver(this, show, pass);
+    this.receiver = new Receiver(this, { show, twin }, pass);
     this.reporter = new Reporter(this, nowMs);
   }
 
@@ -160,7 +160,8 @@ export class Player {
       const nowMs = performance.now();
       if (this.receiver.take(connection, new Uint8Array(data), nowMs) || nowMs - this.#tickedAtMs >= ASLEEP_MS) this.tick(performance.now());
     };
-    const query = new URLSearchParams({ ticket: this.receiver.pass, hello: toBase64Url(hello.bytes), can: hello.can.join() });
+    const can = [...hello.can, ...(this.receiver.prefersAv1 ? ['av1'] : [])].join();
+    const query = new URLSearchParams({ ticket: this.receiver.pass, hello: toBase64Url(hello.bytes), can });
     this.#dialer.open(new URL(`/v1/play?${query}`, address), signal).then(socket => {
       connection.socket = socket;
       socket.addEventListener('message', heard, { signal });

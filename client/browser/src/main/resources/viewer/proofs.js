@@ -14,9 +14,9 @@ const MISSING_CHILD = new Uint8Array(32);
 /** @param {Bytes[]} parts */
 export const sha256 = async (...parts) => new Uint8Array(await crypto.subtle.digest('SHA-256', concat(...parts)));
 
-/** @param {Bytes} bytes @param {string} show @returns {Promise<Manifest>} */
-export async function checkedManifest(bytes, show) {
-  if (hex(await sha256(bytes)) !== show) throw new ViewerError('bad-media', "The manifest is not the ticket's show.");
+/** @param {Bytes} bytes @param {(string | undefined)[]} shows the ids that it may have @returns {Promise<Manifest>} */
+export async function checkedManifest(bytes, shows) {
+  if (!shows.includes(hex(await sha256(bytes)))) throw new ViewerError('bad-media', "The manifest is not the ticket's show.");
   const from = new Reader(bytes);
   if (from.unsigned(1) !== 1) throw new ViewerError('unsupported', 'The manifest is of a newer version.');
   const segments = from.unsigned(4);

@@ -25,12 +25,19 @@ export class Receiver {
   trouble;
   #player;
   #show;
+  #twin;
 
-  /** @param {Player} player @param {string} show @param {string} pass the ticket, until a site renews it */
-  constructor(player, show, pass) {
+  /** @param {Player} player @param {{show: string, twin?: string}} ids the twin is in AV1, and is preferred @param {string} pass the ticket, until a site renews it */
+  constructor(player, { show, twin }, pass) {
+    this.#twin = twin;
     this.#player = player;
     this.#show = show;
     this.pass = pass;
+  }
+
+  /** Once it has begun, it keeps to one of its ticket's two shows. */
+  get prefersAv1() {
+    return this.#twin !== undefined && this.video?.codec !== 'H.264';
   }
 
   /** Returns whether the message may call for a decision at once. @param {Connection} from @param {Bytes} bytes @param {number} nowMs */
@@ -92,15 +99,20 @@ export class Receiver {
   /** No media counts until the manifest has passed its check. @param {Connection} from @param {Message<'welcome'>} welcome */
   #welcome(from, { site, manifest }) {
     const { playhead, buffer, partial } = this.#player;
-    const checked = checkedManifest(manifest, this.#show);
+    const checked = checkedManifest(manifest, [this.#show, this.#twin]).then(it => {
+      this.video ??= it.video;
+      if (this.video?.codec === it.video?.codec) return it;
+      const cause = 'the show is no longer there in this codec; open it again';
+      if (!from.closed) this.#player.failover.goodbye(from, { type: 'goodbye', reason: 'unknown-show', counter: 0, cause }, performance.now());
+      throw refusal('unknown-show', cause);
+    });
     from.site = site;
     from.media = new MediaChecker(checked, buffer, partial);
     // A site sends a segment even to a full buffer, if it fits in the spare ones.
     const { positionMs, baseFrom } = from.hello.playhead;
     from.delivered = baseFrom >= Math.floor(positionMs / SEGMENT_MS) + BUFFER_SEGMENTS + SPARE_SEGMENTS;
-    this.#whenChecked(from, checked, ({ title, segments, video }) => {
+    this.#whenChecked(from, checked, ({ title, segments }) => {
       this.title = title;
-      this.video = video;
       playhead.durationMs = segments * SEGMENT_MS;
     });
   }

@@ -36,6 +36,15 @@ export function soundStreams(bytes, frameRate) {
   return [known, ...(goesOn ? [chunks(bytes, frameRate + 2 * SOUND_PACKETS)] : [])].map(all => all.slice(-SOUND_PACKETS));
 }
 
+/** AV1 looks worse than H.264 on slow decoders. Its tiles take about as much of them as a whole 4K film does. */
+export async function prefersAv1() {
+  const supported = await Promise.all(Object.values(CODECS).map(async ([codec]) => (await globalThis.VideoDecoder?.isConfigSupported({ codec }))?.supported));
+  const [h264, av1] = supported;
+  if (!av1 || !h264) return Boolean(av1);
+  const video = { contentType: 'video/mp4; codecs=av01.0.12M.08', width: 3840, height: 1920, framerate: 30, bitrate: 20e6 };
+  return (await navigator.mediaCapabilities.decodingInfo({ type: 'file', video })).smooth;
+}
+
 /**
  * How to decode the show's pictures. Each is copied to memory, which is quickest from software.
  * @param {VideoFormat} format @returns {Promise<VideoDecoderConfig>} rejects if the browser lacks a codec

@@ -5,6 +5,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.player.predict.Predictor;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
@@ -319,7 +320,8 @@ public final class Player {
 
     @Override
     public Dialer.Connection dial(String address, Hello hello) {
-      return dialer.dial(address, receiver.ticket(), hello);
+      return dialer.dial(
+          address, receiver.ticket(), receiver.prefersAv1() ? hello.and(Ability.AV1) : hello);
     }
   }
 }

@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.player.decode.DecoderLimits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a player is to play, and from where.
@@ -16,6 +17,7 @@ import java.util.List;
  * @param keepBytes false for a viewer with no renderer, whose tiles then hold only their digests
  * @param uploadTrace whether the viewer's head trace is saved
  * @param decoders the player bids for no tile that these could not show
+ * @param twin the ticket's show in AV1, if the player prefers that
  */
 public record PlayerConfig(
     String ticket,
@@ -25,7 +27,8 @@ public record PlayerConfig(
     int maxLevel,
     boolean keepBytes,
     boolean uploadTrace,
-    DecoderLimits decoders) {
+    DecoderLimits decoders,
+    @Nullable Digest twin) {
   public PlayerConfig {
     if (sites.isEmpty()) {
       throw new BadInputException("a player needs the address of at least one site");
@@ -45,6 +48,15 @@ public record PlayerConfig(
       int maxLevel,
       boolean keepBytes,
       boolean uploadTrace) {
-    this(ticket, show, sites, List.of(), maxLevel, keepBytes, uploadTrace, DecoderLimits.DEFAULT);
+    this(
+        ticket,
+        show,
+        sites,
+        List.of(),
+        maxLevel,
+        keepBytes,
+        uploadTrace,
+        DecoderLimits.DEFAULT,
+        null);
   }
 }

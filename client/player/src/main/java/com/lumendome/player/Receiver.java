@@ -1,7 +1,11 @@
 package com.lumendome.player;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.media.VideoFormat;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.BasePiece;
@@ -20,6 +24,7 @@ import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.SiteMessage.YourTurn;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each message from a site to the part of the player that it concerns. */
 final class Receiver {
@@ -33,6 +38,7 @@ final class Receiver {
   private final TraceUploader uploader;
 
   private String ticket;
+  private @Nullable Manifest manifest;
   private String site = "";
   private int connections;
   private int rejected;
@@ -182,10 +188,27 @@ final class Receiver {
     }
   }
 
+  /** Once it has begun, it keeps to one of its ticket's two shows. */
+  boolean prefersAv1() {
+    VideoFormat video = manifest == null ? null : manifest.video();
+    return config.twin() != null && (video == null || video.codec() == VideoCodec.AV1);
+  }
+
   private void welcome(SiteConnection connection, Welcome welcome, long nowUs) {
-    if (!welcome.manifest().id().equals(config.show())) {
+    Digest id = welcome.manifest().id();
+    if (!id.equals(config.show()) && !id.equals(config.twin())) {
       throw new BadInputException("site " + welcome.site() + " sent another show's manifest");
     }
+    if (manifest != null && !manifest.equals(welcome.manifest())) {
+      failover.goodbye(
+          connection,
+          Goodbye.of(
+              SiteMessage.Reason.UNKNOWN_SHOW,
+              "the show is no longer there in this codec; open it again"),
+          nowUs);
+      return;
+    }
+    manifest = welcome.manifest();
     if (failover.welcomed(connection, nowUs)) {
       buffer.showLasts(welcome.manifest().segments());
       bidding.welcomed(welcome.manifest());

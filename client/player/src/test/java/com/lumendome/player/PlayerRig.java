@@ -145,7 +145,8 @@ final class PlayerRig implements Dialer, PlayerListener {
 
   PlayerRig(long seed, List<String> sites, List<String> refuges) {
     PlayerConfig config =
-        new PlayerConfig("ticket", SHOW.id(), sites, refuges, 5, true, true, DecoderLimits.DEFAULT);
+        new PlayerConfig(
+            "ticket", SHOW.id(), sites, refuges, 5, true, true, DecoderLimits.DEFAULT, null);
     player =
         new Player(
             config,

@@ -87,10 +87,10 @@ public final class RecordView {
 
   /** Tells the player where the head points, and returns the time that is due on screen. */
   private long step() throws IOException, OpusException {
-    for (Optional<SegmentMedia> next;
-        (next = player.media(heardSeconds)).isPresent();
-        heardSeconds++) {
+    Optional<SegmentMedia> next = player.media(heardSeconds);
+    if (next.isPresent()) {
       sound.add(next.get(), timeUs -> new Pose(yawDeg(timeUs), 0));
+      heardSeconds++;
     }
     for (PipedDecoder decoder : decoders) {
       decoder.requireAlive();

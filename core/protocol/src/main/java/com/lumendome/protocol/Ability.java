@@ -43,6 +43,9 @@ public enum Ability {
   /** The client asks again at once when a site that has refused it says that it is its turn. */
   QUEUE,
 
+  /** The client prefers its ticket's twin, which is the same film in AV1. */
+  AV1,
+
   /** The client only asks where it should play. The site answers, and closes the connection. */
   ROUTE,
 

@@ -1,6 +1,7 @@
 package com.lumendome.protocol;
 
 import com.lumendome.media.BadInputException;
+import java.util.EnumSet;
 import java.util.Set;
 
 /**
@@ -55,6 +56,12 @@ public record Hello(
 
   public Hello with(Set<Ability> asked) {
     return new Hello(counter, nonce, need, bufferSegments, playhead, link, asked);
+  }
+
+  public Hello and(Ability further) {
+    Set<Ability> all = EnumSet.of(further);
+    all.addAll(abilities);
+    return with(all);
   }
 
   /** The bytes of the first missing base layer that are in hand, and need not be sent. */

@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -21,14 +22,14 @@ final class CellFilm {
 
   private CellFilm() {}
 
-  /** To the cluster in this folder. */
-  static void publish(Path folder, String codec) throws IOException, InterruptedException {
+  /** To the cluster in this folder. Returns its id. */
+  static String publish(Path folder, String codec) throws IOException, InterruptedException {
     new FfmpegDecoder(folder)
         .run(
             "-f lavfi -i nullsrc=384x192:r=10:d=2,geq=30+16*floor(X/32):40+8*N:60+24*floor(Y/16)"
                 + ",noise=c0s=12:c0f=t -qp 0 -f mp4");
-    Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"));
-    Launched.lumen(
+    Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"), REPLACE_EXISTING);
+    return Launched.lumen(
             folder,
             "publish",
             "cluster.yaml",
@@ -37,7 +38,8 @@ final class CellFilm {
             "--seconds=8",
             "--codec",
             codec)
-        .exitsWith(0);
+        .exitsWith(0)
+        .replaceAll("(?s).*([0-9a-f]{64}).*", "$1");
   }
 
   /** Runs the sample, and checks the place and the time of what it has drawn. */

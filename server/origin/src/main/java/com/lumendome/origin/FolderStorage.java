@@ -1,6 +1,8 @@
 package com.lumendome.origin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A folder of published shows, each under its id. */
 public record FolderStorage(Path path) implements ShowStorage {
@@ -32,9 +35,16 @@ public record FolderStorage(Path path) implements ShowStorage {
   private static final int READS_AT_ONCE = 64;
 
   /** One version of a show, as origins list it. */
-  public record Show(String id, String title, int seconds, double byteScale, Instant published) {
+  public record Show(
+      String id,
+      String title,
+      int seconds,
+      double byteScale,
+      Instant published,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film) {
     public static Show of(ShowEntry show) {
-      return new Show(show.id(), show.title(), show.seconds(), show.byteScale(), show.published());
+      return new Show(
+          show.id(), show.title(), show.seconds(), show.byteScale(), show.published(), show.film());
     }
   }
 

@@ -10,6 +10,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import java.io.IOException;
@@ -181,6 +182,9 @@ public final class Publisher {
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
       int segments = maker.write(new ShowDraft(shows.path(), draft, drafted(), progress));
       Catalog catalog = maker.catalog(draft, segments);
+      for (FilmCoding film : maker.film().stream().toList()) {
+        AtomicFiles.write(draft.film(), film.text().getBytes(UTF_8));
+      }
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);

@@ -2,7 +2,9 @@ package com.lumendome.origin;
 
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.FilmCoding;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Makes the segments of one show, which a {@link Publisher} puts in place. */
 public interface ShowMaker {
@@ -13,6 +15,11 @@ public interface ShowMaker {
 
   /** A digest of all that decides the show's bytes, by which publishing again finds the show. */
   Digest recipe() throws IOException;
+
+  /** Empty unless it is made of a film. */
+  default Optional<FilmCoding> film() throws IOException {
+    return Optional.empty();
+  }
 
   /** Whether segments cost so much to make that a publish which fails should leave them. */
   boolean isWorthResuming();

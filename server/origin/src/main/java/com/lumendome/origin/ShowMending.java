@@ -28,6 +28,9 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
         });
     swap(sound.catalog(), show.catalog());
     swap(sound.recipe(), show.recipe());
+    if (Files.exists(sound.film())) {
+      swap(sound.film(), show.film());
+    }
     swap(sound.manifest(), show.manifest());
     AtomicFiles.sync(show.path());
   }

@@ -6,6 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
  */
 public record StoredCopy(ShowStorage storage, String folder) {
   public static final String DATE_FILE = "published";
+
+  /** Holds a real show's {@link FilmCoding}. */
+  public static final String FILM_FILE = "film";
 
   /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
   public static final String STAMP_FILE = "after-unpublish";
@@ -67,9 +71,17 @@ public record StoredCopy(ShowStorage storage, String folder) {
     storage.write(folder + "/" + DATE_FILE, (date + "\n").getBytes(UTF_8));
   }
 
-  public Copy describe(Manifest manifest, Instant date) {
+  public Copy describe(Manifest manifest, Instant date) throws IOException {
+    FilmCoding film =
+        manifest.video() == null ? null : text(FILM_FILE).flatMap(FilmCoding::parse).orElse(null);
     return new Copy(
-        idOf(folder), manifest.title(), manifest.segments(), manifest.byteScale(), date, folder);
+        idOf(folder),
+        manifest.title(),
+        manifest.segments(),
+        manifest.byteScale(),
+        date,
+        folder,
+        film);
   }
 
   /** Whether an unpublishing of this release or an earlier one has named it. */

@@ -6,6 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.http.Access;
@@ -146,6 +147,8 @@ public final class TicketOffice {
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
     String cluster = access.log().clusterId();
+    Optional<Digest> twin =
+        access.log().part(ShowCatalogue.KIND).twinOf(show).map(it -> Digest.parse(it.id()));
     List<Ticket> tickets =
         names.stream()
             .map(
@@ -161,7 +164,8 @@ public final class TicketOffice {
                         show.serial(),
                         false,
                         cluster,
-                        null))
+                        null,
+                        new Ticket.Extras("", "", 0, twin)))
             .toList();
     List<String> signed = threads.sign(signer.issuer(), tickets);
     issued.increment(signed.size());

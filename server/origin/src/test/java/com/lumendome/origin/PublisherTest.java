@@ -134,7 +134,7 @@ class PublisherTest {
   private FolderStorage.Show describe(Digest id) throws IOException {
     StoredCopy copy = new StoredCopy(new FolderStorage(shows), id.toString());
     return new FolderStorage.Show(
-        id.toString(), copy.manifest().title(), 0, 0, copy.date().orElseThrow());
+        id.toString(), copy.manifest().title(), 0, 0, copy.date().orElseThrow(), null);
   }
 
   private ShowFolder folder(Manifest manifest) {

@@ -3,6 +3,7 @@ package com.lumendome.packager;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.origin.EachSegment;
 import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -37,6 +39,11 @@ public record JoinedShow(PartStore parts, int count, Consumer<String> notes) imp
   @Override
   public Digest recipe() {
     return parts.recipe();
+  }
+
+  @Override
+  public Optional<FilmCoding> film() throws IOException {
+    return parts.show().film();
   }
 
   @Override

@@ -2,6 +2,7 @@ package com.lumendome.packager;
 
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
@@ -10,6 +11,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.EachSegment;
 import com.lumendome.origin.SegmentFiles;
@@ -21,10 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a show from an equirectangular video file. See docs/reference/video.md. */
 public final class VideoShow implements ShowMaker {
@@ -40,6 +44,7 @@ public final class VideoShow implements ShowMaker {
   private final OptionalInt length;
   private final LadderCalibration ladder;
   private final Consumer<String> warnings;
+  private @Nullable FilmCoding film;
 
   private record SegmentSizes(Digest digest, List<Integer> packBytes) {}
 
@@ -104,20 +109,22 @@ public final class VideoShow implements ShowMaker {
 
   @Override
   public Digest recipe() throws IOException {
-    SourcePicture picture = video.picture();
-    String settings =
-        String.join(
-            "\0",
-            "video" + ENCODING_VERSION,
-            video.ffmpegVersion().lines().findFirst().orElseThrow(),
-            codec.name(),
-            picture.layout() + " " + picture.eyes() + " " + picture.cover(),
-            Integer.toString(length.orElse(0)),
-            title,
-            "");
-    Digest recipe = FileStamp.digest(settings, List.of(video.file()));
+    String ffmpeg = video.ffmpegVersion().lines().findFirst().orElseThrow();
+    return Digest.of(
+        String.join("\0", "video" + ENCODING_VERSION, ffmpeg, title, film().orElseThrow().text())
+            .getBytes(UTF_8));
+  }
+
+  @Override
+  public Optional<FilmCoding> film() throws IOException {
+    if (film == null) {
+      SourcePicture picture = video.picture();
+      String options =
+          List.of(picture.layout(), picture.eyes(), picture.cover(), length.orElse(0)).toString();
+      film = new FilmCoding(FileStamp.digest(options, List.of(video.file())).toString(), codec);
+    }
     video.stamp().requireUnchanged();
-    return recipe;
+    return Optional.of(film);
   }
 
   @Override

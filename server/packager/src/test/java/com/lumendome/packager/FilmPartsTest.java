@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -130,10 +129,11 @@ class FilmPartsTest {
   private List<Digest> seconds(SourceVideo video, int from, int most) throws IOException {
     List<Digest> digests = new ArrayList<>();
     try (SourceDecoder decoder = SourceDecoder.from(from, video, 192, folder)) {
-      for (Optional<RawSecond> next;
-          digests.size() < most && (next = decoder.next()).isPresent(); ) {
-        digests.add(next.get().digest());
-        next.get().delete();
+      for (int second = 0; second < most; second++) {
+        for (RawSecond next : decoder.next().stream().toList()) {
+          digests.add(next.digest());
+          next.delete();
+        }
       }
     }
     return digests;

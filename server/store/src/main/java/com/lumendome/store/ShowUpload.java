@@ -69,6 +69,9 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     StoredCopy copy = new StoredCopy(store, folder);
     Instant date = order.nextDate(store, manifest);
     copy.date(date);
+    if (source.describe(manifest, date).film() != null) {
+      send(List.of(StoredCopy.FILM_FILE), stored);
+    }
     sent += send(List.of("manifest"), Map.of());
     store.delete(title);
     return new Result(copy.describe(manifest, date), sent, files.size() + 1 - sent);

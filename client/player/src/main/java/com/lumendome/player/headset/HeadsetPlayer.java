@@ -94,7 +94,8 @@ public final class HeadsetPlayer implements AutoCloseable {
             viewing.maxLevel,
             true,
             viewing.uploadTrace,
-            viewing.decoders);
+            viewing.decoders,
+            viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null);
     Wiring wiring = new Wiring();
     long startAtUs = nowUs() + Math.max(0, micros(viewing.delay));
     player =

@@ -18,6 +18,8 @@ final class TicketText {
   private static final Pattern SHOW =
       Pattern.compile("[{,]\\s*\"show\"\\s*:\\s*\"([0-9a-f]{64})\"");
 
+  private static final Pattern TWIN = Pattern.compile(SHOW.pattern().replace("show", "twin"));
+
   private static final Pattern VIEWER =
       Pattern.compile("[{,]\\s*\"sub\"\\s*:\\s*\"((?:[^\"\\\\]|\\\\.)*+)\"");
   private static final Pattern OPENS =
@@ -27,6 +29,11 @@ final class TicketText {
 
   static Digest show(String ticket) {
     return Digest.parse(claim(ticket, SHOW).orElseThrow(TicketText::malformed));
+  }
+
+  /** The same film in AV1. */
+  static Optional<Digest> twin(String ticket) {
+    return claim(ticket, TWIN).map(Digest::parse);
   }
 
   static boolean sameViewing(String one, String other) {

@@ -32,6 +32,8 @@ public final class Viewing {
 
   private static final int MAX_PORT = 65_535;
 
+  private static final int AV1_FRAMES_PER_SECOND = 1_920;
+
   final String ticket;
   final List<String> sites;
   List<String> refuges = List.of();
@@ -132,6 +134,13 @@ public final class Viewing {
     }
     codecs = List.of(decodable);
     return this;
+  }
+
+  /** AV1 looks worse than H.264 on slow decoders. See journal/av1.md. */
+  boolean prefersAv1() {
+    return codecs.contains(VideoCodec.AV1)
+        && (decoders.framesPerSecond() >= AV1_FRAMES_PER_SECOND
+            || !codecs.contains(VideoCodec.H264));
   }
 
   /**

@@ -126,7 +126,8 @@ public final class SimulatedViewer {
             Grid.TOP_LEVEL,
             false,
             true,
-            headset.headset().decoders().orElse(DecoderLimits.DEFAULT));
+            headset.headset().decoders().orElse(DecoderLimits.DEFAULT),
+            null);
     player =
         new Player(
             config,

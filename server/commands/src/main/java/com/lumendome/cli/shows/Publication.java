@@ -89,7 +89,14 @@ final class Publication implements VersionOrder, AutoCloseable {
             && folder != null
             && date != null) {
           held.add(
-              new Copy(show.id(), show.title(), show.seconds(), show.byteScale(), date, folder));
+              new Copy(
+                  show.id(),
+                  show.title(),
+                  show.seconds(),
+                  show.byteScale(),
+                  date,
+                  folder,
+                  show.film()));
         }
       }
     }

@@ -5,9 +5,9 @@ import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage.Show;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * A version that a newer one of its title has replaced, and that still has tickets. A ticket names
@@ -18,11 +18,14 @@ import java.util.Set;
 record SoldVersion(String id, String title, Instant until) {
   static List<SoldVersion> among(List<Show> newestFirst, AccessClient.Survey survey) {
     Instant now = survey.originTime().orElseGet(Instant::now);
-    Set<String> titles = new HashSet<>();
+    Map<String, String> newest = new HashMap<>();
     List<SoldVersion> sold = new ArrayList<>();
     for (Show show : newestFirst) {
       Instant until = Instant.ofEpochSecond(survey.lastExpiryS(show.id()));
-      if (!titles.add(show.title()) && until.isAfter(now)) {
+      // One film in two codecs is one version.
+      String version = show.film() == null ? show.id() : show.film().source();
+      if (!newest.computeIfAbsent(show.title(), _ -> version).equals(version)
+          && until.isAfter(now)) {
         sold.add(new SoldVersion(show.id(), show.title(), until));
       }
     }

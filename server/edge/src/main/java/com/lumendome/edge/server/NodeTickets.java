@@ -4,7 +4,6 @@ import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
-import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.showings.Showing;
@@ -61,9 +60,9 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   @Override
-  public Holder check(String text, Optional<Digest> chosen) {
+  public Holder check(String text, boolean prefersTwin) {
     access.awaitClocks();
-    Admitted admitted = admit(text, chosen, access.awaitInformed(startedUs + START_WAIT_US));
+    Admitted admitted = admit(text, prefersTwin, access.awaitInformed(startedUs + START_WAIT_US));
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
@@ -82,10 +81,10 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   /** A site that is not informed can still tell that a ticket is forged, or out of its time. */
-  private Admitted admit(String text, Optional<Digest> chosen, boolean informed) {
+  private Admitted admit(String text, boolean prefersTwin, boolean informed) {
     Optional<Ticket> ticket;
     try {
-      Admitted admitted = access.judge().admit(text, chosen);
+      Admitted admitted = access.judge().admit(text, prefersTwin);
       if (informed) {
         return admitted;
       }

@@ -1,5 +1,6 @@
 package com.lumendome.node.catalogue;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.media.BadInputException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** What the log commits to the {@link ShowCatalogue}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
@@ -36,7 +38,14 @@ public sealed interface CatalogueChange {
   }
 
   /** A whole copy of a show in a folder or a bucket. */
-  record Copy(String id, String title, int seconds, double byteScale, Instant date, String folder) {
+  record Copy(
+      String id,
+      String title,
+      int seconds,
+      double byteScale,
+      Instant date,
+      String folder,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film) {
     public Copy {
       Json.requirePresent(id, title, date, folder);
       if (!folder.matches(Digest.parse(id) + "(\\.[0-9]{1,18})?")) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.catalogue;
 
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange.Ask;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Found;
@@ -86,9 +87,33 @@ public final class ShowCatalogue implements ControlPart {
     return versions.isEmpty() && id.matches("[0-9a-f]{64}") ? List.of(listing(id)) : versions;
   }
 
-  /** What a sale of this id or title is for. */
+  /**
+   * What a sale of this id or title is for. Of a title in both codecs, that is the one that all can
+   * play.
+   */
   public Optional<ShowEntry> onSale(String idOrTitle) {
-    return named(idOrTitle).stream().filter(ShowEntry::sellable).findFirst();
+    List<ShowEntry> versions = named(idOrTitle);
+    return versions.stream()
+        .filter(ShowEntry::sellable)
+        .findFirst()
+        .map(newest -> sameFilm(newest, VideoCodec.H264, versions).orElse(newest));
+  }
+
+  /** The AV1 show that a ticket for this one also admits to. */
+  public synchronized Optional<ShowEntry> twinOf(ShowEntry show) {
+    return sameFilm(show, VideoCodec.AV1, versions(show.title()))
+        .filter(twin -> !twin.id().equals(show.id()));
+  }
+
+  private static Optional<ShowEntry> sameFilm(
+      ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
+    return Optional.ofNullable(show.film())
+        .map(film -> new FilmCoding(film.source(), codec))
+        .flatMap(
+            wanted ->
+                versions.stream()
+                    .filter(it -> it.sellable() && wanted.equals(it.film()))
+                    .findFirst());
   }
 
   /** The latest date of any version of the title. */
@@ -174,7 +199,8 @@ public final class ShowCatalogue implements ControlPart {
         entry.folder(),
         union(entry.copies(), List.of(copy.date())),
         entry.withdrawn(),
-        entry.withdrawnStamps());
+        entry.withdrawnStamps(),
+        copy.film());
   }
 
   private static ShowEntry sell(
@@ -190,7 +216,8 @@ public final class ShowCatalogue implements ControlPart {
         folder,
         union(entry.copies(), List.of(copy.date())),
         entry.withdrawn(),
-        entry.withdrawnStamps());
+        entry.withdrawnStamps(),
+        copy.film());
   }
 
   private List<ShowEntry> unpublish(Unpublish unpublish) {
@@ -221,7 +248,8 @@ public final class ShowCatalogue implements ControlPart {
         ShowEntry.folderAfter(id, serial),
         List.of(),
         withdrawn,
-        entry.withdrawnStamps());
+        entry.withdrawnStamps(),
+        entry.film());
   }
 
   /** The higher serial wins, as it did then, and so any that the log has given. */
@@ -242,7 +270,8 @@ public final class ShowCatalogue implements ControlPart {
         wins ? ShowEntry.folderAfter(entry.id(), unpublished ? serial : 0) : entry.folder(),
         entry.copies(),
         entry.withdrawn(),
-        union(entry.withdrawnStamps(), old.stamps()));
+        union(entry.withdrawnStamps(), old.stamps()),
+        entry.film());
   }
 
   /** A bucket may be older than this log, and so have a prefix that is ahead of the serial. */

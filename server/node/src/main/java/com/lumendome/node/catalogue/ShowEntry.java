@@ -1,10 +1,12 @@
 package com.lumendome.node.catalogue;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalogue knows of one version of a show. A stored copy is known by its date, which each
@@ -19,6 +21,7 @@ import java.util.List;
  *     may have come before that or after, and so are neither sold nor deleted
  * @param withdrawn the copies that origins may delete
  * @param withdrawnStamps those that version 0.5.0 has withdrawn, which knew a copy by its stamp
+ * @param film null for a synthetic show, or one that does not say
  */
 public record ShowEntry(
     String id,
@@ -31,7 +34,8 @@ public record ShowEntry(
     String folder,
     List<Instant> copies,
     List<Instant> withdrawn,
-    List<Long> withdrawnStamps) {
+    List<Long> withdrawnStamps,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film) {
   public static final Comparator<ShowEntry> NEWEST_FIRST =
       Comparator.comparing(ShowEntry::published).thenComparing(ShowEntry::id).reversed();
 
@@ -42,7 +46,7 @@ public record ShowEntry(
 
   public static ShowEntry unknown(String id) {
     return new ShowEntry(
-        id, "", 0, 0, Instant.EPOCH, 0, false, id, List.of(), List.of(), List.of());
+        id, "", 0, 0, Instant.EPOCH, 0, false, id, List.of(), List.of(), List.of(), null);
   }
 
   /** The prefix in a bucket for a show that returns after the unpublishing with this serial. */

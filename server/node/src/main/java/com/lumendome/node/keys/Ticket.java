@@ -91,15 +91,9 @@ public record Ticket(
         Extras.NONE);
   }
 
-  /** The ticket as it holds for a viewer who chooses this show: its own, or its twin. */
-  public Ticket choosing(Digest chosen) {
-    if (chosen.equals(show)) {
-      return this;
-    }
-    if (!extras.twin.equals(Optional.of(chosen))) {
-      throw new BadInputException("the ticket is for another show");
-    }
-    Extras swapped = new Extras(extras.near, extras.showing, extras.startMs, Optional.of(show));
+  /** The ticket as it holds for a viewer who watches its twin. */
+  public Ticket withTwin(Digest chosen) {
+
     return new Ticket(
         viewer,
         chosen,
@@ -112,7 +106,7 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
-        swapped);
+        extras);
   }
 
   public static boolean isNormalForm(String viewer) {

@@ -31,12 +31,15 @@ public record TicketJudge(
   /**
    * A ticket that was let in. It is judged again four times a second, so it keeps what that needs.
    *
+   * @param ticket as it holds for the show that is watched, which may be the twin of the one {@code
+   *     sold}
    * @param signed the ticket as an origin signed it
    * @param passed whether it came in a pass
    * @param toExpiry from when it was checked; below 0 for a pass whose ticket has expired
    */
   public record Admitted(
       Ticket ticket,
+      Ticket sold,
       String signed,
       boolean passed,
       Duration toExpiry,
@@ -57,12 +60,14 @@ public record TicketJudge(
 
   /** Takes a ticket or a pass. Throws {@link Denial}. */
   public Admitted admit(String text) {
-    return admit(text, Optional.empty());
+    return admit(text, false);
   }
 
-  /** The same for a viewer who may have chosen one of the ticket's two shows. */
-  public Admitted admit(String text, Optional<Digest> chosen) {
-    Admitted admitted = verify(text, chosen);
+  /**
+   * The same for a viewer who may prefer the ticket's twin, and gets it unless it is unpublished.
+   */
+  public Admitted admit(String text, boolean prefersTwin) {
+    Admitted admitted = verify(text, prefersTwin);
     // First what holds on any clock, so that nobody waits for a ticket that will not work.
     Optional<Denial> objection = objection(admitted).or(() -> untimely(admitted));
     if (objection.isPresent()) {
@@ -121,15 +126,23 @@ public record TicketJudge(
 
   /** Empty if the secret has not come yet. */
   public Optional<String> pass(Admitted admitted) {
-    return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.ticket, key));
+    return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.sold, key));
   }
 
-  private Admitted verify(String text, Optional<Digest> chosen) {
+  private Admitted verify(String text, boolean prefersTwin) {
     try {
       Optional<Pass> pass = Pass.parse(text);
       String signed = pass.map(Pass::ticket).orElse(text);
       Ticket sold = tickets.verifySignature(signed);
-      Ticket ticket = chosen.map(sold::choosing).orElse(sold);
+      Ticket ticket =
+          sold.extras()
+              .twin()
+              .filter(
+                  twin ->
+                      prefersTwin
+                          && !log.part(ShowCatalogue.KIND).listing(twin.toString()).unpublished())
+              .map(sold::withTwin)
+              .orElse(sold);
       if (pass.isPresent()) {
         String secret =
             secret(ticket)
@@ -143,10 +156,11 @@ public record TicketJudge(
       }
       return new Admitted(
           ticket,
+          sold,
           signed,
           pass.isPresent(),
           Duration.between(timeOf(ticket.issuer()), ticket.expires()),
-          RevocationKey.covering(ticket),
+          RevocationKey.covering(sold),
           ticket.show().toString());
     } catch (BadInputException e) {
       throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));

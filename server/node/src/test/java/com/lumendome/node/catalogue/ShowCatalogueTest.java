@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Found;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
@@ -175,10 +176,41 @@ class ShowCatalogueTest {
   }
 
   @Test
+  void oneFilmInBothCodecsIsOneVersionWhicheverComesFirst() throws IOException {
+    publishFilm(SECOND, 1, "cut", VideoCodec.AV1);
+    assertThat(sold()).isEqualTo(SECOND);
+    assertThat(catalogue.twinOf(catalogue.listing(SECOND))).isEmpty();
+    publishFilm(FIRST, 2, "cut", VideoCodec.H264);
+    publishFilm(SECOND, 3, "cut", VideoCodec.AV1);
+    restoreFromSnapshot();
+    assertThat(sold()).isEqualTo(FIRST);
+    assertThat(catalogue.twinOf(catalogue.listing(FIRST)).map(ShowEntry::id)).contains(SECOND);
+    assertThat(catalogue.onSale(SECOND).map(ShowEntry::id)).contains(SECOND);
+
+    String recut = "c".repeat(64);
+    publishFilm(recut, 4, "recut", VideoCodec.AV1);
+    assertThat(sold()).as("nobody gets the earlier cut").isEqualTo(recut);
+    unpublish(SECOND);
+    assertThat(catalogue.twinOf(catalogue.listing(FIRST))).isEmpty();
+  }
+
+  private void publishFilm(String id, int dateS, String source, VideoCodec codec) {
+    apply(
+        new Publish(
+            new Copy(id, "encore", 60, 1, at(dateS), id, new FilmCoding(source, codec)), false));
+  }
+
+  @Test
   void aFullBatchOfTheLongestTitlesFitsInAChange() {
     Copy copy =
         new Copy(
-            FIRST, "\"".repeat(200), 86_400, 0.123456789, Instant.MAX, FIRST + "." + (1L << 51));
+            FIRST,
+            "\"".repeat(200),
+            86_400,
+            0.123456789,
+            Instant.MAX,
+            FIRST + "." + (1L << 51),
+            null);
     Found found = new Found(Collections.nCopies(CatalogueChange.BATCH, new Offer(copy, 1L << 51)));
     assertThat(Json.write(found).length).isLessThan(Proposer.MAX_CHANGE_BYTES);
   }
@@ -213,7 +245,7 @@ class ShowCatalogueTest {
   }
 
   private static Copy copy(String id, int dateS, String folder) {
-    return new Copy(id, "encore", 60, 1, at(dateS), folder);
+    return new Copy(id, "encore", 60, 1, at(dateS), folder, null);
   }
 
   private static Instant at(int dateS) {

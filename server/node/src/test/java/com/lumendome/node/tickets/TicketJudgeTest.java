@@ -309,7 +309,7 @@ class TicketJudgeTest {
             new Ticket.OldSale("run", soldMs, 5_000));
     TicketJudge.Admitted admitted =
         new TicketJudge.Admitted(
-            dated, "", false, HOUR, RevocationKey.covering(dated), SHOW.toString());
+            dated, dated, "", false, HOUR, RevocationKey.covering(dated), SHOW.toString());
 
     commit(new OldRevocations(Map.of(RevocationKey.of("ann"), soldMs), Map.of()));
     assertThat(judge().objection(admitted)).isPresent();
@@ -338,15 +338,14 @@ class TicketJudgeTest {
   }
 
   @Test
-  void aTicketAndItsPassAreGoodForItsTwinAndForNoOtherShow() {
+  void aTicketAndItsPassAreGoodForItsTwin() {
     Optional<Digest> twin = Optional.of(new Digest(5, 6, 7, 8));
     String ticket = issue("ann", Ticket.OPEN, new Ticket.Extras("", "", 0, twin));
 
     assertThat(judge().admit(ticket).ticket().show()).isEqualTo(SHOW);
-    assertThat(judge().admit(pass(ticket), twin).ticket().show()).isEqualTo(twin.get());
-    assertThatThrownBy(() -> judge().admit(ticket, Optional.of(Digest.ZERO)))
-        .hasMessageContaining("another show");
-    assertThat(judge().admit(ticket, twin).revocationKeys())
+    assertThat(judge().admit(pass(ticket), true).ticket().show()).isEqualTo(twin.get());
+
+    assertThat(judge().admit(ticket, true).revocationKeys())
         .containsExactlyInAnyOrderElementsOf(judge().admit(ticket).revocationKeys());
   }
 

@@ -13,7 +13,6 @@ import com.lumendome.edge.server.port.TicketCheck.Holder;
 import com.lumendome.edge.server.write.Bursts;
 import com.lumendome.edge.server.write.SocketLink;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Digest;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -38,7 +37,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -114,11 +112,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     Hello hello;
     try {
       String ticket = parameter(target, "ticket");
-      Optional<Digest> chosen =
-          target.parameters().containsKey("show")
-              ? Optional.of(Digest.parse(parameter(target, "show")))
-              : Optional.empty();
-      holder = port.tickets.check(ticket, chosen);
+      holder = port.tickets.check(ticket, abilities(target).contains(Ability.AV1));
     } catch (Denial denial) {
       if (denial.kind() == Denial.Kind.SITE) {
         List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));

@@ -31,9 +31,9 @@ public interface TicketCheck {
   /**
    * Throws {@link com.lumendome.node.tickets.Denial}.
    *
-   * @param chosen which of the ticket's shows the viewer wants, if it says
+   * @param prefersTwin whether the viewer would rather have the ticket's show in AV1
    */
-  Holder check(String ticket, Optional<Digest> chosen);
+  Holder check(String ticket, boolean prefersTwin);
 
   /** Where to send a viewer whose ticket this site cannot judge. */
   default List<Neighbor> neighbors() {

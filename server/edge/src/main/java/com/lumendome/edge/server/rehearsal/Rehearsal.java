@@ -91,7 +91,7 @@ final class Rehearsal {
 
   private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketCheck {
     @Override
-    public Holder check(String ticket, Optional<Digest> chosen) {
+    public Holder check(String ticket, boolean prefersTwin) {
       ticketCheck.run();
       return new Holder(ticket, show, Optional.empty(), (_, _) -> () -> {});
     }

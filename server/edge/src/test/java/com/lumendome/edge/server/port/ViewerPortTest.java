@@ -497,7 +497,7 @@ class ViewerPortTest {
 
   private final class Office implements TicketCheck {
     @Override
-    public Holder check(String ticket, Optional<Digest> chosen) {
+    public Holder check(String ticket, boolean prefersTwin) {
       if (ticket.equals("forged")) {
         throw new Denial(Denial.Kind.TICKET, "the signature is wrong");
       }
