@@ -11,7 +11,7 @@ const SEALS = 7;
 const TILE_PROOF_DIGESTS = 7;
 const STANDINGS = /** @type {const} */ (['waiting', 'seated', 'cut-off']);
 const OUTCOMES = /** @type {const} */ (['saved', 'refused', 'retry']);
-const SLOWNESSES = /** @type {const} */ (['NONE', 'SHORT_OF_CPU', 'NO_SOURCE']);
+const SLOWNESSES = /** @type {const} */ (['NONE', 'SHORT_OF_CPU', 'NO_SOURCE', 'SOURCES_CROWDED']);
 const REASONS = /** @type {const} */ (['full', 'bad-ticket', 'bad-message', 'unknown-show', 'superseded', 'idle']);
 
 /** @param {Bytes} bytes @throws {RangeError} if the message is cut short */

@@ -78,7 +78,7 @@ export class Player {
     const serving = this.failover.serving(nowMs);
     const slowed = serving.find(it => it.pace.slowness !== 'NONE');
     if (!online) return new ViewerError('offline', 'The device has no network.');
-    if (slowed) return new ViewerError('site-slow', `${slowed.site} ${slowed.pace.slowness === 'NO_SOURCE' ? 'cannot reach the origins' : 'is short of CPU'}.`);
+    if (slowed) return new ViewerError('site-slow', `${slowed.site} ${slowed.pace.slowness === 'NO_SOURCE' ? 'cannot reach the origins' : slowed.pace.slowness === 'SHORT_OF_CPU' ? 'is short of CPU' : 'waits for busy origins'}.`);
     const waitedAt = this.failover.connections.all.find(it => it.state === 'asked' && !it.media && !this.deadline.isSilent(it));
     if (setback && nowMs - setback.atMs < EXPLAINS_MS) return setback.error;
     if (serving.length > 0) return new ViewerError('slow', `The base layer from ${serving[0].site} is late.`);
@@ -144,7 +144,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, 'report', 'wait', 'refuges', 'queue'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

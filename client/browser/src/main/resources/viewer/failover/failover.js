@@ -71,7 +71,7 @@ export class Failover {
   search(nowMs) {
     const deadline = this.#deadline;
     for (const it of this.connections.all) {
-      const barren = it.media && !deadline.isSilent(it) && it.pace.slowness === 'NONE' && deadline.waitedMs(it) >= DEAD_MS;
+      const barren = it.media && !deadline.isSilent(it) && ['NONE', 'SOURCES_CROWDED'].includes(it.pace.slowness) && deadline.waitedMs(it) >= DEAD_MS;
       if (barren || nowMs - it.heardAtMs >= DEAD_MS) this.failed(it, nowMs);
     }
     this.verdict ??= this.#objections.verdict(this.serving(nowMs).length > 0, this.sites.addresses.length, nowMs);

@@ -2,7 +2,7 @@
 // and passes the same vectors as the Java player's.
 
 /** @typedef {'FEEDING' | 'ASKED' | 'DIALED_TO_ASK' | 'DIALED' | 'PINGED' | 'READY' | 'CLOSED'} Stage */
-/** @typedef {'NONE' | 'SHORT_OF_CPU' | 'NO_SOURCE'} Slowness */
+/** @typedef {'NONE' | 'SHORT_OF_CPU' | 'NO_SOURCE' | 'SOURCES_CROWDED'} Slowness */
 /** @typedef {{stage: Stage, waitedMs: number, poor: boolean, says: Slowness}} Source */
 /** @typedef {{slackMs: number, moving: boolean, fastLink: boolean, roundTripMs: number, lateMs: number, sources: Source[]}} Outlook the best source first */
 /** @typedef {{action: 'NOTHING' | 'WAIT' | 'ASK' | 'DIAL', source: number, lastResort: boolean}} Step */
@@ -57,11 +57,16 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
   const awaited = asked + awaitedAt('DIALED', 'PINGED');
   // Sites that send at once share the viewer's link.
   const mayAsk = asked < (lastChance ? 2 : 1);
-  const mayDial = feeding === 0 && awaited < mostAwaited(slow, lastChance, lateMs);
+  // Sites share their sources, so a second fetch would only lengthen the queue in which the first one waits.
+  const crowded = slow.filter(it => it.says === 'SOURCES_CROWDED');
+  const queued = crowded.some(it => it.stage === 'FEEDING' || it.stage === 'ASKED');
+  const ailing = slow.filter(it => it.says !== 'SOURCES_CROWDED');
+  const mayDial = feeding === 0 && !(queued && crowded.length >= 2) && awaited < mostAwaited(ailing, lastChance, lateMs);
   const anyWillDo = awaited === 0 || slackMs - LATE_TURNS * lateMs <= lastChanceMs;
   // A site that has neither room nor CPU is no better than one that is only slow, and each refusal costs it CPU.
   const fedSlowly = !moving && slow.some(it => it.stage === 'FEEDING' && it.says === 'SHORT_OF_CPU');
-  const mightHelp = (/** @type {Source} */ it) => it.says !== 'NO_SOURCE' && !(fedSlowly && it.poor && it.says === 'SHORT_OF_CPU');
+  const mightHelp = (/** @type {Source} */ it) =>
+    it.says !== 'NO_SOURCE' && !(queued && it.says === 'SOURCES_CROWDED') && !(fedSlowly && it.poor && it.says === 'SHORT_OF_CPU');
   for (const poor of [false, true]) {
     const ready = sources.findIndex(it => it.stage === 'READY' && it.poor === poor && mightHelp(it));
     const closed = sources.findIndex(it => it.stage === 'CLOSED' && it.poor === poor);

@@ -84,6 +84,8 @@ export class MovePolicy {
     const { all } = this.#connections;
     const silent = this.#deadline.isSilent(playing);
     this.starves ||= !silent && this.#deadline.isOverdue(playing);
+    // Sources that all sites share are nobody's fault.
+    this.starves &&= playing.pace.slowness !== 'SOURCES_CROWDED';
     const lost = silent && all.some(it => it.hasLost(playing));
     const heardSince = all.filter(it => it.state !== 'dialing' && it.heardAtMs >= playing.silentFromMs);
     // A site that has crashed and restarted is vouched for too, so the word leaves time to resume.

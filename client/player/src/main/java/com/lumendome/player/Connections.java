@@ -200,7 +200,13 @@ final class Connections {
 
   private Hello hello(String address, Plea plea, boolean standby, long nowUs) {
     Set<Ability> abilities =
-        EnumSet.of(Ability.HEDGE, Ability.REPORT, Ability.WAIT, Ability.REFUGES, Ability.QUEUE);
+        EnumSet.of(
+            Ability.HEDGE,
+            Ability.REPORT,
+            Ability.WAIT,
+            Ability.REFUGES,
+            Ability.QUEUE,
+            Ability.CROWDED);
     if (address.equals(home)) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));
     }

@@ -76,7 +76,8 @@ final class Failover {
       } else if (it.media != null
           && !deadline.isSilent(it)
           && deadline.waitedUs(it) >= DEAD_US
-          && it.pace.slowness() == Slowness.NONE) {
+          && (it.pace.slowness() == Slowness.NONE
+              || it.pace.slowness() == Slowness.SOURCES_CROWDED)) {
         failed(it, "no video", nowUs);
       }
     }

@@ -119,7 +119,10 @@ final class Hedge {
     long awaited = asked + awaited(Stage.DIALED) + awaited(Stage.PINGED);
     // Sites that send at once share the viewer's link.
     boolean mayAsk = asked < (lastChance ? 2 : 1);
-    boolean mayDial = feeding == 0 && awaited < mostAwaited(lastChance);
+    boolean mayDial =
+        feeding == 0
+            && !(isQueuedAtSources() && crowdedSites() >= 2)
+            && awaited < mostAwaited(lastChance);
     boolean anyWillDo =
         awaited == 0 || outlook.slackUs - LATE_TURNS * outlook.lateUs <= lastChanceUs();
     for (boolean poor : new boolean[] {false, true}) {
@@ -139,7 +142,7 @@ final class Hedge {
   private int mostAwaited(boolean lastChance) {
     long shortOfCpu = count(it -> it.says == Slowness.SHORT_OF_CPU);
     // What holds two sites up would most likely hold up a third, though it may have a fuller cache.
-    if (slowSites() >= 2) {
+    if (slowSites() - crowdedSites() >= 2) {
       return shortOfCpu >= 2 ? 0 : 1;
     }
     // Many handshakes are no cure for a want of CPU at either end, but a second one may be.
@@ -174,7 +177,22 @@ final class Hedge {
     boolean fedSlowly =
         !outlook.moving
             && count(it -> it.stage == Stage.FEEDING && it.says == Slowness.SHORT_OF_CPU) > 0;
-    return hasSource(other) && !(fedSlowly && other.poor && other.says == Slowness.SHORT_OF_CPU);
+    return hasSource(other)
+        && !(isCrowded(other) && isQueuedAtSources())
+        && !(fedSlowly && other.poor && other.says == Slowness.SHORT_OF_CPU);
+  }
+
+  /** Sites share their sources, so a second fetch would only lengthen the first one's queue. */
+  private boolean isQueuedAtSources() {
+    return count(it -> isCrowded(it) && (it.stage == Stage.FEEDING || it.stage == Stage.ASKED)) > 0;
+  }
+
+  private long crowdedSites() {
+    return count(Hedge::isCrowded);
+  }
+
+  private static boolean isCrowded(Source source) {
+    return source.says == Slowness.SOURCES_CROWDED;
   }
 
   private static boolean hasSource(Source source) {

@@ -5,6 +5,7 @@ import static com.lumendome.media.Numbers.clamp;
 import com.lumendome.player.Connections.Plea;
 import com.lumendome.player.SiteConnection.State;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.Slowness;
 
 /**
  * Decides where to bid. That is a matter of sharp tiles and can wait, since the base layer comes
@@ -136,7 +137,10 @@ final class MovePolicy {
 
   private Motive judge(SiteConnection playing, long nowUs) {
     boolean silent = deadline.isSilent(playing);
-    starves |= !silent && deadline.isOverdue(playing);
+    // Sources that all sites share are nobody's fault.
+    starves =
+        (starves || (!silent && deadline.isOverdue(playing)))
+            && playing.pace.slowness() != Slowness.SOURCES_CROWDED;
     boolean vouched = false;
     boolean lost = false;
     boolean linkWorks = false;

@@ -46,6 +46,9 @@ public enum Ability {
   /** The client prefers its ticket's twin, which is the same film in AV1. */
   AV1,
 
+  /** The client understands a pace which says that the site's sources are crowded. */
+  CROWDED,
+
   /** The client only asks where it should play. The site answers, and closes the connection. */
   ROUTE,
 

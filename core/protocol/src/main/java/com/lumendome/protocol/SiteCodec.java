@@ -106,7 +106,7 @@ public final class SiteCodec {
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
   private static final List<Slowness> SLOWNESSES =
-      List.of(Slowness.NONE, Slowness.SHORT_OF_CPU, Slowness.NO_SOURCE);
+      List.of(Slowness.NONE, Slowness.SHORT_OF_CPU, Slowness.NO_SOURCE, Slowness.SOURCES_CROWDED);
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.SAVED, Outcome.REFUSED, Outcome.RETRY);
   private static final List<Reason> REASONS =

@@ -125,7 +125,9 @@ public sealed interface SiteMessage {
     NONE,
     SHORT_OF_CPU,
     /** It reaches the rest of the cluster, and no source gives it this show's base layer. */
-    NO_SOURCE
+    NO_SOURCE,
+    /** This viewer's next base layer waits, or would wait, for sources that are busy. */
+    SOURCES_CROWDED
   }
 
   /**

@@ -6,6 +6,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
 import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.BodyStream;
 import com.lumendome.node.http.ByteRange;
@@ -26,6 +27,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Serves stored shows to the cluster's nodes, and tickets to its operator. */
 public final class OriginServer {
@@ -210,15 +212,14 @@ public final class OriginServer {
     List<Span> spans =
         new PackRanges(request.query("of").orElse("")).in(show + "/" + request.pathInt("segment"));
     int length = spans.stream().mapToInt(Span::length).sum();
-    return link.send(
-        request,
-        isSharp(spans.getFirst().path()),
-        length,
-        () -> readRanges(request, show, spans, length));
+    return inTurn(request, length, () -> readRanges(request, show, spans, length));
   }
 
-  private static boolean isSharp(String path) {
-    return path.endsWith(".pack") && !path.endsWith("/0.pack");
+  /** Operators and sites of version 0.5.0 state no urgency, and would not wait for a turn. */
+  private Response inTurn(Request request, long bytes, Supplier<Response> answer) {
+    return request.header(Urgency.HEADER).isPresent()
+        ? link.send(request, false, bytes, answer::get)
+        : answer.get();
   }
 
   private Response readRanges(Request request, String show, List<Span> spans, int length) {
@@ -235,7 +236,7 @@ public final class OriginServer {
     long bytes =
         ByteRange.lengthWithin(
             request, usualBytes.getOrDefault(lastName(path), UNKNOWN_FILE_BYTES));
-    return link.send(request, isSharp(path), bytes, () -> openFile(request, show, path));
+    return inTurn(request, bytes, () -> openFile(request, show, path));
   }
 
   private static String lastName(String path) {

@@ -44,10 +44,16 @@ class NarrowOriginsTest {
     assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
   }
 
+  /** A player that asked a second site for a late base layer would double the load. */
+  @Test
+  void norDoesAnybodyStallOnDemandBehindOriginsThatDoNotKnowTheirRate() throws IOException {
+    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2, false).quality().stallS()).isZero();
+  }
+
   @Test
   @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
-  void norDoesAnybodyStallBehindOriginsThatDoNotKnowTheirRate() throws IOException {
-    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2, false).quality().stallS())
+  void norInAPremiere() throws IOException {
+    assertThat(play("aligned", 1, 1.3 * 4 * BASE_MBPS / 2, false).quality().stallS())
         .as("stalled")
         .isZero();
   }

@@ -14,7 +14,7 @@ final class SendPrice {
   private static final double LEAST_PRICE = 0.04;
 
   /** Of the link. The rest lets the queue drain. */
-  private static final double SOLD_SHARE = 0.97;
+  private static final double SOLD_SHARE = 0.95;
 
   /** Of the link, so that the price stays finite while base layers fill it. */
   private static final double LEAST_SHARE = 0.02;
@@ -23,13 +23,18 @@ final class SendPrice {
   private static final int SLOTS = 20;
   private static final long SLOT_US = 1_000_000 / SLOTS;
 
-  /** A price that has deterred everybody hides the demand, so that is forgotten only slowly. */
-  private static final double FADING_A_SLOT = Math.pow(0.5, 1.0 / SLOTS);
+  /** A price that has deterred everybody hides the demand, so that falls only over 1.7 s. */
+  private static final double FADING_A_SLOT = 0.03;
+
+  /** Of the supply, at most, for working off the queue. */
+  private static final double MOST_DRAINING = 0.9;
 
   private final double[] baseBytes = new double[SLOTS];
 
   /** What would have been bought at a price of 1. */
   private final double[] demandBytes = new double[SLOTS];
+
+  private final long[] waitingBytes = new long[SLOTS];
 
   private double demandBytesPerSecond;
   private long slot = Long.MIN_VALUE / 2;
@@ -44,12 +49,19 @@ final class SendPrice {
     }
   }
 
+  /** Takes what waits now. What stands in the queue for a whole second must be worked off. */
+  void waits(long bytes, long nowUs) {
+    waitingBytes[turnTo(nowUs)] = bytes;
+  }
+
   float price(double bytesPerSecond, long nowUs) {
     turnTo(nowUs);
+    double draining =
+        MOST_DRAINING * Math.min(1, Arrays.stream(waitingBytes).min().orElse(0) / bytesPerSecond);
     double supply =
         Math.max(
             LEAST_SHARE * bytesPerSecond,
-            SOLD_SHARE * (bytesPerSecond - Arrays.stream(baseBytes).sum()));
+            SOLD_SHARE * (bytesPerSecond - Arrays.stream(baseBytes).sum()) * (1 - draining));
     double demand = Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum());
     double price = Math.pow(demand / supply, 1 / ELASTICITY);
     return price > LEAST_PRICE ? (float) Math.min(price, Float.MAX_VALUE) : 0;
@@ -58,11 +70,12 @@ final class SendPrice {
   private int turnTo(long nowUs) {
     long latest = Math.floorDiv(nowUs, SLOT_US);
     if (latest > slot) {
-      demandBytesPerSecond =
-          Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum())
-              * Math.pow(FADING_A_SLOT, (double) (latest - slot));
+      double demand = Arrays.stream(demandBytes).sum();
+      double fading = Math.min(1, FADING_A_SLOT * (double) (latest - slot));
+      demandBytesPerSecond = demand + Math.max(0, demandBytesPerSecond - demand) * (1 - fading);
       for (long next = Math.max(slot, latest - SLOTS) + 1; next <= latest; next++) {
         baseBytes[Math.floorMod(next, SLOTS)] = 0;
+        waitingBytes[Math.floorMod(next, SLOTS)] = 0;
         demandBytes[Math.floorMod(next, SLOTS)] = 0;
       }
       slot = latest;

@@ -53,21 +53,26 @@ public final class SendQueue {
     void reassure();
   }
 
-  private static final class Entry {
+  private final class Entry {
     final Urgency urgency;
     final long bytes;
     final Asker asker;
     final long number;
-    final long dueAtUs;
+
+    /** Of two with one deadline the shorter goes first, as an index must before its base layer. */
+    final long place;
+
     final long startByUs;
     long reassureAtUs;
 
-    Entry(Urgency urgency, long bytes, Asker asker, long number, long nowUs) {
+    Entry(Urgency urgency, long bytes, Asker asker, long nowUs) {
       this.urgency = urgency;
       this.bytes = bytes;
       this.asker = asker;
-      this.number = number;
-      dueAtUs = nowUs + (urgency.kind() == FetchClass.BACKGROUND ? 0 : urgency.slackMs() * 1_000L);
+      number = numbers++;
+      long dueAtUs =
+          nowUs + (urgency.kind() == FetchClass.BACKGROUND ? 0 : urgency.slackMs() * 1_000L);
+      place = dueAtUs + (long) sendingUs(bytes);
       startByUs = Math.max(dueAtUs + LATE_US, nowUs + LEAST_WAIT_US);
       reassureAtUs = nowUs + REASSURE_EVERY_US;
     }
@@ -80,7 +85,7 @@ public final class SendQueue {
 
   private static final Comparator<Entry> IN_LINE =
       Comparator.comparing(Entry::rank)
-          .thenComparingLong(entry -> entry.dueAtUs)
+          .thenComparingLong(entry -> entry.place)
           .thenComparingLong(entry -> entry.number);
 
   private static final Comparator<Entry> LEAST_WORTH_FIRST =
@@ -124,7 +129,7 @@ public final class SendQueue {
   /** Call {@link #advance} next. */
   public void add(Urgency urgency, long bytes, Asker asker, long nowUs) {
     price.asked(urgency, bytes, nowUs);
-    waiting.add(new Entry(urgency, bytes, asker, numbers++, nowUs));
+    waiting.add(new Entry(urgency, bytes, asker, nowUs));
     pressingBytes += urgency.kind() == FetchClass.BACKGROUND ? 0 : bytes;
     if (waiting.size() > MOST_WAITING) {
       refuse(waiting.getLast());
@@ -141,7 +146,9 @@ public final class SendQueue {
     if (nowUs >= sweepAtUs) {
       sweepAtUs = nowUs + SWEEP_EVERY_US;
       sweep(nowUs);
+      price.waits(pressingBytes, nowUs);
     }
+
     while (!waiting.isEmpty() && freeAtUs <= (double) (nowUs + LEAD_US)) {
       Entry first = waiting.getFirst();
       remove(first);

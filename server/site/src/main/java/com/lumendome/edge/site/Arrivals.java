@@ -91,9 +91,7 @@ final class Arrivals {
     } else if (ports.library().unknown(session.show)) {
       roster.dismiss(session, Roster.unknownShow(session));
     } else {
-      if (session.mayCauseFetch(nowUs)) {
-        ports.library().prepare(session.show, session.playhead().baseFrom());
-      }
+      ports.library().prepare(session.show, session.playhead().baseFrom());
       paces.keepInTouch(session, nowUs);
       ReportNotices.askWhileWaiting(session, nowUs);
     }

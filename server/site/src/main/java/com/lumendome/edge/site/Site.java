@@ -23,7 +23,6 @@ import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.ReportNotices;
 import com.lumendome.edge.site.session.Roster;
-import com.lumendome.edge.site.session.SecondSourceGate;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.SessionCounts;
 import com.lumendome.edge.site.session.Standbys;
@@ -128,8 +127,7 @@ public final class Site implements PeerMachine {
     condition = new OwnCondition(roster);
     admission = new Admission(config, roster, watch, capacity, workload);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
-    shared =
-        new Session.Shared(budget, seats, agenda, counts, new BaseDemand(), new SecondSourceGate());
+    shared = new Session.Shared(budget, seats, agenda, counts, new BaseDemand());
     clearing =
         new Clearing(
             budget, ports.allocator(), capacity, shared.baseDemand(), ports.library().peerShare());
@@ -172,7 +170,8 @@ public final class Site implements PeerMachine {
 
       if (session.open()
           && hello.counter() > 0
-          && SecondSourceGate.bufferedMs(hello) <= 2 * Grid.SEGMENT_MS
+          && hello.playhead().baseFrom() * Grid.SEGMENT_MS - hello.playhead().positionMs()
+              <= 2 * Grid.SEGMENT_MS
           && !ports.library().isCrowded()) {
         // With so little in hand it is about to ask, so the fetch need not wait for that round
         // trip.
@@ -355,7 +354,7 @@ public final class Site implements PeerMachine {
     admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
-    shared.secondSources().close(ports.library().isCrowded() && !watch.anyInTrouble(watch.all()));
+
     workload.tick(behindUs, nowUs - clearedAtUs, failover);
     capacity.ticked(nowUs - clearedAtUs);
     clearedAtUs = nowUs;

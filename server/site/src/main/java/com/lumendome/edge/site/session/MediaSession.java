@@ -21,6 +21,9 @@ public final class MediaSession implements Bidder {
   /** A viewer who has lost its site must be served within 3 s. */
   private static final long PROOF_US = 2_000_000;
 
+  /** A player asks a second site with 2 s in hand, and must hear before then why it waits. */
+  private static final long SHORT_US = 3_000_000;
+
   public final Session session;
   final TileSource.Show show;
   public final BaseFeed base;
@@ -158,10 +161,12 @@ public final class MediaSession implements Bidder {
     return session.clock.slackUs(base.next(), Math.max(nowUs, budget.nowUs()));
   }
 
+  /** Whether the viewer is running short, and its next base layer is not at the site. */
+  boolean awaitsFetch() {
+    return needsBase() && baseSlackUs() < SHORT_US && !show.hasBase(base.next(), Long.MAX_VALUE);
+  }
+
   private long fetchSlackUs() {
-    if (!session.mayCauseFetch(nowUs)) {
-      return Long.MAX_VALUE;
-    }
     // A newcomer waits for its first piece. For a viewer with a full buffer, it proves the site.
     return base.started() ? baseSlackUs() : Math.clamp(baseSlackUs() - PROOF_US, 0, PROOF_US);
   }

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.load.Capacity;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Slowness;
 
@@ -68,13 +69,28 @@ public final class Paces {
     }
   }
 
+  boolean areSourcesCrowded() {
+    return source.isCrowded();
+  }
+
   private boolean isNews(Session session) {
     if (!session.hedges) {
       return false;
     }
+    Slowness slowness = pace.slowness();
+    if (inCluster && source.lacksSource(session.show)) {
+      slowness = Slowness.NO_SOURCE;
+    } else if (slowness == Slowness.NONE && waitsForCrowdedSources(session)) {
+      slowness = Slowness.SOURCES_CROWDED;
+    }
     return session.keepPace(
-        inCluster && source.lacksSource(session.show)
-            ? new Pace(Slowness.NO_SOURCE, pace.calmBidMs(), pace.beatMs())
-            : pace);
+        slowness == pace.slowness() ? pace : new Pace(slowness, pace.calmBidMs(), pace.beatMs()));
+  }
+
+  private boolean waitsForCrowdedSources(Session session) {
+    MediaSession stream = session.stream();
+    return source.isCrowded()
+        && session.hello.can(Ability.CROWDED)
+        && (stream == null || stream.awaitsFetch());
   }
 }

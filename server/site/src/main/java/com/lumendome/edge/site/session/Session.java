@@ -44,8 +44,7 @@ public final class Session {
       SeatKeeper seats,
       Agenda agenda,
       SessionCounts counts,
-      BaseDemand baseDemand,
-      SecondSourceGate secondSources) {}
+      BaseDemand baseDemand) {}
 
   public final String viewer;
   public final Digest show;
@@ -172,11 +171,6 @@ public final class Session {
     following.rested = rested || stream != null;
     next = following;
     return following;
-  }
-
-  /** Whether its base layer is to be fetched if it is not here. */
-  public boolean mayCauseFetch(long nowUs) {
-    return site.secondSources().mayFetchFor(this, nowUs);
   }
 
   public void admit(AdmissionState given) {

@@ -43,6 +43,7 @@ public final class Standbys {
 
   private List<String> hears;
   private long refused;
+  private boolean toldCrowded;
 
   private record Standby(Session session, long askedAtUs) {}
 
@@ -124,6 +125,10 @@ public final class Standbys {
   }
 
   public void tick(long nowUs) {
+    if (toldCrowded != paces.areSourcesCrowded()) {
+      toldCrowded = !toldCrowded;
+      held.values().forEach(standby -> paces.tellNow(standby.session));
+    }
     while (!held.isEmpty() && nowUs - held.firstEntry().getValue().askedAtUs > IDLE_US) {
       dismiss(held.firstEntry().getValue().session, Reason.IDLE, "nothing was heard for 10 s");
     }

@@ -8,6 +8,7 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.media.Grid;
 import com.lumendome.node.fill.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.LinkedHashMap;
@@ -57,6 +58,7 @@ public final class Fetcher {
   private final int viewers;
   private final double idleBytes;
   private long numbers;
+  private long pressedAtMs;
   private long baseBytesPerSecond;
   private volatile boolean crowded;
 
@@ -177,16 +179,26 @@ public final class Fetcher {
         next = forSources.first(nowMs)) {
       forSources.remove(next);
       next.admitted = true;
+      pressedAtMs = next.classAt(nowMs) == FetchClass.BACKGROUND ? pressedAtMs : nowMs;
 
       race(next).goOn();
     }
   }
 
   private boolean hasRoomFor(Fetch<?> fetch) {
-    double needed = REQUESTS_A_VIEWER_SECOND * (double) viewers * remotes.fetchMs() / 1e3;
+    double needed =
+        REQUESTS_A_VIEWER_SECOND
+            * (double) viewers
+            * (remotes.fetchMs() + (crowded ? Grid.SEGMENT_MS : 0))
+            / 1e3;
     boolean mayAsk =
         shared.requests().unanswered() < Math.min(MOST_REQUESTS, LEAST_REQUESTS + needed);
     long flyingBytes = remotes.flyingBytes(fetch.sharp);
+    if (!fetch.classAt(time.nowMs()).isBulk()
+        && remotes.wereBusySince(time.nowMs() - FillWindow.CROWDED_MS)) {
+      // The backlog is at the sources, which can put in order only what they have been asked for.
+      return (mayAsk || fetch.isUrgent(time.nowMs())) && flyingBytes < FillWindow.MOST_BYTES;
+    }
     return switch (fetch.classAt(time.nowMs())) {
       // On a crowded path, more at once would only delay those that are due first.
       case BASE_DUE ->
@@ -203,7 +215,12 @@ public final class Fetcher {
 
   /** A site with no viewers is being warmed, which must end even if its source is always late. */
   private double backgroundBytes() {
-    return Math.max(window.bytes() * BACKGROUND_SHARE, baseBytesPerSecond > 0 ? 0 : idleBytes);
+    return Math.max(window.bytes() * BACKGROUND_SHARE, isWatched() ? 0 : idleBytes);
+  }
+
+  /** Newcomers and viewers who have stalled play nothing, but they wait for fetches. */
+  private boolean isWatched() {
+    return baseBytesPerSecond > 0 || time.nowMs() - pressedAtMs < FetchClass.AHEAD_MS;
   }
 
   private SourceRace race(Fetch<?> fetch) {

@@ -97,6 +97,7 @@ public final class FillPrice {
     double supplied = forSharp / viewerBytesPerSecond / (backlog * backlog);
     boolean plenty = supplied > FREE_VIEWERS * demand;
     relative = (float) Math.max(sourcesPrice, plenty ? 0 : priceFor(supplied / demand));
+
     // Smaller tiles cost more for a byte.
     double unit = USUAL_PRICE * USUAL_BYTES_PER_SECOND / viewerBytesPerSecond;
     quote = new Quote(unit * relative, plenty ? 0 : unit * priceFor(supplied));

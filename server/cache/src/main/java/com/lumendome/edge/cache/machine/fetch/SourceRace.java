@@ -13,6 +13,7 @@ import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SlowStoreWatch;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
+import com.lumendome.node.fill.FetchClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -81,6 +82,9 @@ public final class SourceRace {
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
 
+  /** While it waits to ask again. If its class rises meanwhile, it asks at once. */
+  private @Nullable FetchClass refusedAs;
+
   private boolean queued;
   private boolean hurried;
 
@@ -107,6 +111,9 @@ public final class SourceRace {
     if (!hurried && isWaitedFor()) {
       hurried = true;
       dueAtMs = dueAtMs == NEVER ? NEVER : askedAtMs + patienceMs();
+    }
+    if (refusedAs != null && refusedAs != fetch.classAt(time.nowMs())) {
+      dueAtMs = time.nowMs();
     }
     Remote source = awaited;
     if (source != null && !source.isNeighbor() && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
@@ -335,6 +342,7 @@ public final class SourceRace {
   }
 
   private void await(@Nullable Remote source) {
+    refusedAs = null;
     awaited = source;
     askedAtMs = time.nowMs();
     dueAtMs = askedAtMs + patienceMs();
@@ -414,7 +422,9 @@ public final class SourceRace {
     if (!fetch.isOptional()) {
       asked.remove(by);
       awaited = null;
-      dueAtMs = time.nowMs() + PATIENCE_MS;
+      refusedAs = fetch.classAt(time.nowMs());
+      dueAtMs =
+          time.nowMs() + PATIENCE_MS * (refusedAs == FetchClass.BACKGROUND ? AHEAD_PATIENCE : 1);
     } else if (owed.isEmpty()) {
       end(failed);
     }

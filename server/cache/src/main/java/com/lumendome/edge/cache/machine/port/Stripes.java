@@ -15,7 +15,7 @@ public record Stripes(int stripeBytes, int fileBytes) {
   public static final Stripes NONE = new Stripes(Integer.MAX_VALUE, 1);
 
   /** Ten packets, less the heads of HTTP and TLS. */
-  private static final int FIRST_WINDOW_BYTES = 14_000;
+  public static final int FIRST_WINDOW_BYTES = 14_000;
 
   /** A stripe past a file's end costs a small request, and a long last one costs a round trip. */
   private static final double MARGIN = 1.15;

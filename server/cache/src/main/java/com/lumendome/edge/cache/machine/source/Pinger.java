@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine.source;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
+import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.node.fill.SourceLoad;
 
 /**
@@ -58,7 +59,10 @@ public final class Pinger {
   }
 
   void tick() {
-    if (pongs >= PONGS_TO_MEASURE && time.nowMs() >= warmAtMs) {
+    if (pongs >= PONGS_TO_MEASURE
+        && time.nowMs() >= warmAtMs
+        && (openConnections == 0
+            || !remote.delay.wasQueuedSince(time.nowMs() - WARM_EVERY_MS / 4))) {
       warmAtMs = time.nowMs() + WARM_EVERY_MS;
       openConnections(connections());
     }
@@ -85,6 +89,16 @@ public final class Pinger {
   private int connections() {
     if (remote.delay.roundTripMs() <= Remotes.NEAR_MS) {
       return NEAR_CONNECTIONS;
+    }
+    SourceLoad load = remote.delay.load();
+    if (load.hasQueue()) {
+      // Twice as many as fill its link in one round trip, since a fetch takes half.
+      double fill =
+          load.bytesPerSecond()
+              * (double) remote.delay.roundTripMs()
+              / 1e3
+              / Stripes.FIRST_WINDOW_BYTES;
+      return Math.clamp((long) (2 * fill), NEAR_CONNECTIONS, FAR_ORIGIN_CONNECTIONS);
     }
     return remote.kind == Remote.Kind.STORE ? FAR_STORE_CONNECTIONS : FAR_ORIGIN_CONNECTIONS;
   }

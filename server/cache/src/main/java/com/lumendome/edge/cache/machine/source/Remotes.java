@@ -5,6 +5,7 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote.Kind;
+import com.lumendome.node.fill.SourceLoad;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -156,13 +157,16 @@ public final class Remotes {
     return bytes;
   }
 
-  /** The highest that a holder which is up asks for its bytes. */
+  /** What the holders that are up ask for their bytes, each counting by its link. */
   public double price() {
-    return holders.stream()
-        .filter(it -> !it.isDown())
-        .mapToDouble(it -> it.delay.load().price())
-        .max()
-        .orElse(0);
+    double sum = 0;
+    double rates = 0;
+    for (Remote holder : holders) {
+      SourceLoad load = holder.isDown() ? SourceLoad.UNKNOWN : holder.delay.load();
+      sum += load.bytesPerSecond() * load.price();
+      rates += load.bytesPerSecond();
+    }
+    return rates > 0 ? sum / rates : 0;
   }
 
   /** Whether a holder has said since then that its link is full. */
