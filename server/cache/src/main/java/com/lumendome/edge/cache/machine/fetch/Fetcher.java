@@ -58,6 +58,7 @@ public final class Fetcher {
   private final int viewers;
   private final double idleBytes;
   private long numbers;
+  private boolean starting;
   private long pressedAtMs;
   private long baseBytesPerSecond;
   private volatile boolean crowded;
@@ -163,7 +164,19 @@ public final class Fetcher {
     startQueued();
   }
 
+  /** A fetch that starts may queue again at once, so thousands must not start within each other. */
   private void startQueued() {
+    if (!starting) {
+      starting = true;
+      try {
+        startWhatHasRoom();
+      } finally {
+        starting = false;
+      }
+    }
+  }
+
+  private void startWhatHasRoom() {
     long nowMs = time.nowMs();
     for (Fetch<?> next = forDisk.first(nowMs);
         next != null

@@ -6,7 +6,7 @@ import com.lumendome.media.SegmentIndex;
 
 /**
  * For how long a site's viewers expect to see each tile of one segment, by the level that each
- * would take. A fetch is paid once and serves them all. The site's thread only.
+ * would take. A fetch is paid once and serves them all. Any thread may use it.
  */
 public final class TileWishes {
   private final float[] seconds = new float[Pieces.IN_SEGMENT];
@@ -18,7 +18,7 @@ public final class TileWishes {
   }
 
   /** A wish that is taken back may be from before the segment was last loaded. */
-  public void add(int tile, int level, float more) {
+  public synchronized void add(int tile, int level, float more) {
     int piece = Pieces.piece(tile, level);
     float added = Math.max(more, -seconds[piece]);
     seconds[piece] += added;
@@ -26,7 +26,7 @@ public final class TileWishes {
   }
 
   /** Each viewer's seconds add up to about one. */
-  public float viewers() {
+  public synchronized float viewers() {
     return allSeconds;
   }
 
@@ -36,7 +36,7 @@ public final class TileWishes {
    *
    * @param had the levels that cost nothing, with the base layer among them
    */
-  public int worthHaving(int tile, int had, int topLevel, double price) {
+  public synchronized int worthHaving(int tile, int had, int topLevel, double price) {
     int best = Grid.BASE_LEVEL;
     double bestSurplus = 0;
     for (int level = 1; level <= topLevel; level++) {
