@@ -93,7 +93,7 @@ final class SourceRequests {
         fetch.sharp,
         answer.bytes(),
         askedAtMs,
-        telling && !remote.isNeighbor() && remote.delay.isQueued(time.nowMs()),
+        telling && !remote.isNeighbor() && remote.delay.hasHeldUp(askedAtMs, time.nowMs()),
         telling && !remote.delay.wasBusySince(askedAtMs) && isLate(remote, fetch, askedAtMs));
   }
 

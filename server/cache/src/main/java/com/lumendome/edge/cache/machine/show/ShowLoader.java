@@ -36,8 +36,8 @@ public final class ShowLoader {
   /** One file that every origin lacks must not set off a question for each miss of it. */
   private static final long RECHECK_EVERY_MS = 1_000;
 
-  /** That of a show of two hours. */
-  private static final int USUAL_CATALOG_BYTES = 7_200 * Digest.BYTES;
+  /** That of a show of an hour, which is lighter than a base layer. */
+private static final int USUAL_CATALOG_BYTES = 3_600 * Digest.BYTES;
 
   /** What every show is loaded with. */
   public record Tools(

@@ -69,7 +69,10 @@ public final class SourceDelay {
     return Math.max(latestPingMs, nowMs - pingOutSinceMs) > roundTripMs() + QUEUE_MS;
   }
 
-  /** Whether a ping that was answered has met a queue since then. */
+  /** Whether an answer has met a queue. One that is prompt shows that a late ping was lost. */
+public boolean hasHeldUp(long askedAtMs, long nowMs) { return isQueued(nowMs) && nowMs - askedAtMs > roundTripMs() + QUEUE_MS; }
+
+/** Whether a ping that was answered has met a queue since then. */
   public boolean wasQueuedSince(long atMs) {
     return queuedAtMs >= atMs;
   }
