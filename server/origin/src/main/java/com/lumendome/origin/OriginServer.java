@@ -6,6 +6,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
 import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.BodyStream;
@@ -113,6 +114,10 @@ public final class OriginServer {
     String show = SHOWS_PATH + "/{show}";
     node.routes()
         .get(SHOWS_PATH, Access.NODE_OR_TICKETS, server::list)
+        .get(
+            PacedLink.SAMPLE_PATH,
+            Access.NODE,
+            r -> Response.ranged(r, ByteBuffer.allocate(SourceLoad.SAMPLE_BYTES)))
         .post(
             LOOK_PATH,
             Access.OPERATOR,

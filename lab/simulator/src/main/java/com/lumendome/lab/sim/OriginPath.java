@@ -65,6 +65,20 @@ final class OriginPath implements SourcePort {
         neighbor ? back -> back.accept(PONG) : back -> world.origin(source).pong(request, back));
   }
 
+  @Override
+  public void sample(String origin, Consumer<Boolean> reply) {
+    Request request =
+        new Request(
+            world.host(origin),
+            false,
+            rttUs(),
+            1,
+            Stripes.NONE,
+            false,
+            answer -> reply.accept(answer instanceof Answer.Pong));
+    request.send(back -> world.origin(origin).sample(request, () -> back.accept(PONG)));
+  }
+
   private long rttUs() {
     return world.scenario().backend().originLink().rttUs();
   }

@@ -10,6 +10,7 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ final class OriginProgram implements Program, PeerMachine {
   private final List<QueuedLink> queues = new ArrayList<>();
   private final List<OriginUplink> starts = new ArrayList<>();
   private final Set<Fault> stockedAt = new HashSet<>();
+  private long samples;
   private boolean stocked = true;
 
   OriginProgram(World world) {
@@ -61,6 +63,11 @@ final class OriginProgram implements Program, PeerMachine {
     send(new Answer.Pong(queues.getLast().load()), to, reply);
   }
 
+  void sample(OriginUplink.Receiver to, Runnable left) {
+    starts.getLast().send(to, SourceLoad.SAMPLE_BYTES, left);
+    samples++;
+  }
+
   /** Whatever an origin says waits for its link. */
   private void send(Answer answer, OriginUplink.Receiver to, Consumer<Answer> reply) {
     starts
@@ -72,9 +79,10 @@ final class OriginProgram implements Program, PeerMachine {
             () -> reply.accept(answer));
   }
 
-  /** Answers that were cut short count as far as they went. */
+  /** Of shows. Answers that were cut short count as far as they went. */
   long sentBytes() {
-    return starts.stream().mapToLong(OriginUplink::sentBytes).sum();
+    return starts.stream().mapToLong(OriginUplink::sentBytes).sum()
+        - samples * SourceLoad.SAMPLE_BYTES;
   }
 
   private void count(Wanted wanted, Answer answer) {

@@ -28,4 +28,9 @@ public record ProbedSource(Source usual, Source apart) implements Source {
   public CompletableFuture<SourceLoad> probe() {
     return apart.ping();
   }
+
+  @Override
+  public CompletableFuture<?> sample() {
+    return usual.sample();
+  }
 }

@@ -36,4 +36,9 @@ public interface Source {
   default CompletableFuture<SourceLoad> probe() {
     return ping();
   }
+
+  /** Brings {@link SourceLoad#SAMPLE_BYTES} that mean nothing. */
+  default CompletableFuture<?> sample() {
+    return CompletableFuture.failedFuture(Refusal.missing("it has no sample"));
+  }
 }

@@ -66,6 +66,14 @@ final class SourceClient implements SourcePort, AutoCloseable {
         .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
   }
 
+  @Override
+  public void sample(String origin, Consumer<Boolean> reply) {
+    source(origin)
+        .sample()
+        .handle((_, failure) -> failure == null)
+        .thenAccept(came -> machine.execute(() -> reply.accept(came)));
+  }
+
   private CompletableFuture<Answer> get(
       Source source, Wanted wanted, Stripes stripes, Urgency urgency) {
     BiFunction<String, Integer, CompletableFuture<byte[]>> file =

@@ -13,6 +13,9 @@ final class SendPrice {
   /** Below this a lone viewer already buys the top level of all that it may see. */
   private static final double LEAST_PRICE = 0.04;
 
+  /** Even a full site's crowd buys next to nothing at this, and a higher one takes long to fall. */
+  private static final double MOST_PRICE = 1e5;
+
   /** Of the link. The rest lets the queue drain. */
   private static final double SOLD_SHARE = 0.95;
 
@@ -64,7 +67,7 @@ final class SendPrice {
             SOLD_SHARE * (bytesPerSecond - Arrays.stream(baseBytes).sum()) * (1 - draining));
     double demand = Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum());
     double price = Math.pow(demand / supply, 1 / ELASTICITY);
-    return price > LEAST_PRICE ? (float) Math.min(price, Float.MAX_VALUE) : 0;
+    return price > LEAST_PRICE ? (float) Math.min(price, MOST_PRICE) : 0;
   }
 
   private int turnTo(long nowUs) {

@@ -19,6 +19,9 @@ public record SourceLoad(float bytesPerSecond, float price, int backlogMs) {
    */
   public static final double ELASTICITY = 0.55;
 
+  /** Of the answers by which a site measures its path. An idle connection sends so much at once. */
+  public static final int SAMPLE_BYTES = 14_000;
+
   private static final int BYTES = 12;
 
   public boolean hasQueue() {

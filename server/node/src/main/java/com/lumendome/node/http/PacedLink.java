@@ -16,6 +16,9 @@ public final class PacedLink {
   /** Sites ping it, and it answers with the {@link SourceLoad}. */
   public static final String LOAD_PATH = "/v1/load";
 
+  /** Origins answer it with {@link SourceLoad#SAMPLE_BYTES}. */
+  public static final String SAMPLE_PATH = "/v1/sample";
+
   /** The status of an answer that would have been late. */
   public static final int CROWDED_OUT = 429;
 

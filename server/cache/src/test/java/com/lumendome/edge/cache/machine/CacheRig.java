@@ -67,6 +67,11 @@ final class CacheRig implements SourcePort, HealthPort {
     LongSupplier readMs = () -> 0;
     int pings;
     int mostPings;
+
+    /** What its link needs for a sample. */
+    long sampleMs = 100;
+
+    long samplesSentAtMs;
     SourceLoad load = SourceLoad.UNKNOWN;
     boolean dead;
     Predicate<Wanted> hangsOn = _ -> false;
@@ -223,6 +228,13 @@ final class CacheRig implements SourcePort, HealthPort {
           source.pings--;
           reply.accept(answers ? new Answer.Pong(source.load) : SILENCE);
         });
+  }
+
+  @Override
+  public void sample(String name, Consumer<Boolean> reply) {
+    Far source = Objects.requireNonNull(sources.get(name));
+    source.samplesSentAtMs = Math.max(source.samplesSentAtMs, nowMs) + source.sampleMs;
+    after(source.samplesSentAtMs - nowMs + source.delayMs, () -> reply.accept(!source.dead));
   }
 
   @Override

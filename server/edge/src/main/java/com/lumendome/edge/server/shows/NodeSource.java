@@ -74,6 +74,11 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
         .exceptionallyCompose(NodeSource::translated);
   }
 
+  @Override
+  public CompletableFuture<?> sample() {
+    return client.get(node, PacedLink.SAMPLE_PATH, STALL_MS);
+  }
+
   private static <T> CompletableFuture<T> translated(Throwable failure) {
     return CompletableFuture.failedFuture(translate(Failures.causeOf(failure)));
   }

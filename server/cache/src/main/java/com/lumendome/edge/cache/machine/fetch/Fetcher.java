@@ -135,7 +135,8 @@ public final class Fetcher {
   public void tick(long viewersBaseBytesPerSecond) {
     baseBytesPerSecond = viewersBaseBytesPerSecond;
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
-    window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
+    window.measured(remotes.widthBytes());
+window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
     crowded = shared.requests().isCrowded();
     price.tick(bytesPerSecond(), forSources.pressingBytes(), remotes.price());
     supply.tick(!isShort());

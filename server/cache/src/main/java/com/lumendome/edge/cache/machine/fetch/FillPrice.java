@@ -13,7 +13,7 @@ public final class FillPrice {
   /** At this price a viewer of a show at real size buys about {@link #USUAL_BYTES_PER_SECOND}. */
   private static final double USUAL_PRICE = 3e-5;
 
-  private static final double USUAL_BYTES_PER_SECOND = 625_000;
+  static final double USUAL_BYTES_PER_SECOND = 625_000;
 
   /** Of the supply. The rest lets the queue drain. */
   private static final double SOLD_SHARE = 0.85;

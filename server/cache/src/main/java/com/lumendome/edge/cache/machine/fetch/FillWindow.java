@@ -2,6 +2,9 @@ package com.lumendome.edge.cache.machine.fetch;
 
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.media.Bitrates;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
 
 /**
  * How many bytes a site may have asked for and not yet got. Nobody knows what its sources can send,
@@ -16,9 +19,7 @@ final class FillWindow {
   /** Answers are on the heap from their first byte until they are checked. */
   static final long MOST_BYTES = 128 << 20;
 
-  // In seconds of what a full site sends one viewer. All sites may begin in the same instant,
-  // so the first window holds just one base layer with its index.
-  private static final double FIRST_S = 0.3;
+  /** In seconds of what a full site sends one viewer. */
   private static final double LEAST_S = 0.06;
 
   /** Two indexes. Neither they nor the cost of a request shrink with the byte scale. */
@@ -47,9 +48,14 @@ final class FillWindow {
 
   private static final int ANSWERS_REMEMBERED = 5;
 
-  private final double firstBytes;
+  /**
+   * One base layer with its index: the least with which a newcomer's first fetch is not held up.
+   */
+  private final double untriedBytes;
+
   private final double leastBytes;
   private final CacheTime time;
+  private double firstBytes;
   private double bytes;
   private long flyingSharpBytes;
   private double demandBytesPerSecond;
@@ -57,6 +63,7 @@ final class FillWindow {
   private long usedAtMs;
   private long crowdedAtMs;
   private long halvedAtMs;
+
   private long countedAtMs;
   private long tickedAtMs;
 
@@ -67,7 +74,10 @@ final class FillWindow {
 
   FillWindow(CacheLimits limits, CacheTime time) {
     this.time = time;
-    firstBytes = Math.max(SMALLEST_BYTES, FIRST_S * limits.viewerBytesPerSecond());
+    double scale = limits.viewerBytesPerSecond() / FillPrice.USUAL_BYTES_PER_SECOND;
+    untriedBytes =
+        Math.max(SMALLEST_BYTES, SegmentIndex.BYTES + scale * Bitrates.FULL_SIZE.baseBytes());
+    firstBytes = untriedBytes;
     leastBytes = Math.max(SMALLEST_BYTES, LEAST_S * limits.viewerBytesPerSecond());
     bytes = firstBytes;
     tickedAtMs = time.nowMs();
@@ -107,6 +117,10 @@ final class FillWindow {
    *     by itself has only met a lost packet
    */
   void answered(boolean sharp, long answerBytes, long askedAtMs, boolean queued, boolean late) {
+    if (!sharp && queued && late && time.nowMs() - askedAtMs > Grid.SEGMENT_MS) {
+      // A base layer has taken longer to fetch than to play, so there is no room for anything else.
+      narrow(1);
+    }
     cameBytes += sharp ? (double) answerBytes : 0;
     lateShare += ((late ? 1 : 0) - lateShare) / ANSWERS_REMEMBERED;
     boolean mostAreLate = late && lateShare > 0.5;
@@ -120,6 +134,13 @@ final class FillWindow {
     } else if (!late && usedAtMs >= askedAtMs) {
       widen(windowfuls);
     }
+  }
+
+  /** Takes what the paths have been measured to take at once. */
+  void measured(long widthBytes) {
+    double latest = Math.max(untriedBytes, (double) widthBytes);
+    bytes = latest > firstBytes && !isCrowded() ? Math.max(bytes, latest) : bytes;
+    firstBytes = latest;
   }
 
   /** Takes what the site would buy in a second, at a price that is the same for all sites. */

@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine.port;
 
+import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import java.util.function.Consumer;
 
@@ -13,4 +14,7 @@ public interface SourcePort {
    * @param apart on a connection that no fetch uses
    */
   void ping(String source, boolean apart, Consumer<Answer> reply);
+
+  /** Asks an origin for {@link SourceLoad#SAMPLE_BYTES}. The reply is whether they came. */
+  void sample(String origin, Consumer<Boolean> reply);
 }

@@ -37,7 +37,7 @@ public final class ShowLoader {
   private static final long RECHECK_EVERY_MS = 1_000;
 
   /** That of a show of an hour, which is lighter than a base layer. */
-private static final int USUAL_CATALOG_BYTES = 3_600 * Digest.BYTES;
+  private static final int USUAL_CATALOG_BYTES = 3_600 * Digest.BYTES;
 
   /** What every show is loaded with. */
   public record Tools(

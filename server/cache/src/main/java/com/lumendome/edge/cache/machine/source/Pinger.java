@@ -40,6 +40,7 @@ public final class Pinger {
   private final SourcePort sources;
   private final CacheTime time;
 
+  private final PathWidth width;
   private boolean probing;
 
   private int pongs;
@@ -51,6 +52,7 @@ public final class Pinger {
     this.remote = remote;
     this.sources = sources;
     this.time = time;
+    width = new PathWidth(remote, sources, time);
   }
 
   /** That are open, and that no fetch takes. */
@@ -58,7 +60,15 @@ public final class Pinger {
     return openConnections - remote.connections;
   }
 
+  /** What may be asked for at once, as far as is known before any fetch. */
+  public long widthBytes() {
+    return width.bytes();
+  }
+
   void tick() {
+    if (remote.kind == Remote.Kind.ORIGIN) {
+      width.tick(idleConnections());
+    }
     if (pongs >= PONGS_TO_MEASURE
         && time.nowMs() >= warmAtMs
         && (openConnections == 0

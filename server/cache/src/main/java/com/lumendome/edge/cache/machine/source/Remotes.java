@@ -174,6 +174,18 @@ public final class Remotes {
     return holders.stream().anyMatch(it -> it.delay.wasBusySince(atMs));
   }
 
+  /**
+   * What the first choices' paths are known to take at once. That of a store cannot be measured.
+   */
+  public long widthBytes() {
+    return hasStores()
+        ? 0
+        : origins.stream()
+            .filter(it -> !it.isDown())
+            .mapToLong(it -> pinger(it).widthBytes())
+            .sum();
+  }
+
   public boolean hasStores() {
     return !stores.isEmpty();
   }

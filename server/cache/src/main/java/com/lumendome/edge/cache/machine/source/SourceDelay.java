@@ -24,7 +24,7 @@ public final class SourceDelay {
   private static final long PERIOD_MS = 15_000;
 
   /** A ping that takes this much longer than the least has met a queue, and not just jitter. */
-  private static final long QUEUE_MS = 50;
+  static final long QUEUE_MS = 50;
 
   private static final double READ_WEIGHT = 0.25;
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -70,9 +70,11 @@ public final class SourceDelay {
   }
 
   /** Whether an answer has met a queue. One that is prompt shows that a late ping was lost. */
-public boolean hasHeldUp(long askedAtMs, long nowMs) { return isQueued(nowMs) && nowMs - askedAtMs > roundTripMs() + QUEUE_MS; }
+  public boolean hasHeldUp(long askedAtMs, long nowMs) {
+    return isQueued(nowMs) && nowMs - askedAtMs > roundTripMs() + QUEUE_MS;
+  }
 
-/** Whether a ping that was answered has met a queue since then. */
+  /** Whether a ping that was answered has met a queue since then. */
   public boolean wasQueuedSince(long atMs) {
     return queuedAtMs >= atMs;
   }
