@@ -103,6 +103,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         site.neighbors(),
         site.place(),
         cache.memoryMb(),
-        cache.diskMb());
+        cache.diskMb(),
+        List.of());
   }
 }

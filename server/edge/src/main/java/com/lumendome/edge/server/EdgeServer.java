@@ -43,7 +43,6 @@ import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +76,7 @@ public final class EdgeServer {
     cache =
         node.own(
             new Cache(
-                List.of(node.dataFolder().resolve("cache")),
+                node.cluster().cacheFolders(node.id()),
                 plan.cacheLimits(),
                 outbox::afterWrites,
                 node.metrics(),

@@ -129,6 +129,12 @@ public record ClusterFile(
     return Objects.requireNonNullElse(member.data(), usual);
   }
 
+  /** An edge's, one for each disk. */
+  public List<Path> cacheFolders(String id) {
+    List<Path> stated = site(id).cacheFolders();
+    return stated.isEmpty() ? List.of(dataFolder(id).resolve("cache")) : stated;
+  }
+
   private static List<List<String>> ids(List<List<Member>> groups) {
     return groups.stream().map(group -> group.stream().map(Member::id).toList()).toList();
   }

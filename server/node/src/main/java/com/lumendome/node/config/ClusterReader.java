@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 
 /** Turns a cluster file into a {@link ClusterFile}, or says on which line it is wrong. */
 final class ClusterReader {
+  private static final int MOST_CACHE_FOLDERS = 32;
   private static final String[] EDGE_KEYS = {
     "id",
     "address",
@@ -25,7 +26,8 @@ final class ClusterReader {
     "viewer_address",
     "viewer_listen",
     "cache_memory_mb",
-    "cache_disk_mb"
+    "cache_disk_mb",
+    "cache_folders"
   };
   private static final String[] SITE_KEYS = {
     "id",
@@ -227,7 +229,20 @@ final class ClusterReader {
         edge.find("cache_disk_mb")
             .or(() -> entry.find("cache_disk_mb"))
             .map(v -> v.integer(0, 1_000_000_000))
-            .orElse(SiteSpec.DEFAULT_CACHE_DISK_MB));
+            .orElse(SiteSpec.DEFAULT_CACHE_DISK_MB),
+        cacheFolders(edge));
+  }
+
+  private static List<Path> cacheFolders(YamlValue edge) {
+    List<Path> folders = new ArrayList<>();
+    for (YamlValue item : edge.items("cache_folders")) {
+      Path folder = item.path().normalize();
+      if (folders.contains(folder) || folders.size() == MOST_CACHE_FOLDERS) {
+        throw item.error("an edge takes up to " + MOST_CACHE_FOLDERS + " cache folders, each once");
+      }
+      folders.add(folder);
+    }
+    return folders;
   }
 
   private Address advertised(YamlValue value, String id) {

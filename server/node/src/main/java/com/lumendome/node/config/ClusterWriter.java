@@ -18,7 +18,7 @@ import org.snakeyaml.engine.v2.api.DumpSettings;
 final class ClusterWriter {
   /** Those that may well differ from machine to machine. */
   private static final Set<String> LOCAL_KEYS =
-      Set.of("keys", "data", "shows", "address_ranges", "listen", "viewer_listen");
+      Set.of("keys", "data", "shows", "address_ranges", "listen", "viewer_listen", "cache_folders");
 
   private static final int DIGEST_CHARS = 8;
 
@@ -142,6 +142,9 @@ final class ClusterWriter {
   private Map<String, Object> withCache(Map<String, Object> entry, SiteSpec site) {
     entry.put("cache_memory_mb", site.cacheMemoryMb());
     entry.put("cache_disk_mb", site.cacheDiskMb());
+    if (!site.cacheFolders().isEmpty()) {
+      entry.put("cache_folders", site.cacheFolders().stream().map(this::path).toList());
+    }
     return entry;
   }
 

@@ -138,7 +138,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           site.neighbors(),
           site.place(),
           keep("cache_memory_mb", file -> file.site(id).cacheMemoryMb()),
-          keep("cache_disk_mb", file -> file.site(id).cacheDiskMb()));
+          keep("cache_disk_mb", file -> file.site(id).cacheDiskMb()),
+          keep("cache_folders", file -> file.site(id).cacheFolders()));
     }
 
     private <T> T keep(String key, Function<ClusterFile, T> value) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.config;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -14,6 +15,7 @@ import java.util.OptionalInt;
  * @param maxGuests the most viewers that other sites may steer to it; if empty, as many as fit
  * @param realSize whether it is exempt from the cluster's byte scale
  * @param cacheMemoryMb taken as it is at any byte scale, like {@code cacheDiskMb}
+ * @param cacheFolders one for each disk; empty for one in its data folder
  */
 public record SiteSpec(
     Member member,
@@ -26,7 +28,8 @@ public record SiteSpec(
     List<String> neighbors,
     SitePlace place,
     int cacheMemoryMb,
-    int cacheDiskMb) {
+    int cacheDiskMb,
+    List<Path> cacheFolders) {
   public static final int DEFAULT_CACHE_MEMORY_MB = 2_048;
   public static final int DEFAULT_CACHE_DISK_MB = 20_000;
 
@@ -47,6 +50,7 @@ public record SiteSpec(
 
   public SiteSpec {
     neighbors = List.copyOf(neighbors);
+    cacheFolders = List.copyOf(cacheFolders);
   }
 
   public SiteSpec(Member member, Address viewerAddress, double linkMbps, List<String> neighbors) {
@@ -61,7 +65,8 @@ public record SiteSpec(
         neighbors,
         SitePlace.UNSTATED,
         DEFAULT_CACHE_MEMORY_MB,
-        DEFAULT_CACHE_DISK_MB);
+        DEFAULT_CACHE_DISK_MB,
+        List.of());
   }
 
   public SiteMachines machines() {
@@ -85,7 +90,8 @@ public record SiteSpec(
         neighborSites,
         place,
         cacheMemoryMb,
-        cacheDiskMb);
+        cacheDiskMb,
+        cacheFolders);
   }
 
   public String id() {

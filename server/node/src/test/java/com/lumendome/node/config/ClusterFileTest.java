@@ -62,7 +62,8 @@ class ClusterFileTest {
                 List.of("010"),
                 SitePlace.UNSTATED,
                 2_048,
-                20_000));
+                20_000,
+                List.of()));
     assertThat(cluster.dataFolder("010")).isEqualTo(folder.resolveSibling("cache"));
     assertThat(cluster.dataFolder("t1")).isEqualTo(folder.resolve("data/t1"));
     assertThat(cluster.dataFolder("o1")).isEqualTo(folder.resolve("shows"));
