@@ -1,5 +1,7 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.disk.DiskSpeed;
+import com.lumendome.bench.disk.Evictions;
 import com.lumendome.bench.nginx.FanOut;
 import com.lumendome.bench.nginx.Joins;
 import com.lumendome.bench.nginx.Nginx;
@@ -21,6 +23,8 @@ import picocli.CommandLine.ScopeType;
       PeerHealing.class,
       OriginLoad.class,
       FanOut.class,
+      DiskSpeed.class,
+      Evictions.class,
       FetchedBytes.class,
       Variants.class,
       Cheaters.class,

@@ -228,7 +228,8 @@ class WarmIT {
 
   private static boolean isWhole(CacheFolder disk, SegmentKey key) {
     try {
-      return Objects.requireNonNull(disk.readHead(key, true).stored()).cardinality() == Pieces.IN_SEGMENT;
+      return Objects.requireNonNull(disk.readHead(key, true).stored()).cardinality()
+          == Pieces.IN_SEGMENT;
     } catch (IOException missing) {
       return false;
     }

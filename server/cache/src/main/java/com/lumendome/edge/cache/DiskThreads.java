@@ -34,8 +34,9 @@ import java.util.function.Supplier;
  * The only threads that wait for one disk of the cache. The machine bounds what they have queued.
  */
 final class DiskThreads implements DiskPort {
-  private static final int BASE_READERS = 4;
-  private static final int SHARP_READERS = 8;
+  // Together they keep an SSD busy. With 8 in all, one gave a quarter less.
+  private static final int BASE_READERS = 8;
+  private static final int SHARP_READERS = 16;
 
   private static final Answer READ = new Answer.Tiles(List.of());
 

@@ -1,17 +1,11 @@
 package com.lumendome.edge.cache;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,39 +40,26 @@ final class ExtentFile implements Closeable {
     }
   }
 
-  private final FileChannel channel;
+  private final RandomReader file;
   private final int slot;
   private final ByteBuffer row;
 
-  private ExtentFile(FileChannel channel, int slot, int columns, boolean locks) throws IOException {
-    this.channel = channel;
+  ExtentFile(Path path, int slot, int columns) throws IOException {
     this.slot = slot;
     row = ByteBuffer.allocate(columns * ENTRY_BYTES);
+    file = new RandomReader(path);
     try {
-      if (locks) {
-        channel.lock();
-      }
-      fill(channel, row, rowOffset(slot));
-    } catch (IOException | OverlappingFileLockException e) {
-      channel.close();
+      file.fill(rowOffset(slot), row);
+    } catch (IOException e) {
+      file.close();
       throw e;
     }
   }
 
-  static ExtentFile toRead(Path path, int slot, int columns) throws IOException {
-    return new ExtentFile(FileChannel.open(path), slot, columns, false);
-  }
-
-  /** Locks the file until it is closed, since another site may share it. It follows no link. */
-  static ExtentFile toWrite(Path path, int slot, int columns) throws IOException {
-    return new ExtentFile(
-        FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS), slot, columns, true);
-  }
-
   /** A bit for each row that lacks nothing. */
   static int filled(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      return filled(channel);
+    try (RandomReader file = new RandomReader(path)) {
+      return filled(file);
     }
   }
 
@@ -86,15 +67,29 @@ final class ExtentFile implements Closeable {
     return offset(column) != 0;
   }
 
-  /** Fills the item's buffer, and returns whether that is now right. */
-  boolean read(Item item) throws IOException {
-    return has(item.column)
-        && fill(channel, item.bytes, offset(item.column))
-        && item.check() == row.getInt(item.column * ENTRY_BYTES + Integer.BYTES);
+  /** Fills the items' buffers, and returns whether all are right. Neighbors take one read. */
+  boolean read(List<Item> items) throws IOException {
+    for (int i = 0; i < items.size(); ) {
+      long start = offset(items.get(i).column);
+      List<ByteBuffer> run = new ArrayList<>();
+      for (long end = start; i < items.size() && offset(items.get(i).column) == end; i++) {
+        run.add(items.get(i).bytes);
+        end += run.getLast().remaining();
+      }
+      if (start == 0 || !file.fill(start, run.toArray(ByteBuffer[]::new))) {
+        return false;
+      }
+    }
+    for (Item item : items) {
+      if (item.check() != row.getInt(item.column * ENTRY_BYTES + Integer.BYTES)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Appends the items that the row lacks or has wrong, and returns what the extent is then. */
-  Extent write(ExtentName name, List<Item> items) throws IOException {
+  Extent write(FileChannel channel, ExtentName name, List<Item> items) throws IOException {
     long size = channel.size();
     long start = Math.max(size, rowOffset(ExtentName.SEGMENTS));
     long end = start;
@@ -111,20 +106,16 @@ final class ExtentFile implements Closeable {
       throw new IOException("32 s of a show may take at most 4 GiB");
     }
     if (!added.isEmpty()) {
-      append(added, start, size);
-      put(row, rowOffset(slot));
+      append(channel, added, start, size);
+      put(channel, row, rowOffset(slot));
     }
-    int before = filled(channel);
+    int before = filled(file);
     boolean full = IntStream.range(0, row.capacity() / ENTRY_BYTES).allMatch(this::has);
     int filled = full ? before | 1 << slot : before & ~(1 << slot);
     if (filled != before || size == 0) {
-      put(ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(filled).flip(), 0);
+      put(channel, ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(filled).flip(), 0);
     }
     return new Extent(name, end, filled, 0);
-  }
-
-  void sync() throws IOException {
-    channel.force(false);
   }
 
   private boolean holds(Item item) throws IOException {
@@ -132,10 +123,11 @@ final class ExtentFile implements Closeable {
       return false;
     }
     ByteBuffer held = ByteBuffer.allocate(item.bytes.remaining());
-    return read(new Item(item.column, item.key, held)) && held.equals(item.bytes);
+    return read(List.of(new Item(item.column, item.key, held))) && held.equals(item.bytes);
   }
 
-  private void append(List<ByteBuffer> added, long start, long sizeBefore) throws IOException {
+  private static void append(
+      FileChannel channel, List<ByteBuffer> added, long start, long sizeBefore) throws IOException {
     ByteBuffer[] buffers = added.toArray(ByteBuffer[]::new);
     try {
       for (channel.position(start); added.getLast().hasRemaining(); ) {
@@ -147,7 +139,7 @@ final class ExtentFile implements Closeable {
     }
   }
 
-  private void put(ByteBuffer bytes, long offset) throws IOException {
+  private static void put(FileChannel channel, ByteBuffer bytes, long offset) throws IOException {
     for (ByteBuffer left = bytes.duplicate(); left.hasRemaining(); ) {
       channel.write(left, offset + left.position());
     }
@@ -161,23 +153,13 @@ final class ExtentFile implements Closeable {
     return HEADER_BYTES + (long) number * row.capacity();
   }
 
-  private static int filled(FileChannel channel) throws IOException {
+  private static int filled(RandomReader file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    return fill(channel, header, 0) && header.getInt() == MAGIC ? header.getInt() : 0;
-  }
-
-  /** Returns false if the file ends too soon. */
-  static boolean fill(FileChannel channel, ByteBuffer bytes, long offset) throws IOException {
-    for (ByteBuffer left = bytes.slice(); left.hasRemaining(); ) {
-      if (channel.read(left, offset + left.position()) < 0) {
-        return false;
-      }
-    }
-    return true;
+    return file.fill(0, header) && header.getInt() == MAGIC ? header.getInt() : 0;
   }
 
   @Override
-  public void close() throws IOException {
-    channel.close();
+  public void close() {
+    file.close();
   }
 }

@@ -8,7 +8,7 @@ import com.lumendome.media.SegmentIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Optional;
@@ -24,16 +24,18 @@ import java.util.Optional;
 final class OldSegmentFile implements Closeable {
   private static final int HEAD_BYTES = SegmentIndex.BYTES + Pieces.IN_SEGMENT * Integer.BYTES;
 
-  private final FileChannel channel;
+  private final RandomReader file;
+  private final long fileBytes;
   private final ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
 
   OldSegmentFile(Path path) throws IOException {
-    channel = FileChannel.open(path);
+    fileBytes = Files.size(path);
+    file = new RandomReader(path);
     try {
-      // What a short file lacks reads as zeros, which are no index and no piece.
-      ExtentFile.fill(channel, head, 0);
+      // A short file leaves zeros, which are no index and no piece.
+      file.fill(0, head);
     } catch (IOException e) {
-      channel.close();
+      file.close();
       throw e;
     }
   }
@@ -57,11 +59,11 @@ final class OldSegmentFile implements Closeable {
   /** Empty unless the piece is there and right. */
   Optional<ByteBuffer> read(SegmentIndex index, int piece) throws IOException {
     int size = Pieces.size(index, piece);
-    if (offset(piece) < HEAD_BYTES || size > channel.size()) {
+    if (offset(piece) < HEAD_BYTES || size > fileBytes) {
       return Optional.empty();
     }
     ByteBuffer bytes = ByteBuffer.allocate(size);
-    ExtentFile.fill(channel, bytes, offset(piece));
+    file.fill(offset(piece), bytes);
     try {
       Verifier.pieces(index, new Pieces(piece), bytes.array());
       return Optional.of(bytes);
@@ -75,7 +77,7 @@ final class OldSegmentFile implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    channel.close();
+  public void close() {
+    file.close();
   }
 }

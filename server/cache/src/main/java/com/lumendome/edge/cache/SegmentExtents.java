@@ -1,5 +1,9 @@
 package com.lumendome.edge.cache;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.lumendome.edge.cache.ExtentFile.Item;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Extent;
@@ -14,6 +18,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,7 +50,7 @@ record SegmentExtents(Path folder, SegmentKey key) {
   Answer.Head readHead(boolean withBase) throws IOException {
     try (ExtentFile file = toRead(Kind.BASE)) {
       ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
-      read(file, new Item(INDEX_COLUMN, INDEX_KEY, flat));
+      read(file, List.of(new Item(INDEX_COLUMN, INDEX_KEY, flat)));
       SegmentIndex index = SegmentIndex.ofFlat(flat);
 
       BitSet stored = storedTiles();
@@ -54,7 +59,7 @@ record SegmentExtents(Path folder, SegmentKey key) {
         return new Answer.Head(index, null, stored);
       }
       ByteBuffer base = ByteBuffer.allocate(Pieces.size(index, Pieces.BASE));
-      stored.set(Pieces.BASE, file.read(item(index, Pieces.BASE, base)));
+      stored.set(Pieces.BASE, file.read(List.of(item(index, Pieces.BASE, base))));
       return new Answer.Head(index, stored.get(Pieces.BASE) ? new Bytes(base) : null, stored);
     }
   }
@@ -65,9 +70,7 @@ record SegmentExtents(Path folder, SegmentKey key) {
       List<Item> items = items(kind, index, which, into);
       if (!items.isEmpty()) {
         try (ExtentFile file = toRead(kind)) {
-          for (Item item : items) {
-            read(file, item);
-          }
+          read(file, items);
         }
       }
     }
@@ -86,14 +89,23 @@ record SegmentExtents(Path folder, SegmentKey key) {
         index.writeFlat(flat);
         items.addFirst(new Item(INDEX_COLUMN, INDEX_KEY, flat.clear()));
       }
-      try (ExtentFile file = ExtentFile.toWrite(path(kind), slot(), columns(kind))) {
-        changed.add(file.write(ExtentName.of(key, kind), items));
-        if (syncs) {
-          file.sync();
-        }
-      }
+      changed.add(write(kind, items, syncs));
     }
     return new Answer.Written(changed, storedTiles());
+  }
+
+  /** It follows no link, and locks the file, since another site may share it. */
+  private Extent write(Kind kind, List<Item> items, boolean syncs) throws IOException {
+    try (FileChannel channel = FileChannel.open(path(kind), CREATE, WRITE, NOFOLLOW_LINKS)) {
+      channel.lock();
+      try (ExtentFile file = toRead(kind)) {
+        Extent extent = file.write(channel, ExtentName.of(key, kind), items);
+        if (syncs) {
+          channel.force(false);
+        }
+        return extent;
+      }
+    }
   }
 
   private BitSet storedTiles() throws IOException {
@@ -108,11 +120,13 @@ record SegmentExtents(Path folder, SegmentKey key) {
     }
   }
 
-  private void read(ExtentFile file, Item item) throws IOException {
-    if (!file.has(item.column())) {
-      throw new NoSuchFileException(key.toString());
+  private void read(ExtentFile file, List<Item> items) throws IOException {
+    for (Item item : items) {
+      if (!file.has(item.column())) {
+        throw new NoSuchFileException(key.toString());
+      }
     }
-    if (!file.read(item)) {
+    if (!file.read(items)) {
       throw new BadInputException("a piece in " + folder + " is damaged");
     }
   }
@@ -137,7 +151,7 @@ record SegmentExtents(Path folder, SegmentKey key) {
   }
 
   private ExtentFile toRead(Kind kind) throws IOException {
-    return ExtentFile.toRead(path(kind), slot(), columns(kind));
+    return new ExtentFile(path(kind), slot(), columns(kind));
   }
 
   private Path path(Kind kind) {

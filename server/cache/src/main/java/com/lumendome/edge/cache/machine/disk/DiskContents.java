@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine.disk;
 
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.Extent;
@@ -53,11 +54,11 @@ final class DiskContents {
   private boolean surveying;
   private boolean surveyed;
 
-  DiskContents(DiskPort disk, long limitBytes, int disks, CacheTime time) {
+  DiskContents(DiskPort disk, CacheLimits limits, int disks, CacheTime time) {
     this.disk = disk;
     this.time = time;
     mostSeen = DiskTier.MOST_SEGMENTS_IN_USE / disks;
-    ledger = new DiskLedger(limitBytes, DiskTier.MOST_EXTENTS / disks, this::delete);
+    ledger = new DiskLedger(limits, disks, this::delete);
     disk.loadIndex(
         saved -> {
           loaded = true;

@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine.disk;
 
+import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ public final class DiskLedger {
   /** Of the default disk, enough for seven shows of two hours. */
   public static final double BASE_SHARE = 0.5;
 
+  /** An extent is judged as if it held at least so many viewers' tiles. */
+  public static final int LEAST_VIEWERS = 2;
+
   private static final int BLOCK_BYTES = 4_096;
 
   /** What the disk holds of one show. */
@@ -32,8 +37,9 @@ public final class DiskLedger {
   }
 
   private final Map<Digest, Holding> shows = new LinkedHashMap<>();
-  private final EvictionOrder<ExtentName> bases = new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS);
-  private final EvictionOrder<ExtentName> sharp = new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS);
+  private final EvictionOrder<ExtentName> bases =
+      new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS, Double.POSITIVE_INFINITY);
+  private final EvictionOrder<ExtentName> sharp;
   private final Consumer<ExtentName> evicted;
   private final long limitBytes;
   private final int mostExtents;
@@ -41,11 +47,16 @@ public final class DiskLedger {
   private long bytes;
   private long baseBytes;
   private long reservedBytes;
+  private long reservedSinceMs;
   private int extents;
 
-  DiskLedger(long limitBytes, int mostExtents, Consumer<ExtentName> evicted) {
-    this.limitBytes = limitBytes;
-    this.mostExtents = mostExtents;
+  DiskLedger(CacheLimits limits, int disks, Consumer<ExtentName> evicted) {
+    limitBytes = limits.diskBytes() / disks;
+    mostExtents = DiskTier.MOST_EXTENTS / disks;
+    sharp =
+        new EvictionOrder<>(
+            EvictionOrder.HALF_LIFE_MS,
+            LEAST_VIEWERS * limits.viewerBytesPerSecond() * ExtentName.SEGMENTS);
     this.evicted = evicted;
   }
 
@@ -114,8 +125,9 @@ public final class DiskLedger {
     count(held, extent, 1);
     if (before != null) {
       count(held, before, -1);
-    } else if (name.kind() != Kind.SHOW_FILES) {
-      orderOf(name).add(name, leastRankMs);
+    }
+    if (name.kind() != Kind.SHOW_FILES) {
+      orderOf(name).add(name, extent.bytes(), before == null ? leastRankMs : rankMs(name));
     }
   }
 
@@ -136,8 +148,9 @@ public final class DiskLedger {
   }
 
   void promote(ExtentName name, long nowMs) {
-    if (has(name) && name.kind() != Kind.SHOW_FILES) {
-      orderOf(name).promote(name, nowMs);
+    Extent extent = find(name);
+    if (extent != null && name.kind() != Kind.SHOW_FILES) {
+      orderOf(name).promote(name, extent.bytes(), (double) nowMs);
     }
   }
 
@@ -145,7 +158,7 @@ public final class DiskLedger {
   void played(SegmentKey key, long nowMs) {
     promote(ExtentName.of(key, Kind.BASE), nowMs);
     ExtentName old = ExtentName.of(key, Kind.SEGMENT_FILES);
-    sharp.viewed(has(old) ? old : old.as(Kind.SHARP), 1.0 / ExtentName.SEGMENTS, nowMs);
+    sharp.viewed(has(old) ? old : old.as(Kind.SHARP), 1.0 / ExtentName.SEGMENTS, (double) nowMs);
   }
 
   /** Whether sharp tiles are worth the room that their stretch may come to take. */
@@ -168,7 +181,8 @@ public final class DiskLedger {
   /**
    * Base layers are spared only as far as they leave so much to the shows that are being warmed.
    */
-  void reserve(long byteCount) {
+  void reserve(long byteCount, long nowMs) {
+    reservedSinceMs = reservedBytes == 0 ? nowMs : reservedSinceMs;
     // Shows are judged by their mean rates, and files take whole blocks.
     reservedBytes = byteCount + byteCount / 4;
   }
@@ -196,12 +210,18 @@ public final class DiskLedger {
   private ExtentName nextToGo(long mostBytes) {
     ExtentName base = bases.first();
     ExtentName tiles = sharp.first();
-    boolean spared =
-        baseBytes <= Math.min(mostBytes * BASE_SHARE, (double) (mostBytes - reservedBytes));
-    if (tiles != null && (base == null || spared || rankMs(tiles) < rankMs(base))) {
+    if (tiles != null && (base == null || !givesWay(base, tiles, mostBytes))) {
       return tiles;
     }
     return base != null ? base : ExtentName.ofShow(shows.keySet().iterator().next());
+  }
+
+  /** Base layers go if they are over their share, or if old ones would push out a warmed show. */
+  private boolean givesWay(ExtentName base, ExtentName tiles, long mostBytes) {
+    return baseBytes > mostBytes * BASE_SHARE
+        || (baseBytes > mostBytes - reservedBytes
+            && rankMs(base) < reservedSinceMs
+            && Objects.requireNonNull(find(tiles)).filled() != 0);
   }
 
   private void evict(ExtentName name) {

@@ -99,7 +99,7 @@ public final class DiskTier {
     int count = ports.disks().size();
     for (DiskPort port : ports.disks()) {
       String name = count == 1 ? "the disk cache" : "cache disk " + (disks.size() + 1);
-      DiskContents contents = new DiskContents(port, limits.diskBytes() / count, count, time);
+      DiskContents contents = new DiskContents(port, limits, count, time);
       DiskWriter writer = new DiskWriter(name, port, contents, ports, time);
       DiskReader reader = new DiskReader(name, port, contents, ports, time);
       disks.add(new Disk(contents, reader, writer, new DiskTakeover(contents, writer, time)));
@@ -127,7 +127,7 @@ public final class DiskTier {
         disk.takeover.tick();
       }
       if (time.nowMs() >= reservedUntilMs) {
-        disk.ledger().reserve(0);
+        disk.ledger().reserve(0, time.nowMs());
       }
       sum += disk.ledger().bytes();
     }
@@ -206,7 +206,7 @@ public final class DiskTier {
 
   public void reserve(long byteCount) {
     reservedUntilMs = time.nowMs() + RESERVED_MS;
-    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size()));
+    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size(), time.nowMs()));
   }
 
   /** Of the disk that would be asked. */

@@ -10,8 +10,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders extents by their viewings, each of which counts half as much after every half-life. A scan
- * is one viewing, so it displaces nothing that has had two. See journal/disk-eviction.md.
+ * Orders extents by their viewings for each byte. A viewing counts half as much after every
+ * half-life. A scan is one viewing, so it displaces nothing that is popular. See
+ * journal/disk-eviction.md.
  *
  * <p>A <em>rank</em> is the time at which a single viewing would weigh the same. Ranks therefore
  * need no aging, and one of an extent that was viewed once is simply when that was.
@@ -24,17 +25,23 @@ public final class EvictionOrder<K> {
 
   private static final double LEAST_STEP_MS = 0.001;
 
-  private record Place<K>(K key, double rankMs, long serial) {}
+  private record Place<K>(K key, double rankMs, long bytes, double worthMs, long serial) {}
 
   private final NavigableSet<Place<K>> order =
       new TreeSet<>(
-          Comparator.<Place<K>>comparingDouble(Place::rankMs).thenComparingLong(Place::serial));
+          Comparator.<Place<K>>comparingDouble(Place::worthMs).thenComparingLong(Place::serial));
   private final Map<K, Place<K>> places = new HashMap<>();
   private final SequencedMap<K, Double> absentRanksMs = new LinkedHashMap<>();
   private final double lifeMs;
+  private final double leastBytes;
   private long serials;
 
-  public EvictionOrder(double halfLifeMs) {
+  /**
+   * Smaller extents, and absent ones, count as {@code leastBytes}. More means fewer writes, and
+   * more fetches.
+   */
+  public EvictionOrder(double halfLifeMs, double leastBytes) {
+    this.leastBytes = leastBytes;
     lifeMs = halfLifeMs / Math.log(2);
   }
 
@@ -45,8 +52,9 @@ public final class EvictionOrder<K> {
   }
 
   /** Makes it present, with at least this rank. */
-  public void add(K key, double leastRankMs) {
-    Place<K> place = new Place<>(key, Math.max(leastRankMs, rankMs(key)), serials++);
+  public void add(K key, long bytes, double leastRankMs) {
+    double rankMs = Math.max(leastRankMs, rankMs(key));
+    Place<K> place = new Place<>(key, rankMs, bytes, rankMs - costMs(bytes), serials++);
     Place<K> before = places.put(key, place);
     if (before == null) {
       absentRanksMs.remove(key);
@@ -57,16 +65,18 @@ public final class EvictionOrder<K> {
   }
 
   /** Makes it present, and the last to go. */
-  public void promote(K key, long nowMs) {
-    add(key, order.isEmpty() ? nowMs : Math.max(nowMs, order.last().rankMs + LEAST_STEP_MS));
+  public void promote(K key, long bytes, double nowMs) {
+    double topMs = order.isEmpty() ? nowMs : order.last().worthMs + LEAST_STEP_MS;
+    add(key, bytes, Math.max(nowMs, topMs) + costMs(bytes));
   }
 
   /** Counts a viewing, or a part of one, whether the extent is present or not. */
-  public void viewed(K key, double viewings, long nowMs) {
+  public void viewed(K key, double viewings, double nowMs) {
     double weight = StrictMath.exp((rankMs(key) - nowMs) / lifeMs) + viewings;
     double rankMs = nowMs + lifeMs * StrictMath.log(weight);
-    if (places.containsKey(key)) {
-      add(key, rankMs);
+    Place<K> place = places.get(key);
+    if (place != null) {
+      add(key, place.bytes, rankMs);
     } else {
       remember(key, rankMs);
     }
@@ -74,7 +84,7 @@ public final class EvictionOrder<K> {
 
   /** Whether it is present, or worth more than what would go for it. */
   public boolean admits(K key) {
-    return order.isEmpty() || rankMs(key) >= order.first().rankMs;
+    return order.isEmpty() || rankMs(key) >= order.first().worthMs;
   }
 
   /** The next to go. */
@@ -88,6 +98,10 @@ public final class EvictionOrder<K> {
       order.remove(place);
       remember(key, place.rankMs);
     }
+  }
+
+  private double costMs(long bytes) {
+    return lifeMs * StrictMath.log(Math.max(1, bytes / leastBytes));
   }
 
   private void remember(K key, double rankMs) {

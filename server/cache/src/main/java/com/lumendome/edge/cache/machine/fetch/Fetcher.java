@@ -136,7 +136,7 @@ public final class Fetcher {
     baseBytesPerSecond = viewersBaseBytesPerSecond;
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
     window.measured(remotes.widthBytes());
-window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
+    window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
     crowded = shared.requests().isCrowded();
     price.tick(bytesPerSecond(), forSources.pressingBytes(), remotes.price());
     supply.tick(!isShort());
