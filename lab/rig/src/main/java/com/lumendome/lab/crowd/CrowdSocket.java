@@ -1,37 +1,21 @@
 package com.lumendome.lab.crowd;
 
-import com.lumendome.lab.viewer.Sockets;
-import com.lumendome.media.BadInputException;
 import com.lumendome.player.Dialer;
-import com.lumendome.protocol.SiteCodec;
-import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.ViewerMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.util.concurrent.Future;
-import java.util.function.LongSupplier;
 
 /** One viewer's WebSocket to one site. Its event loop owns it. */
-final class CrowdSocket extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
-    implements Dialer.Connection {
+final class CrowdSocket extends ChannelInboundHandlerAdapter implements Dialer.Connection {
   private final Future<Channel> connected;
-  private final Sockets.Receiver receiver;
-  private final LongSupplier clockUs;
-  private final PieceHasher hasher;
 
-  CrowdSocket(
-      Future<Channel> connected,
-      KnownTiles known,
-      Sockets.Receiver receiver,
-      LongSupplier clockUs) {
+  CrowdSocket(Future<Channel> connected) {
     this.connected = connected;
-    hasher = new PieceHasher(known);
-    this.receiver = receiver;
-    this.clockUs = clockUs;
   }
 
   @Override
@@ -66,19 +50,7 @@ final class CrowdSocket extends SimpleChannelInboundHandler<BinaryWebSocketFrame
     }
   }
 
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) {
-    SiteMessage message;
-    try {
-      message = hasher.detach(SiteCodec.decode(frame.content().nioBuffer()));
-    } catch (BadInputException e) {
-      close();
-      return;
-    }
-    receiver.received(message, clockUs.getAsLong());
-  }
-
-  /** A reset, or a failed handshake: the player hears that the connection has ended. */
+  /** A reset, a failed handshake or a bad frame: the player hears that the connection has ended. */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     close();

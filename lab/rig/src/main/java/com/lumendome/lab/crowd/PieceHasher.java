@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -32,19 +33,28 @@ final class PieceHasher {
   private final Sums sharpSums = new Sums();
   private Tiles base = new Tiles(baseSums, null, 0, 0);
   private Tiles sharp = new Tiles(sharpSums, null, 0, 0);
+  private @Nullable Span arriving;
 
   PieceHasher(KnownTiles known) {
     this.known = known;
   }
 
-  /** The same message, which no longer refers to the buffer that it was decoded from. */
-  SiteMessage detach(SiteMessage message) {
+  /**
+   * The same message, which no longer refers to the buffer that it was decoded from.
+   *
+   * @param bytesToCome what a piece's payload still lacks, and {@link #addRest} will be given
+   */
+  SiteMessage detach(SiteMessage message, int bytesToCome) {
     return switch (message) {
       case SegmentHead head -> {
         base = new Tiles(baseSums, known.of(head.segment()), 0, Grid.BASE_LEVEL, head.baseSizes());
         yield head;
       }
-      case BasePiece piece -> new BasePiece(piece.segment(), piece.offset(), base.addBase(piece));
+      case BasePiece piece ->
+          new BasePiece(
+              piece.segment(),
+              piece.offset(),
+              begin(base.nextBase(piece.offset(), piece.payload().length() + bytesToCome), piece));
       case TilePiece piece -> {
         if (piece.offset() == 0) {
           sharp =
@@ -59,10 +69,25 @@ final class PieceHasher {
             piece.size(),
             piece.offset(),
             piece.proof(),
-            sharp.add(piece.payload()));
+            begin(sharp.next(piece.payload().length() + bytesToCome), piece));
       }
       default -> message;
     };
+  }
+
+  /** Takes more bytes of the piece that was detached last. */
+  void addRest(ByteBuffer bytes) {
+    Span span = Objects.requireNonNull(arriving);
+    if (span.loose != null) {
+      span.loose.keep(bytes, span.tiles.received - span.offset, span.length);
+    }
+    span.tiles.add(bytes);
+  }
+
+  private Span begin(Span span, SiteMessage.Piece piece) {
+    arriving = span;
+    addRest(((Bytes) piece.payload()).buffer().duplicate());
+    return span;
   }
 
   /** The sums of the tile that is arriving. */
@@ -125,31 +150,28 @@ final class PieceHasher {
     }
 
     /** A site may begin a base layer in the middle, where another has left off. */
-    Span addBase(BasePiece piece) {
-      if (received == 0 && piece.offset() > 0) {
-        received = piece.offset();
+    Span nextBase(int offset, int length) {
+      if (received == 0 && offset > 0) {
+        received = offset;
         complete = tileAt(received);
         cut = received > start(complete) ? complete : -1;
         startTile();
       }
       int from = received;
-      int to = from + piece.payload().length();
+      int to = from + length;
       int first = tileAt(from);
       int lead =
           first == ends.length || from == start(first) ? 0 : Math.min(to, ends[first]) - from;
       int trail = Math.clamp(to - start(tileAt(to)), 0, to - from - lead);
-      ByteBuffer bytes = ((Bytes) piece.payload()).buffer();
-      ByteBuffer loose = ByteBuffer.allocate(lead + trail);
-      loose.put(0, bytes, bytes.position(), lead).put(lead, bytes, bytes.limit() - trail, trail);
-      add(piece.payload());
-      return new Span(
-          this, from, to - from, new Loose(loose.slice(0, lead), loose.slice(lead, trail)));
+      return new Span(this, from, length, new Loose(new byte[lead], new byte[trail]));
     }
 
-    Span add(Payload piece) {
-      ByteBuffer bytes = ((Bytes) piece).buffer().duplicate();
-      Span span = new Span(this, received, piece.length(), null);
-      int end = received + piece.length();
+    Span next(int length) {
+      return new Span(this, received, length, null);
+    }
+
+    void add(ByteBuffer bytes) {
+      int end = received + bytes.remaining();
       while (received < end && complete < ends.length) {
         int length = Math.min(end, ends[complete]) - received;
         sums.add(bytes.limit(bytes.position() + length));
@@ -161,7 +183,6 @@ final class PieceHasher {
         }
       }
       received = end;
-      return span;
     }
 
     private void startTile() {
@@ -200,7 +221,7 @@ final class PieceHasher {
         MessageDigest sha = Digest.sha256();
         for (Span part : parts) {
           if (part.loose != null) {
-            sha.update((part.offset > from ? part.loose.lead : part.loose.trail).duplicate());
+            sha.update(part.offset > from ? part.loose.lead : part.loose.trail);
           }
         }
         whole.digests[tile] =
@@ -223,7 +244,21 @@ final class PieceHasher {
   }
 
   /** The bytes of a base piece before its first whole tile and after its last, which are kept. */
-  private record Loose(ByteBuffer lead, ByteBuffer trail) {}
+  private record Loose(byte[] lead, byte[] trail) {
+    /** Takes bytes that begin so far into a piece of this length. */
+    void keep(ByteBuffer bytes, int offset, int pieceLength) {
+      copyOverlap(bytes, offset, lead);
+      copyOverlap(bytes, offset - (pieceLength - trail.length), trail);
+    }
+
+    private static void copyOverlap(ByteBuffer bytes, int offset, byte[] into) {
+      int from = Math.max(0, offset);
+      int to = Math.min(into.length, offset + bytes.remaining());
+      if (from < to) {
+        bytes.get(bytes.position() + from - offset, into, from, to - from);
+      }
+    }
+  }
 
   /** Stands for bytes that have been hashed and dropped. */
   private record Span(Tiles tiles, int offset, int length, @Nullable Loose loose)

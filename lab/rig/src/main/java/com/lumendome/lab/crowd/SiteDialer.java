@@ -21,11 +21,16 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -109,7 +114,9 @@ final class SiteDialer {
             .handler(target.counter());
     Future<Channel> connected =
         ConnectRace.start(loop, () -> bootstrap.connect(target.socket(), from));
-    CrowdSocket socket = new CrowdSocket(connected, known, receiver, clockUs);
+    CrowdSocket socket = new CrowdSocket(connected);
+    SiteFrameReader frames =
+        new SiteFrameReader(known, message -> receiver.received(message, clockUs.getAsLong()));
     // Later, since a connection can fail within the call that dials it.
     GenericFutureListener<Future<Object>> ended =
         _ -> loop.execute(() -> receiver.closed(clockUs.getAsLong()));
@@ -118,7 +125,11 @@ final class SiteDialer {
           if (connected.isSuccess()) {
             connected.getNow().closeFuture().addListener(ended);
             upgrade(
-                connected.getNow(), target, address + ViewerCodec.target(ticket, hello), socket);
+                connected.getNow(),
+                target,
+                address + ViewerCodec.target(ticket, hello),
+                frames,
+                socket);
           } else {
             connected.addListener(ended);
           }
@@ -127,7 +138,8 @@ final class SiteDialer {
   }
 
   /** It must come before the channel's handlers hear that it is active. */
-  private void upgrade(Channel channel, Target target, String url, CrowdSocket socket) {
+  private void upgrade(
+      Channel channel, Target target, String url, SiteFrameReader frames, CrowdSocket socket) {
     if (tls != null) {
       // Certificates are checked on other threads, or one viewer's handshake would hold up the
       // rest.
@@ -136,21 +148,32 @@ final class SiteDialer {
               channel.alloc(), target.host(), target.socket().getPort(), ForkJoinPool.commonPool());
       channel.pipeline().addLast(handler);
     }
+    WebSocketClientHandshaker handshake =
+        new WebSocketClientHandshaker13(
+            URI.create(url), WebSocketVersion.V13, null, false, null, SiteCodec.MAX_MESSAGE_BYTES) {
+          @Override
+          protected FullHttpRequest newHandshakeRequest() {
+            FullHttpRequest request = super.newHandshakeRequest();
+            request.headers().remove(HttpHeaderNames.ORIGIN); // A headset is no web page.
+            return request;
+          }
+
+          @Override
+          protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return frames;
+          }
+        };
     WebSocketClientProtocolConfig webSocket =
         WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri(url)
-            .maxFramePayloadLength(SiteCodec.MAX_MESSAGE_BYTES)
-            .withUTF8Validator(false)
-            .generateOriginHeader(false)
             .sendCloseFrame(null)
+            .withUTF8Validator(false)
             .build();
     channel
         .pipeline()
         .addLast(
             new HttpClientCodec(),
             new HttpObjectAggregator(MAX_HANDSHAKE_BYTES),
-            new WebSocketClientProtocolHandler(webSocket),
-            new WebSocketFrameAggregator(SiteCodec.MAX_MESSAGE_BYTES),
+            new WebSocketClientProtocolHandler(handshake, webSocket),
             socket);
   }
 

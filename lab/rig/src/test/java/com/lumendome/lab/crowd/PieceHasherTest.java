@@ -31,7 +31,7 @@ class PieceHasherTest {
     List<Payload> packPieces = new ArrayList<>();
     List<Payload> tilePieces = new ArrayList<>();
 
-    hasher.detach(new SiteMessage.SegmentHead(0, List.of(), List.of(), sizes));
+    hasher.detach(new SiteMessage.SegmentHead(0, List.of(), List.of(), sizes), 0);
     for (int at = 0, length; at < pack.length(); at += length) {
       length = Math.min(pack.length() - at, random.nextInt(1, 200));
       packPieces.add(detach(hasher, new SiteMessage.BasePiece(0, at, pack.slice(at, length))));
@@ -56,7 +56,7 @@ class PieceHasherTest {
     for (int at = 0, length; at < pack.length(); at += length) {
       if (hasher == null || random.nextInt(5) == 0) {
         hasher = new PieceHasher(KnownTiles.NONE);
-        hasher.detach(new SiteMessage.SegmentHead(0, List.of(), List.of(), sizes));
+        hasher.detach(new SiteMessage.SegmentHead(0, List.of(), List.of(), sizes), 0);
       }
       length = Math.min(pack.length() - at, random.nextInt(1, 100));
       pieces.add(detach(hasher, new SiteMessage.BasePiece(0, at, pack.slice(at, length))));
@@ -118,14 +118,14 @@ class PieceHasherTest {
   }
 
   private static Payload detach(PieceHasher hasher, SiteMessage piece) {
-    return ((SiteMessage.Piece) hasher.detach(piece)).payload();
+    return ((SiteMessage.Piece) hasher.detach(piece, 0)).payload();
   }
 
-  private static Payload joined(List<Payload> pieces) {
+  static Payload joined(List<Payload> pieces) {
     return pieces.getFirst().followedBy(pieces.subList(1, pieces.size()));
   }
 
-  private static Bytes randomBytes(Random random, int length) {
+  static Bytes randomBytes(Random random, int length) {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
     return new Bytes(ByteBuffer.wrap(bytes));
