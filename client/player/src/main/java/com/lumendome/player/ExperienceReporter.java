@@ -9,7 +9,6 @@ import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.Slowness;
 import com.lumendome.protocol.ViewerMessage.Report;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the playing site what the viewer has got. Each report is whole, so any may be lost. */
@@ -72,9 +71,9 @@ final class ExperienceReporter {
   }
 
   void observe(Pose pose, long nowUs) {
-    List<Tile> tiles = quality.isDue(clock.playedUs()) ? buffer.displayable(nowUs) : null;
-    if (tiles != null) {
-      quality.sample(tiles, pose, clock.playedUs());
+    byte[] levels = quality.isDue(clock.playedUs()) ? buffer.displayableLevels(nowUs) : null;
+    if (levels != null) {
+      quality.sample(clock.segment(), levels, pose, clock.playedUs());
     }
   }
 

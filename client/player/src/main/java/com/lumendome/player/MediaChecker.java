@@ -1,7 +1,5 @@
 package com.lumendome.player;
 
-import static java.util.stream.Collectors.toList;
-
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -13,7 +11,6 @@ import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -93,9 +90,8 @@ final class MediaChecker {
     if (!buffer.wantsBase(head.segment())) {
       return true;
     }
-    List<Tile> tiles = baseTiles(head, pack);
-    Digest root = new HashTree(tiles.stream().map(Tile::digest).collect(toList())).root();
-    boolean sound = root.equals(head.seals().get(Grid.BASE_LEVEL));
+    BaseTiles tiles = new BaseTiles(head, pack, keepBytes);
+    boolean sound = tiles.root().equals(head.seals().get(Grid.BASE_LEVEL));
     if (!sound) {
       partial.forget();
     }
@@ -125,7 +121,9 @@ final class MediaChecker {
     if (seal == null) {
       return;
     }
-    Tile tile = tile(first.segment(), first.tile(), first.level(), bytes);
+    Tile tile =
+        new Tile(
+            first.segment(), first.tile(), first.level(), bytes.digest(), keepBytes ? bytes : null);
     if (!HashTree.proves(seal, Grid.TILES, tile.position(), tile.digest(), first.proof())) {
       throw new BadInputException(
           String.format(
@@ -136,20 +134,5 @@ final class MediaChecker {
     }
     buffer.addSharp(tile, nowUs, manifest.video() == null ? Grid.DECODE_US : VIDEO_DECODE_US);
     listener.tileReady(tile, nowUs);
-  }
-
-  private List<Tile> baseTiles(SegmentHead head, Payload pack) {
-    Tile[] tiles = new Tile[Grid.TILES];
-    int offset = 0;
-    for (int position = 0; position < Grid.TILES; position++) {
-      int size = head.baseSizes()[position];
-      tiles[position] = tile(head.segment(), position, Grid.BASE_LEVEL, pack.slice(offset, size));
-      offset += size;
-    }
-    return List.of(tiles);
-  }
-
-  private Tile tile(int segment, int position, int level, Payload bytes) {
-    return new Tile(segment, position, level, bytes.digest(), keepBytes ? bytes : null);
   }
 }

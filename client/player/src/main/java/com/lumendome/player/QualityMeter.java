@@ -5,7 +5,6 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.Viewport;
 import com.lumendome.protocol.SiteMessage.Psnrs;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sums the PSNR of what the viewer sees, as docs/reference/measures.md defines it. */
@@ -40,10 +39,10 @@ final class QualityMeter {
   }
 
   /** Scores the time since the last sample. A segment with no PSNRs borrows the latest. */
-  void sample(List<Tile> tiles, Pose pose, long playedUs) {
+  void sample(int segment, byte[] levels, Pose pose, long playedUs) {
     long ms = Math.min(playedUs / 1_000 - sampledAtUs / 1_000, MAX_SAMPLE_US / 1_000);
     sampledAtUs = playedUs;
-    Psnrs psnrs = older != null && older.segment() == tiles.get(0).segment() ? older : newer;
+    Psnrs psnrs = older != null && older.segment() == segment ? older : newer;
     if (psnrs == null) {
       return;
     }
@@ -51,7 +50,7 @@ final class QualityMeter {
     float mse = 0;
     for (int tile = 0; tile < Grid.TILES; tile++) {
       if (shares[tile] > 0) {
-        mse += shares[tile] * MSES[psnrs.steps(tile, tiles.get(tile).level())];
+        mse += shares[tile] * MSES[psnrs.steps(tile, levels[tile])];
       }
     }
     scoredMs += ms;

@@ -1,16 +1,11 @@
 package com.lumendome.player;
 
-import static java.util.stream.Collectors.toList;
-
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +36,19 @@ final class TileBuffer {
     final int number;
     final List<Digest> seals;
     final long readyAtUs;
-    final Tile[] best;
+    final List<Tile> base;
+
+    /** Null stands for a base tile that no frame has needed yet. */
+    final @Nullable Tile[] best = new Tile[Grid.TILES];
+
+    final byte[] levels = new byte[Grid.TILES];
 
     /** A copy of {@code best} for frames, made when one asks after a change. */
     @Nullable List<Tile> shown;
 
     Segment(List<Tile> base, List<Digest> seals, long readyAtUs) {
       this.number = base.get(0).segment();
-      this.best = base.toArray(new Tile[Grid.TILES]);
+      this.base = base;
       this.seals = seals;
       this.readyAtUs = readyAtUs;
     }
@@ -127,20 +127,34 @@ final class TileBuffer {
       return null;
     }
     if (held.shown == null) {
-      held.shown = Collections.unmodifiableList(Arrays.asList(held.best.clone()));
+      for (int position = 0; position < Grid.TILES; position++) {
+        if (held.best[position] == null) {
+          held.best[position] = held.base.get(position);
+        }
+      }
+      held.shown = List.of(held.best);
     }
     return held.shown;
+  }
+
+  /** The levels of {@link #displayable}, which nobody may keep or change. */
+  byte @Nullable [] displayableLevels(long nowUs) {
+    finishDecoding(nowUs);
+    Segment held = held(current);
+    return held == null ? null : held.levels;
   }
 
   /** The levels in hand from the playhead's segment on, with those still being decoded. */
   HeldTiles heldTiles() {
     byte[] levels = new byte[HeldTiles.SEGMENTS * Grid.TILES];
-    List<Tile> tiles = new ArrayList<>(decoding.stream().map(Decoding::tile).collect(toList()));
-    for (int segment = current; segment < current + HeldTiles.SEGMENTS; segment++) {
-      Segment held = held(segment);
-      tiles.addAll(held == null ? List.of() : List.of(held.best));
+    for (int ahead = 0; ahead < HeldTiles.SEGMENTS; ahead++) {
+      Segment held = held(current + ahead);
+      if (held != null) {
+        System.arraycopy(held.levels, 0, levels, ahead * Grid.TILES, Grid.TILES);
+      }
     }
-    for (Tile tile : tiles) {
+    for (Decoding next : decoding) {
+      Tile tile = next.tile();
       int at = (tile.segment() - current) * Grid.TILES + tile.position();
       if (at >= 0 && at < levels.length) {
         levels[at] = (byte) Math.max(levels[at], tile.level());
@@ -162,7 +176,8 @@ final class TileBuffer {
     while (!decoding.isEmpty() && decoding.getFirst().readyAtUs() <= nowUs) {
       Tile tile = decoding.removeFirst().tile();
       Segment held = held(tile.segment());
-      if (held != null && held.best[tile.position()].level() < tile.level()) {
+      if (held != null && held.levels[tile.position()] < tile.level()) {
+        held.levels[tile.position()] = (byte) tile.level();
         held.best[tile.position()] = tile;
         held.shown = null;
       }
