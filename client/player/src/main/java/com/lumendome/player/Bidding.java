@@ -107,7 +107,7 @@ final class Bidding {
     }
     boolean watching = sharp && posed && !clock.paused() && !clock.ended();
     boolean still = sharp && posed && clock.paused() && !clock.ended();
-    boolean departed = (watching || still) && departed();
+    boolean departed = (watching || still) && pose.isAtLeastFrom(bidPose, DEPARTURE_DEG);
     boolean mayRefresh = sinceUs >= connection.pace.calmBidMs() * 1_000L;
     if (!changed
         && !departed
@@ -158,13 +158,6 @@ final class Bidding {
         .limit(1)
         .map(now -> new Window(clock.segment() * Grid.SEGMENT_MS, Grid.SEGMENT_MS, now.weights()))
         .collect(toList());
-  }
-
-  /** The way along a parallel and a meridian is never shorter, and needs no trigonometry. */
-  private boolean departed() {
-    double detourDeg =
-        Math.abs(pose.yawDeg() - bidPose.yawDeg()) + Math.abs(pose.pitchDeg() - bidPose.pitchDeg());
-    return detourDeg >= DEPARTURE_DEG && pose.distanceDeg(bidPose) >= DEPARTURE_DEG;
   }
 
   Playhead playhead(long nowUs) {

@@ -1,6 +1,7 @@
 package com.lumendome.media;
 
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
@@ -32,6 +33,17 @@ public record Digest(long word0, long word1, long word2, long word3) {
       part.write(joined);
     }
     return of(joined.array());
+  }
+
+  /** Hashes two digests that lie end to end in the array, and writes the result there too. */
+  static void hashPair(byte[] digests, int from, int to) {
+    MessageDigest sha = SHA_256.get();
+    sha.update(digests, from, 2 * BYTES);
+    try {
+      sha.digest(digests, to, BYTES);
+    } catch (DigestException e) {
+      throw new IllegalArgumentException("no digest fits at " + to, e);
+    }
   }
 
   public static Digest read(ByteBuffer in) {

@@ -44,13 +44,11 @@ public final class HashTree {
 
   /** Fills in the rows above the leaves, which lie at {@code start} with zeros after them. */
   static void hashRows(byte[] nodes, int start, int leaves) {
-    ByteBuffer out = ByteBuffer.wrap(nodes);
     int at = start;
     for (int width = leaves; width > 1; width = above(width)) {
       int end = at + 2 * above(width) * Digest.BYTES;
-      ((Buffer) out).position(end);
-      for (; at < end; at += 2 * Digest.BYTES) {
-        Digest.of(ByteBuffer.wrap(nodes, at, 2 * Digest.BYTES)).write(out);
+      for (int to = end; at < end; at += 2 * Digest.BYTES, to += Digest.BYTES) {
+        Digest.hashPair(nodes, at, to);
       }
     }
   }
@@ -70,12 +68,24 @@ public final class HashTree {
     if (proof instanceof Proof own && own.joins(position, leaf, root)) {
       return true;
     }
-    Digest node = leaf;
+    // Each hash is written to the side on which it stands in the row above.
+    ByteBuffer pair = ByteBuffer.allocate(2 * Digest.BYTES);
+    put(leaf, pair, position);
     for (int height = 0; height < proof.size(); height++) {
-      boolean isLeft = (position >> height & 1) == 0;
-      node = isLeft ? parent(node, proof.get(height)) : parent(proof.get(height), node);
+      put(proof.get(height), pair, (position >> height) ^ 1);
+      Digest.hashPair(pair.array(), 0, sideOffset(position >> (height + 1)));
     }
-    return node.equals(root);
+    ((Buffer) pair).position(0);
+    return Digest.read(pair).equals(root);
+  }
+
+  private static void put(Digest node, ByteBuffer pair, int position) {
+    ((Buffer) pair).position(sideOffset(position));
+    node.write(pair);
+  }
+
+  private static int sideOffset(int position) {
+    return (position & 1) * Digest.BYTES;
   }
 
   public Digest root() {
@@ -141,9 +151,5 @@ public final class HashTree {
     int at = start + number * Digest.BYTES;
     return new Digest(
         nodes.getLong(at), nodes.getLong(at + 8), nodes.getLong(at + 16), nodes.getLong(at + 24));
-  }
-
-  private static Digest parent(Digest left, Digest right) {
-    return Digest.of(List.of(left, right));
   }
 }

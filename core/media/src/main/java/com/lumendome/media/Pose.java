@@ -24,6 +24,12 @@ public record Pose(double yawDeg, double pitchDeg) {
     return deg >= -180 && deg < 180 ? deg : ((deg + 180) % 360 + 360) % 360 - 180;
   }
 
+  /** The way along a parallel and a meridian is never shorter, and needs no trigonometry. */
+  public boolean isAtLeastFrom(Pose other, double deg) {
+    double detourDeg = Math.abs(yawDeg - other.yawDeg) + Math.abs(pitchDeg - other.pitchDeg);
+    return detourDeg >= deg && distanceDeg(other) >= deg;
+  }
+
   /** The great-circle angle between two gazes. */
   public double distanceDeg(Pose other) {
     double pitch = Math.toRadians(pitchDeg);

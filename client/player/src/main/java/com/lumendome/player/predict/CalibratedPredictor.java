@@ -115,7 +115,7 @@ public final class CalibratedPredictor implements Predictor {
   public boolean stale(long sinceLastBidUs) {
     return lensChanged
         || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(observedPositionUs))
-        || predicted.surpriseDeg(new Drift(head, roundTripUs), sinceLastBidUs / 1e6)
+        || predicted.surpriseDeg(head, sinceLastBidUs / 1e6)
             > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
   }
 

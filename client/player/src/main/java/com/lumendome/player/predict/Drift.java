@@ -59,9 +59,14 @@ final class Drift {
   private final double stillErrorDeg;
 
   /** How far the head has come after each step, in seconds at its present speed. */
-  private final double[] carriedS = new double[STEPS + 1];
+  private final double[] carriedS;
 
   Drift(HeadMotion head, long roundTripUs) {
+    this(head, roundTripUs, STEPS);
+  }
+
+  private Drift(HeadMotion head, long roundTripUs, int steps) {
+    carriedS = new double[steps + 1];
     stillErrorDeg =
         STILL_ERROR_DEG + ERROR_DEG_PER_ROUND_TRIP_S * Math.min(MAX_DOUBT_S, roundTripUs / 1e6);
     double speed = head.speed();
@@ -86,7 +91,7 @@ final class Drift {
     double height = Math.exp(firstS * (growthPerS - bend * firstS / 2));
     double ratio = Math.exp(STEP_S * (growthPerS - bend * (firstS + STEP_S / 2)));
     double fall = Math.exp(-bend * STEP_S * STEP_S);
-    for (int step = 0; step < STEPS; step++) {
+    for (int step = 0; step + 1 < carriedS.length; step++) {
       carriedS[step + 1] = carriedS[step] + STEP_S * Math.min(maxHeight, height);
       height *= ratio;
       ratio *= fall;
@@ -125,8 +130,9 @@ final class Drift {
     return perS * Math.pow(Math.min(horizonS, MAX_DOUBT_S), LOST_POWER);
   }
 
-  /** How far from this one a drift that is taken so much later is bound. */
-  double surpriseDeg(Drift fresh, double ageS) {
+  /** How far from this one the head is bound, so much later. It is asked at every frame. */
+  double surpriseDeg(HeadMotion head, double ageS) {
+    Drift fresh = new Drift(head, 0, (int) (SURPRISE_AHEAD_S / STEP_S) + 1);
     double yawDeg = Pose.wrapDeg(fresh.yawDeg(SURPRISE_AHEAD_S) - yawDeg(ageS + SURPRISE_AHEAD_S));
     double pitchDeg = fresh.pitchDeg(SURPRISE_AHEAD_S) - pitchDeg(ageS + SURPRISE_AHEAD_S);
     return Math.sqrt(yawDeg * yawDeg + pitchDeg * pitchDeg);

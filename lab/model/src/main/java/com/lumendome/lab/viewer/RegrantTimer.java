@@ -49,7 +49,7 @@ final class RegrantTimer implements PlayerObserver {
 
   @Override
   public void posed(Pose pose, long nowUs) {
-    if (departedUs == NONE && bidPose != null && pose.distanceDeg(bidPose) >= DEPARTURE_DEG) {
+    if (departedUs == NONE && bidPose != null && pose.isAtLeastFrom(bidPose, DEPARTURE_DEG)) {
       departedUs = nowUs;
     }
   }

@@ -280,7 +280,7 @@ public final class SimulatedViewer {
     }
     if (frame >= 0 && !paused) {
       Frame held = player.frame(nowUs);
-      boolean turning = pose.distanceDeg(trace.poseAt(positionUs - TURN_SPAN_US)) >= TURN_DEG;
+      boolean turning = pose.isAtLeastFrom(trace.poseAt(positionUs - TURN_SPAN_US), TURN_DEG);
       witness.displayed(
           held == null || decoders == null ? held : decoders.shown(held, nowUs),
           new PlayerObserver.Gaze(pose, Headset.viewport(lens), turning),

@@ -145,8 +145,8 @@ final class ViewerRecord implements PlayerObserver {
     }
     for (int position = 0; position < Grid.TILES; position++) {
       Tile tile = frame.tiles().get(position);
-      if (tile.level() != Grid.BASE_LEVEL
-          && (before == null || tile != before.tiles().get(position))) {
+      if ((before == null || tile != before.tiles().get(position))
+          && tile.level() != Grid.BASE_LEVEL) {
         line("show", nowUs).add(frame.segment()).add(position).add(tile.level());
         add(tile.digest()).end();
       }
