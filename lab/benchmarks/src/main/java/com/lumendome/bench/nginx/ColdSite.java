@@ -53,7 +53,7 @@ final class ColdSite implements AutoCloseable {
             new HealthPort() {});
     cache.useShare(() -> linkBytesPerSecond / audience.viewers());
     cache.useStores(http.sources(stores));
-    cache.useSources(Map.of("origin", http.source(origin)), Map.of());
+    cache.useOrigins(Map.of("origin", http.source(origin)));
   }
 
   /** {@code ms} counts from the first join. */

@@ -30,17 +30,19 @@ public record RunFacts(
    * One site's own figures, each null if it was not measured.
    *
    * @param sentGbps the mean rate on the wire, over the whole run
+   * @param fillGbps the same of shows, from the origins and to and from other sites
    * @param overload how many viewers it admitted as a last resort, past its limit
    */
   public record Site(
       @Nullable Integer peakViewers,
       @Nullable Double sentGbps,
+      @Nullable Double fillGbps,
       @Nullable Double cpuCores,
       @Nullable Double peakRssMb,
       @Nullable Percentiles clearingMs,
       @Nullable Percentiles regrantInSiteMs,
       @Nullable Long overload,
       @Nullable WireLoad wire) {
-    static final Site UNKNOWN = new Site(null, null, null, null, null, null, null, null);
+    static final Site UNKNOWN = new Site(null, null, null, null, null, null, null, null, null);
   }
 }

@@ -163,9 +163,10 @@ final class Generator {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
       Range link = i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates;
       SitePlace place =
-          recipe.regions() == 0
-              ? SitePlace.UNSTATED
-              : SitePlace.in("r" + (i * recipe.regions() / count + 1));
+          (recipe.regions() == 0
+                  ? SitePlace.UNSTATED
+                  : SitePlace.in("r" + (i * recipe.regions() / count + 1)))
+              .filledAt(SitePlace.readFillMbps(block));
       sites.add(
           new Site(
               "s" + (i + 1),

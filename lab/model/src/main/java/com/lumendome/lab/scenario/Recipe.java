@@ -98,6 +98,7 @@ record Recipe(
         "timing",
         "join_over_s",
         "site_link_mbps",
+        "fill_mbps",
         "link_mbps",
         "rtt_ms",
         "detour_ms",

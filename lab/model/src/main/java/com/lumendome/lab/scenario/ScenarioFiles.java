@@ -86,6 +86,7 @@ public final class ScenarioFiles {
 
   private static String place(SitePlace place) {
     return place.region().map(name -> ", region: " + name).orElse("")
+        + place.fillMbps().map(mbps -> ", fill_mbps: " + plain(BigDecimal.valueOf(mbps))).orElse("")
         + place.location().map(point -> ", location: " + point.asList()).orElse("")
         + place.edges().map(edges -> ", edges: " + edges.count()).orElse("");
   }

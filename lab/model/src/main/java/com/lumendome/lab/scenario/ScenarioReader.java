@@ -236,6 +236,7 @@ public final class ScenarioReader {
           "neighbors",
           "region",
           "location",
+          "fill_mbps",
           "real_size",
           "edges",
           "cores",

@@ -75,6 +75,7 @@ final class SiteUsageMeter implements AutoCloseable {
     final SiteWatch watch;
     final long fetchedBefore;
     final long readBefore;
+    final long fillBefore;
     Counters shaper;
     Usage atStart = Usage.NONE;
     Usage atEnd = Usage.NONE;
@@ -86,6 +87,7 @@ final class SiteUsageMeter implements AutoCloseable {
       watch.poll();
       fetchedBefore = watch.fetchedBytes();
       readBefore = watch.diskReadBytes();
+      fillBefore = watch.fillBytes();
       shaper = network.counters(site);
     }
 
@@ -108,6 +110,7 @@ final class SiteUsageMeter implements AutoCloseable {
       shaper = network.counters(site).since(shaper);
       return watch.facts(
           Decimals.rounded(shaper.wireBytes() * 8 / 1e9 / seconds, 4),
+          Decimals.rounded((watch.fillBytes() - fillBefore) * 8 / 1e9 / seconds, 4),
           atEnd.coresSince(atStart, seconds),
           atEnd.peakRssMb(),
           new WireLoad(network.peakShare(site), shaper.drops()));

@@ -21,6 +21,8 @@ final class SiteWatch {
   private final Map<Long, JsonNode> lastByPid = new ConcurrentHashMap<>();
   private final Map<Long, Long> diskReadBytesByPid = new ConcurrentHashMap<>();
 
+  private final Map<Long, Long> fedBytesByPid = new ConcurrentHashMap<>();
+
   SiteWatch(String site, OperatorClient operator) {
     this.site = site;
     this.operator = operator;
@@ -34,6 +36,7 @@ final class SiteWatch {
       diskReadBytesByPid.put(
           pid, NodeMetrics.read(operator, site, "lumen_cache_disk_read_bytes_total"));
 
+      fedBytesByPid.put(pid, NodeMetrics.read(operator, site, "lumen_cache_peer_sent_bytes_total"));
     } catch (IOException | HttpError down) {
       // Its last answer stands.
     }
@@ -42,12 +45,14 @@ final class SiteWatch {
   /** The site's own figures, with those that were measured from outside. */
   RunFacts.Site facts(
       @Nullable Double sentGbps,
+      @Nullable Double fillGbps,
       @Nullable Double cpuCores,
       @Nullable Double peakRssMb,
       @Nullable WireLoad wire) {
     return new RunFacts.Site(
         peakViewers(),
         sentGbps,
+        fillGbps,
         cpuCores,
         peakRssMb,
         worst("clearing_ms"),
@@ -59,6 +64,11 @@ final class SiteWatch {
   /** What its caches have had from origins and neighbors. */
   long fetchedBytes() {
     return all("fetched_bytes").mapToLong(JsonNode::asLong).sum();
+  }
+
+  /** That, and what they have sent to other sites. */
+  long fillBytes() {
+    return fetchedBytes() + fedBytesByPid.values().stream().mapToLong(Long::longValue).sum();
   }
 
   long diskReadBytes() {

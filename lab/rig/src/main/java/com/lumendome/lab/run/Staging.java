@@ -219,7 +219,7 @@ public final class Staging {
       for (Scenario.Site site : scenario.sites()) {
         SiteWatch watch = new SiteWatch(site.id(), operator);
         watch.poll();
-        sites.put(site.id(), watch.facts(null, null, null, null));
+        sites.put(site.id(), watch.facts(null, null, null, null, null));
       }
     }
     ReportJson.MAPPER.writeValue(folder.root().resolve("sites.json"), sites);

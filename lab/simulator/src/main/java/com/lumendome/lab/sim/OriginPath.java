@@ -28,6 +28,7 @@ final class OriginPath implements SourcePort {
 
   private final World world;
   private final Host site;
+  private final List<String> siblings;
   private final Consumer<Runnable> machine;
   private final Map<String, ConnectionPool> pools = new HashMap<>();
   private final Map<String, ConnectionPool> probePools = new HashMap<>();
@@ -36,6 +37,7 @@ final class OriginPath implements SourcePort {
   OriginPath(World world, Host site, Consumer<Runnable> machine) {
     this.world = world;
     this.site = site;
+    siblings = world.scenario().site(site.name()).machines().ids();
     this.machine = machine;
   }
 
@@ -50,7 +52,7 @@ final class OriginPath implements SourcePort {
             host, false, neighbor ? 0 : rttUs(), stripes.requests(wanted), stripes, bulk, reply);
     request.send(
         neighbor
-            ? back -> world.edge(source).serve(wanted, back)
+            ? back -> world.edge(source).serve(wanted, urgency, request, back)
             : back -> world.origin(source).serve(host, wanted, urgency, request, back));
   }
 
@@ -172,12 +174,20 @@ final class OriginPath implements SourcePort {
       if (waiting != null && site.life() == life) {
         long nowUs = site.lane().nowUs();
         site.later(
-            rttUs == 0 ? nowUs : wholeAtUs(answer.bytes(), nowUs),
+            Math.max(
+                inAtUs(answer.bytes(), nowUs),
+                rttUs == 0 ? nowUs : wholeAtUs(answer.bytes(), nowUs)),
             () -> {
               connections.forEach(pool::release);
               machine.accept(() -> waiting.accept(answer));
             });
       }
+    }
+
+    private long inAtUs(long bytes, long nowUs) {
+      return siblings.contains(source.name())
+          ? nowUs
+          : world.edge(site.name()).fill.receive(bytes, nowUs);
     }
 
     /** Without stripes, the smaller of two files comes no later than the larger. */

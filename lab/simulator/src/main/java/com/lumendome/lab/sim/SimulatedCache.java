@@ -1,20 +1,21 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
-import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.peers.PeerReply;
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
-import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.EdgeMemory;
+import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The production cache of one start of a site, on simulated memory, disk and sources. */
 final class SimulatedCache {
-  private static final Answer NOT_SHARED =
-      new Answer.Failed(Answer.Reason.REFUSED, "this site's link is for its own viewers");
 
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final Host host;
@@ -49,7 +48,15 @@ final class SimulatedCache {
                 new HealthPort() {},
                 new CompositeMeterRegistry()),
             host.clockUs());
-    machine.useSources(world.scenario().backend().origins(), site.neighbors());
+    machine.useOrigins(world.scenario().backend().origins());
+    Scenario scenario = world.scenario();
+
+    machine.useSites(
+        FeedingFleet.of(
+            site.id(),
+            scenario.fleetMap(),
+            edge -> scenario.site(edge).linkMbps(),
+            scenario.byteScaleOf(site)));
   }
 
   CacheMachine machine() {
@@ -81,39 +88,10 @@ final class SimulatedCache {
     };
   }
 
-  /** Answers a neighbor. Sharp tiles, for which an edge spares 2% of its link, are refused. */
-  void serve(Wanted wanted, Consumer<Answer> reply) {
-    Consumer<Answer.Failed> fail = reply::accept;
-    machine.run(
-        host.clockUs(),
-        () -> {
-          switch (wanted) {
-            case Wanted.ShowFiles(Digest show) ->
-                machine.catalog(
-                    show, new Waiter<>(it -> reply.accept(new Answer.ShowFiles(it)), fail));
-            case Wanted.Head(Digest show, int segment) ->
-                machine.index(
-                    show,
-                    segment,
-                    new Waiter<>(index -> serveHead(show, segment, index, reply), fail));
-            case Wanted.Tiles tiles when tiles.which().sharp() -> reply.accept(NOT_SHARED);
-            case Wanted.Tiles tiles ->
-                machine.pieces(
-                    tiles.show(),
-                    tiles.segment(),
-                    tiles.which(),
-                    new Waiter<>(base -> reply.accept(new Answer.Tiles(base)), fail));
-          }
-        });
-  }
-
-  private void serveHead(Digest show, int segment, SegmentIndex index, Consumer<Answer> reply) {
-    machine.pieces(
-        show,
-        segment,
-        Pieces.BASE_LAYER,
-        new Waiter<>(
-            base -> reply.accept(new Answer.Head(index, base.getFirst(), null)), reply::accept));
+  /** Answers another site. */
+  void serve(Wanted wanted, Urgency urgency, PeerReply reply) {
+    PeerRequest request = PeerRequest.of(wanted);
+    machine.run(host.clockUs(), () -> machine.serve(request, urgency, reply));
   }
 
   private void read(SegmentIndex index, int piece) {

@@ -1,6 +1,7 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.media.BadInputException;
+import java.util.List;
 
 /**
  * How the clocks, the network between nodes and the edges' CPUs behave throughout a simulation.
@@ -19,7 +20,8 @@ public record SimulatedConditions(
     double loss,
     double stragglers,
     double cpuShare,
-    double cpuSlowdown) {
+    double cpuSlowdown,
+    List<OwnerFault> ownerFaults) {
   /** Longer than a seat. */
   static final long STRAGGLER_US = 3_000_000;
 
@@ -28,20 +30,27 @@ public record SimulatedConditions(
 
   /** With CPU to spare. */
   public SimulatedConditions(double maxDrift, long jitterUs, double loss, double stragglers) {
-    this(maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1);
+    this(maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1, List.of());
+  }
+
+  public SimulatedConditions withOwnerFaults(List<OwnerFault> faults) {
+    return new SimulatedConditions(
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, faults);
   }
 
   public SimulatedConditions withCpuShare(double share) {
     if (!(share >= 0.01)) {
       throw new BadInputException("--cpu-share: a share is at least 0.01, not " + share);
     }
-    return new SimulatedConditions(maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown);
+    return new SimulatedConditions(
+        maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown, ownerFaults);
   }
 
   public SimulatedConditions withCpuSlowdown(double factor) {
     if (!(factor >= 0.01 && factor <= 1_000)) {
       throw new BadInputException("--cpu-slowdown: a factor is 0.01 to 1,000, not " + factor);
     }
-    return new SimulatedConditions(maxDrift, jitterUs, loss, stragglers, cpuShare, factor);
+    return new SimulatedConditions(
+        maxDrift, jitterUs, loss, stragglers, cpuShare, factor, ownerFaults);
   }
 }

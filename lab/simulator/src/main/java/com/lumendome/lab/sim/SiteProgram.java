@@ -2,6 +2,7 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
@@ -14,10 +15,10 @@ import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.viewer.Line;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Decimals;
+import com.lumendome.node.fill.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -32,11 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An edge: the production site and cache, and its link to the viewers. */
 final class SiteProgram implements Program, SiteLog {
+
+  private static final Answer WRONG_BYTES =
+      new Answer.Failed(Answer.Reason.WRONG_BYTES, "a tile is wrong");
+
   private final World world;
   private final Scenario.Site spec;
   private final @Nullable Path runFolder;
   private final double linkMbps;
   private final SharedLink link;
+  final FillLink fill;
   private final WirePlan plan;
   private final List<GrantTimes> starts = new ArrayList<>();
   private final PhantomDisk disk;
@@ -54,6 +60,7 @@ final class SiteProgram implements Program, SiteLog {
   SiteProgram(World world, Scenario.Site spec, @Nullable Path runFolder) {
     this.world = world;
     this.spec = spec;
+    fill = new FillLink(world.scenario(), spec);
     disk = new PhantomDisk(world);
     this.runFolder = runFolder;
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
@@ -173,17 +180,37 @@ final class SiteProgram implements Program, SiteLog {
     };
   }
 
-  /** Answers a neighbor's fetch over the viewers' link, and books the bytes as an edge does. */
-  void serve(Wanted wanted, Consumer<Answer> reply) {
+  /** Answers another site's fetch. */
+  void serve(Wanted wanted, Urgency urgency, OriginUplink.Receiver to, Consumer<Answer> reply) {
     Host host = world.host(spec.id());
-    Objects.requireNonNull(cache)
-        .serve(
-            wanted,
-            answer -> {
-              site().sentToNeighbor(answer.bytes());
-              long leftAtUs = carry(Line.wireBytes((int) answer.bytes()), host.lane().nowUs());
-              host.runAt(leftAtUs, () -> reply.accept(answer));
-            });
+    long nowUs = host.lane().nowUs();
+    boolean withinSite = OwnerRank.stated(urgency.rank()) == OwnerRank.SITE;
+    OwnerFault.Kind fault =
+        world.settings().weather().ownerFaults().stream()
+            .filter(it -> it.holds(spec.id(), nowUs))
+            .map(OwnerFault::kind)
+            .findFirst()
+            .orElse(null);
+    SiteAnswer answer =
+        new SiteAnswer(
+            host,
+            to,
+            bytes -> withinSite ? host.lane().nowUs() : fill.send(bytes, link, host.lane().nowUs()),
+            whole ->
+                reply.accept(
+                    fault == OwnerFault.Kind.WRONG_BYTES && whole.bytes() > 0
+                        ? WRONG_BYTES
+                        : whole));
+    if (fault != OwnerFault.Kind.HUNG) {
+      host.runAt(
+          nowUs + (fault == OwnerFault.Kind.SLOW ? OwnerFault.SLOW_US : 0),
+          () -> cache().serve(wanted, urgency, answer));
+    }
+  }
+
+  /** Of the running site. */
+  SimulatedCache cache() {
+    return Objects.requireNonNull(cache);
   }
 
   @Override
@@ -241,6 +268,7 @@ final class SiteProgram implements Program, SiteLog {
     return new RunFacts.Site(
         peakViewers,
         Decimals.rounded(gbps, 6),
+        Decimals.rounded(fill.bytes() * 8 / 1e3 / world.scenario().durationUs(), 6),
         spec.cores().isPresent()
             ? Decimals.rounded(cpuUs / world.scenario().durationUs(), 2)
             : null,

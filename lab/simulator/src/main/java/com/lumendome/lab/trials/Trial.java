@@ -23,7 +23,12 @@ public record Trial(
 
   /** Odd seeds give wild trials. */
   public static Trial of(long seed) {
-    return new TrialMaker(seed).make();
+    Trial trial = new TrialMaker(seed).make();
+    return new Trial(
+        trial.scenario,
+        trial.weather.withOwnerFaults(OwnerFaultMaker.draw(seed, trial.scenario)),
+        trial.antics,
+        trial.wild);
   }
 
   boolean isJudgedOn(String promise) {

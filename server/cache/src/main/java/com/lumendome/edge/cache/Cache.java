@@ -1,22 +1,22 @@
 package com.lumendome.edge.cache;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
+import com.lumendome.edge.cache.machine.peers.PeerReply;
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
-import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;
-import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
-import com.lumendome.media.Payload;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.MachineLoop;
+import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A site's cache: a {@link CacheMachine} with its threads, memory and files. It is a {@link
- * TileSource} for the site's thread, and gives futures to neighbors and the operator, which fail
+ * TileSource} for the site's thread, and gives futures to other sites and the operator, which fail
  * with a {@link Refusal}.
  */
 public final class Cache implements TileSource, AutoCloseable {
@@ -69,12 +69,20 @@ public final class Cache implements TileSource, AutoCloseable {
   }
 
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */
-  public void useSources(Map<String, Source> origins, Map<String, Source> neighbors) {
+  public void useOrigins(Map<String, Source> origins) {
     thread.execute(
         () -> {
           sources.add(origins);
-          sources.add(neighbors);
-          machine.useSources(origins.keySet(), neighbors.keySet());
+          machine.useOrigins(origins.keySet());
+        });
+  }
+
+  /** See {@link CacheMachine#useSites}. {@code ways} has a source for each of the others. */
+  public void useSites(FeedingFleet fleet, Map<String, Source> ways) {
+    thread.execute(
+        () -> {
+          sources.add(ways);
+          machine.useSites(fleet);
         });
   }
 
@@ -122,28 +130,24 @@ public final class Cache implements TileSource, AutoCloseable {
     return machine.sharpBytesPerSecond(sendingBytesPerSecond);
   }
 
-  /** For a neighbor, or the operator. */
+  @Override
+  public PeerShare peerShare() {
+    return machine.peerShare();
+  }
+
+  /** For the operator. */
   public CompletableFuture<Catalog> catalog(Digest id) {
     return ask(waiter -> machine.catalog(id, waiter));
   }
 
-  /** For a neighbor. */
-  public CompletableFuture<SegmentIndex> index(Digest id, int segment) {
-    return ask(waiter -> machine.index(id, segment, waiter));
+  /** Answers another site. */
+  public void serve(PeerRequest request, Urgency urgency, PeerReply reply) {
+    thread.execute(() -> machine.serve(request, urgency, reply));
   }
 
-  /** For a neighbor: bytes {@code from} to {@code until} of a pack, which must hold them. */
-  public CompletableFuture<byte[]> pack(Digest id, int segment, int level, int from, int until) {
-    return index(id, segment)
-        .thenCompose(
-            index -> {
-              int first = Pieces.holding(index, level, from);
-              Pieces which = Pieces.between(first, Pieces.holding(index, level, until - 1));
-              int skip = from - Pieces.offset(index, first);
-              return this.<List<Payload>>ask(waiter -> machine.pieces(id, segment, which, waiter))
-                  .thenApplyAsync(
-                      pieces -> cut(pieces, skip, until - from), Thread::startVirtualThread);
-            });
+  /** Since the start. */
+  public long sentToSitesBytes() {
+    return machine.sentToSitesBytes();
   }
 
   /** Puts one whole segment on disk, and returns its size. */
@@ -219,17 +223,6 @@ public final class Cache implements TileSource, AutoCloseable {
 
   public long diskLimitBytes() {
     return diskLimitBytes;
-  }
-
-  private static byte[] cut(List<Payload> pieces, int skip, int length) {
-    ByteBuffer out = ByteBuffer.allocate(length);
-    int from = skip;
-    for (Payload piece : pieces) {
-      int count = Math.min(piece.length() - from, out.remaining());
-      out.put(((Bytes) piece).slice(from, count).buffer());
-      from = 0;
-    }
-    return out.array();
   }
 
   private <T> CompletableFuture<T> ask(Consumer<Waiter<T>> question) {

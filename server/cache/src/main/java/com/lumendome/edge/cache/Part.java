@@ -5,14 +5,17 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * What one request asks for: a whole file of a show, or ranges of one segment's packs, end to end.
  *
  * @param path within the show's folder: the file, or the segment that the ranges are of
+ * @param pieces the numbers of the pieces that the ranges hold
  */
-public record Part(Digest show, String path, List<Range> ranges, Urgency urgency) {
+public record Part(
+    Digest show, String path, List<Range> ranges, List<Integer> pieces, Urgency urgency) {
   static final String MANIFEST = "manifest";
   static final String CATALOG = "catalog";
 
@@ -20,11 +23,11 @@ public record Part(Digest show, String path, List<Range> ranges, Urgency urgency
   public record Range(int level, int offset, int length) {}
 
   public Part(Digest show, String path, List<Range> ranges) {
-    this(show, path, ranges, Urgency.AT_ONCE);
+    this(show, path, ranges, List.of(), Urgency.AT_ONCE);
   }
 
   Part with(Urgency stated) {
-    return new Part(show, path, ranges, stated);
+    return new Part(show, path, ranges, pieces, stated);
   }
 
   static Part whole(Digest show, String file) {
@@ -47,7 +50,12 @@ public record Part(Digest show, String path, List<Range> ranges, Urgency urgency
       int end = Pieces.offset(tiles.index(), piece) + Pieces.size(tiles.index(), piece);
       ranges.add(new Range(level, start, end - start));
     }
-    return new Part(tiles.show(), Integer.toString(tiles.segment()), ranges);
+    return new Part(
+        tiles.show(),
+        Integer.toString(tiles.segment()),
+        ranges,
+        Arrays.stream(pieces).boxed().toList(),
+        Urgency.AT_ONCE);
   }
 
   public boolean isWhole() {

@@ -7,16 +7,21 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.FakeSource.Manner;
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.site.link.PendingPayload;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -200,7 +205,13 @@ class CacheTest {
     assertBase(show, 99);
     for (int segment = 0; segment < 20; segment++) {
       for (int level = 1; level < 6; level++) {
-        cache.pack(SHOW.id, segment, level, 0, SHOW.indexes.getFirst().packBytes(level)).join();
+        Pieces pack = Pieces.between(Pieces.piece(0, level), Pieces.piece(Grid.TILES - 1, level));
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
+        cache.serve(
+            new PeerRequest.ForPieces(SHOW.id, segment, pack, 1),
+            Urgency.unstated(true),
+            answer::complete);
+        assertThat(answer.join()).isInstanceOf(Answer.Tiles.class);
       }
     }
     cache.close();
@@ -220,16 +231,6 @@ class CacheTest {
         .failsWithin(Duration.ofSeconds(20))
         .withThrowableThat()
         .withMessageContaining("cannot write to the disk cache");
-  }
-
-  @Test
-  void aNeighborGetsAnyRangeOfAPack() throws IOException {
-    start(AMPLE, AMPLE);
-
-    for (int level : List.of(0, 3)) {
-      assertThat(cache.pack(SHOW.id, 7, level, 50, 1_400).join())
-          .isEqualTo(Arrays.copyOfRange(SHOW.files.get("7/" + level + ".pack"), 50, 1_400));
-    }
   }
 
   @Test
@@ -388,7 +389,8 @@ class CacheTest {
             Runnable::run,
             meters,
             new HealthPort() {});
-    cache.useSources(Map.of("o1", origin1, "o2", origin2), Map.of("s2", neighbor));
+    cache.useOrigins(Map.of("o1", origin1, "o2", origin2));
+    cache.useSites(TestShow.BESIDE_A_SITE_THAT_OWNS_NOTHING, Map.of("s2", neighbor));
     caches.add(cache);
   }
 

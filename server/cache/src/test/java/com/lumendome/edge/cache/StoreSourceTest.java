@@ -107,7 +107,7 @@ class StoreSourceTest {
             new SimpleMeterRegistry(),
             new HealthPort() {})) {
       cache.useStores(http.sources(List.of(url(way))));
-      cache.useSources(Map.of("origin1", http.source(url(Way.RIGHT))), Map.of());
+      cache.useOrigins(Map.of("origin1", http.source(url(Way.RIGHT))));
 
       TileSource.Show open = soon(() -> cache.unknown(show) ? null : cache.show(show));
       SegmentIndex index = files.readIndex(1);

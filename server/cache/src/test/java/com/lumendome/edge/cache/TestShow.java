@@ -3,6 +3,8 @@ package com.lumendome.edge.cache;
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
 
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
@@ -15,6 +17,11 @@ import java.util.Random;
 
 /** A small show's files. A tile's size depends only on its position and level. */
 public final class TestShow {
+  /** The site s2 is then asked only as a last resort. */
+  public static final FeedingFleet BESIDE_A_SITE_THAT_OWNS_NOTHING =
+      new FeedingFleet(
+          new FleetEdge("s1", "s1", "r", 1e6), true, List.of(new FleetEdge("s2", "s2", "r", 1e-9)));
+
   public final Digest id;
   public final Map<String, byte[]> files = new HashMap<>();
   public final List<SegmentIndex> indexes = new ArrayList<>();

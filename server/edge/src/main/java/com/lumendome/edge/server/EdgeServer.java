@@ -5,6 +5,7 @@ import static com.lumendome.edge.server.shows.Answers.await;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.server.monitoring.CacheHealth;
 import com.lumendome.edge.server.monitoring.SiteHealth;
 import com.lumendome.edge.server.monitoring.SteeringReporter;
@@ -12,8 +13,8 @@ import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.port.ViewerLimits;
 import com.lumendome.edge.server.port.ViewerPort;
 import com.lumendome.edge.server.rehearsal.WarmUp;
-import com.lumendome.edge.server.shows.NeighborRoutes;
 import com.lumendome.edge.server.shows.NodeSource;
+import com.lumendome.edge.server.shows.PeerRoutes;
 import com.lumendome.edge.server.shows.UnpublishedShows;
 import com.lumendome.edge.server.shows.WarmedShows;
 import com.lumendome.edge.server.shows.Warmer;
@@ -104,8 +105,7 @@ public final class EdgeServer {
     node.own(
         new HeapTarget(
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
-    new NeighborRoutes(cache, config.wireBytesPerSecond(), driver::sentToNeighbor)
-        .addTo(node.routes());
+    new PeerRoutes(cache).addTo(node.routes());
     NodeAccess access = NodeAccess.install(node);
     tickets = node.own(new NodeTickets(node, access));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
@@ -177,9 +177,11 @@ public final class EdgeServer {
 
   private void useSources(ClusterFile cluster) {
     cache.useStores(stores.sources(cluster.settings().store().urls()));
-    cache.useSources(
-        NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList(), true),
-        NodeSource.all(node.client(), cluster.site(node.id()).neighbors(), false));
+    cache.useOrigins(
+        NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList(), true));
+    SitePlan plan = new SitePlan(cluster, node.id());
+    FeedingFleet fleet = plan.feedingFleet();
+    cache.useSites(fleet, NodeSource.all(node.client(), fleet.otherNodes(), false));
   }
 
   private EdgeStatus status() {

@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.steering.Reach;
@@ -68,6 +69,11 @@ record SitePlan(ClusterFile cluster, String id) {
     Map<String, String> urls = new LinkedHashMap<>();
     spec().neighbors().forEach(site -> urls.put(site, url(cluster.site(site))));
     return urls;
+  }
+
+  FeedingFleet feedingFleet() {
+    return FeedingFleet.of(
+        id, FleetMap.of(cluster), edge -> cluster.site(edge).linkMbps(), cluster.byteScaleAt(id));
   }
 
   /** Tells a site of the others. The work is done here, and not on the site's thread. */

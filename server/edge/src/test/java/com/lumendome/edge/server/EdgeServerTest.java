@@ -7,14 +7,17 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.Part.Range;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.server.port.TestViewer;
 import com.lumendome.edge.server.shows.NodeSource;
 import com.lumendome.media.Digest;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.NodeClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
@@ -37,6 +40,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -161,7 +165,30 @@ class EdgeServerTest {
 
     assertThat(new NodeSource(client, "origin1", true).get(part).get())
         .isEqualTo(right.toByteArray());
-    assertThat(new NodeSource(client, "s1", false).get(part).get()).isEqualTo(right.toByteArray());
+    String segment = "/v1/shows/" + show + "/4/";
+    for (int level : List.of(0, 3)) {
+      assertThat(client.get("s1", segment + level + ".pack", 50, 1_350, 9_000).get())
+          .isEqualTo(Arrays.copyOfRange(pack(4, level), 50, 1_400));
+    }
+    SegmentIndex index =
+        SegmentIndex.decode(ByteBuffer.wrap(client.get("s1", segment + "index", 9_000).get()));
+    Part tiles =
+        new Part(
+            show,
+            "4",
+            List.of(
+                new Range(2, index.offset(9, 2), index.size(9, 2)),
+                new Range(5, 0, index.size(0, 5))),
+            List.of(Pieces.piece(9, 2), Pieces.piece(0, 5)),
+            Urgency.unstated(true));
+    assertThat(new NodeSource(client, "s1", false).get(tiles).get())
+        .isEqualTo(new NodeSource(client, "origin1", true).get(tiles).get());
+    for (String bad : List.of("", "0", "2,1", "1,1", "361", "x")) {
+      assertThat(client.get("s1", segment + "tiles?bytes=1&of=" + bad, 9_000))
+          .failsWithin(WAIT)
+          .withThrowableThat()
+          .withMessageContaining("rising numbers");
+    }
     for (String bad :
         List.of("", "6:0:1", "1:0:99999999", "1:999999:5", "1:0:1,".repeat(128) + "1:0:1")) {
       assertThat(client.get("origin1", "/v1/shows/" + show + "/4/ranges?of=" + bad, 9_000))

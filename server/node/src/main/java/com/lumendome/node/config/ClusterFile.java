@@ -77,7 +77,7 @@ public record ClusterFile(
     return Bitrates.FULL_SIZE.times(byteScaleAt(site));
   }
 
-  private double byteScaleAt(String site) {
+  public double byteScaleAt(String site) {
     return site(site).realSize() ? 1 : settings.byteScale();
   }
 

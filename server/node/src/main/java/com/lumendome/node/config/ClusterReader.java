@@ -39,6 +39,7 @@ final class ClusterReader {
     "neighbors",
     "region",
     "location",
+    "fill_mbps",
     "cache_memory_mb",
     "cache_disk_mb"
   };

@@ -127,6 +127,7 @@ final class ClusterWriter {
     entry.put("neighbors", site.neighbors().stream().toList());
     site.place().region().ifPresent(region -> entry.put("region", region));
     site.place().location().ifPresent(location -> entry.put("location", location.asList()));
+    site.place().fillMbps().ifPresent(mbps -> entry.put("fill_mbps", mbps));
     if (!listsEdges) {
       return withCache(entry, site);
     }

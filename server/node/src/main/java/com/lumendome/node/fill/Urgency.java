@@ -8,11 +8,16 @@ import java.util.Locale;
  *
  * @param slackMs until its segment is played, which may have begun
  * @param price at which the site bought the tiles, in the unit of {@link SourceLoad#price}
+ * @param rank as what kind of owner a site is asked; 0 for any other source
  */
-public record Urgency(FetchClass kind, int slackMs, float price) {
+public record Urgency(FetchClass kind, int slackMs, float price, int rank) {
   public static final String HEADER = "lumen-fetch";
 
   public static final Urgency AT_ONCE = new Urgency(FetchClass.BASE_DUE, 0, 0);
+
+  public Urgency(FetchClass kind, int slackMs, float price) {
+    this(kind, slackMs, price, 0);
+  }
 
   /** For a caller that says nothing, as sites of version 0.5.0 do. */
   public static Urgency unstated(boolean sharp) {
@@ -27,7 +32,8 @@ public record Urgency(FetchClass kind, int slackMs, float price) {
           new Urgency(
               FetchClass.valueOf(words[0].toUpperCase(Locale.ROOT)),
               Integer.parseInt(words[1]),
-              Float.parseFloat(words[2]));
+              Float.parseFloat(words[2]),
+              words.length > 3 ? Integer.parseInt(words[3]) : 0);
       if (urgency.price >= 0 && Float.isFinite(urgency.price)) {
         return urgency;
       }
@@ -38,6 +44,11 @@ public record Urgency(FetchClass kind, int slackMs, float price) {
   }
 
   public String header() {
-    return kind.name().toLowerCase(Locale.ROOT) + " " + slackMs + " " + price;
+    return kind.name().toLowerCase(Locale.ROOT)
+        + " "
+        + slackMs
+        + " "
+        + price
+        + (rank == 0 ? "" : " " + rank);
   }
 }

@@ -62,6 +62,10 @@ public final class FleetMap {
             .toList());
   }
 
+  public List<Entry> entries() {
+    return List.copyOf(sites.values());
+  }
+
   public String regionOf(String site) {
     return Objects.requireNonNull(regions.get(site), site);
   }

@@ -330,11 +330,6 @@ public final class Site implements PeerMachine {
     bookedUs = backlogUs;
   }
 
-  /** Books bytes that have left on the site's link for others than its viewers. */
-  public void sentToNeighbor(long bytes) {
-    budget.spendOnOverhead(bytes);
-  }
-
   /** Call it, or its two halves, every {@link LinkBudget#TICK_US}, with a fresh clock reading. */
   @Override
   public void tick(long nowUs) {

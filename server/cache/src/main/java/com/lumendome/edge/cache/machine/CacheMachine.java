@@ -5,10 +5,14 @@ import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.Memory;
+import com.lumendome.edge.cache.machine.peers.PeerDesk;
+import com.lumendome.edge.cache.machine.peers.PeerOutbox;
+import com.lumendome.edge.cache.machine.peers.PeerReply;
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
-import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.show.BaseBackfill;
@@ -19,14 +23,14 @@ import com.lumendome.edge.cache.machine.show.SegmentWarming;
 import com.lumendome.edge.cache.machine.show.ShowLoader;
 import com.lumendome.edge.cache.machine.show.ShowTable;
 import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
-import com.lumendome.media.Payload;
-import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.Urgency;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +60,8 @@ public final class CacheMachine implements TileSource {
   private final double linkBytesPerSecond;
   private final ShowTable shows;
   private final BaseBackfill backfill;
+  private final PeerOutbox outbox;
+  private final PeerDesk peers;
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
   // What the site has asked for lately of shows that are not open. A race only repeats a wish.
@@ -83,6 +89,8 @@ public final class CacheMachine implements TileSource {
             reads,
             () -> shareBytesPerSecond.getAsDouble());
     shows = new ShowTable(tools);
+    outbox = new PeerOutbox(limits, time, inbox);
+    peers = new PeerDesk(shows, tools, outbox);
     backfill = new BaseBackfill(limits, tools, shows::loaders);
   }
 
@@ -103,11 +111,19 @@ public final class CacheMachine implements TileSource {
     disk.tick();
     fetcher.tick(shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum());
     backfill.tick();
+    peers.tick();
   }
 
   /** Sets where to fetch from. It may be called again when the cluster changes. */
-  public void useSources(Collection<String> origins, Collection<String> neighbors) {
-    remotes.use(origins, neighbors);
+  public void useOrigins(Collection<String> origins) {
+    remotes.useOrigins(origins);
+  }
+
+  /** The same for the edges that feed each other. */
+  public void useSites(FeedingFleet fleet) {
+    remotes.useSites(fleet);
+    outbox.useFillLink(
+        fleet.hasFillLink() ? SendQueue.usableBytesPerSecond(fleet.self().mbps()) : 0);
   }
 
   /**
@@ -163,26 +179,24 @@ public final class CacheMachine implements TileSource {
         fetcher.supply.sharpBytesPerSecond(sendingBytesPerSecond));
   }
 
-  /** For a neighbor, or the operator. */
+  @Override
+  public PeerShare peerShare() {
+    return outbox;
+  }
+
+  /** For the operator. */
   public void catalog(Digest id, Waiter<Catalog> waiter) {
-    shows
-        .loader(id)
-        .open(Need.NEIGHBOR, waiter.after(show -> waiter.done().accept(show.catalog())));
+    shows.loader(id).open(Need.NOW, waiter.after(show -> waiter.done().accept(show.catalog())));
   }
 
-  /** For a neighbor. */
-  public void index(Digest id, int segment, Waiter<SegmentIndex> waiter) {
-    segment(id, segment, Need.NEIGHBOR, waiter.after(it -> waiter.done().accept(it.indexToKeep())));
+  /** Answers another site. */
+  public void serve(PeerRequest request, Urgency urgency, PeerReply reply) {
+    peers.serve(request, urgency, reply);
   }
 
-  /** For a neighbor. */
-  public void pieces(Digest id, int segment, Pieces which, Waiter<List<Payload>> waiter) {
-    PieceLoader pieces = shows.loader(id).pieces;
-    segment(
-        id,
-        segment,
-        Need.NEIGHBOR,
-        waiter.after(it -> pieces.load(it, which, Need.NEIGHBOR, waiter)));
+  /** To other sites, since the start. Any thread may ask. */
+  public long sentToSitesBytes() {
+    return peers.sentBytes();
   }
 
   /** Puts one whole segment on disk, and tells its size. */

@@ -130,7 +130,8 @@ final class CacheRig implements SourcePort, HealthPort {
             new CachePorts(
                 this, List.of(diskPort), SlabsDoor.open(inbox::accept), inbox, this, meters),
             0);
-    cache.useSources(List.of("o1", "o2"), List.of("s2"));
+    cache.useOrigins(List.of("o1", "o2"));
+    cache.useSites(TestShow.BESIDE_A_SITE_THAT_OWNS_NOTHING);
   }
 
   static Answer truth(Wanted wanted) {

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
 import com.lumendome.edge.cache.machine.show.ReadAhead;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Grid;
@@ -51,7 +53,7 @@ final class ColdFleet {
         rig.sources.put(name, cache);
       }
       rig.bothOrigins(origin -> origin.behind = bucket::askOrigin);
-      rig.cache.useSources(List.of("o1", "o2"), List.of());
+      rig.cache.useSites(new FeedingFleet(new FleetEdge("s1", "s1", "r", 1), false, List.of()));
       rig.cache.useStores(CACHES, site);
       rig.pass(1_000);
       rigs.add(rig);

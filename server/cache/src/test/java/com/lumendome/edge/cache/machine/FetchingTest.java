@@ -4,17 +4,17 @@ import static com.lumendome.edge.cache.machine.CacheRig.DENIED;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Stripes;
-import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.show.ReadAhead;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Bitrates;
-import com.lumendome.media.Payload;
+import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,11 +33,13 @@ class FetchingTest {
   void aCrowdThatWantsOneColdSegmentCostsOneFetch() {
     Show show = rig.open();
     rig.bothOrigins(origin -> origin.delayMs = 100);
-    List<Payload> forNeighbor = new ArrayList<>();
-    rig.cache.pieces(ID, 7, Pieces.BASE_LAYER, Waiter.ifDone(forNeighbor::addAll));
+    List<Answer> forNeighbor = new ArrayList<>();
+    rig.cache.serve(new PeerRequest.ForHead(ID, 7, true), Urgency.AT_ONCE, forNeighbor::add);
 
     assertThat(rig.soon(() -> show.base(7))).isEqualTo(CacheRig.piece(7, Pieces.BASE));
-    assertThat(forNeighbor).containsExactly(CacheRig.piece(7, Pieces.BASE));
+    assertThat(forNeighbor)
+        .extracting(answer -> ((Answer.Head) answer).base())
+        .containsExactly(CacheRig.piece(7, Pieces.BASE));
     assertThat(rig.fromOrigins()).containsOnlyOnce(new Wanted.Head(ID, 7));
     assertThat(tiles()).isEmpty();
   }
@@ -124,7 +126,10 @@ class FetchingTest {
     rig.bothOrigins(origin -> origin.dead = true);
     List<Answer.Failed> failures = new ArrayList<>();
 
-    rig.cache.index(ID, 9, new Waiter<>(_ -> {}, failures::add));
+    rig.cache.serve(
+        new PeerRequest.ForHead(ID, 9, false),
+        Urgency.AT_ONCE,
+        answer -> failures.add((Answer.Failed) answer));
     rig.pass(3_000);
 
     assertThat(failures).singleElement().asString().contains("no route");

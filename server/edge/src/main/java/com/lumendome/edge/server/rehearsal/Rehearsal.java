@@ -128,7 +128,7 @@ final class Rehearsal {
             meters,
             new HealthPort() {})) {
       MachineLoop loop = new MachineLoop(meters);
-      cache.useSources(Map.of("origin", show), Map.of());
+      cache.useOrigins(Map.of("origin", show));
       SiteDriver driver = driver(cache, outbox, allocator, loop, meters);
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       ViewerLimits limits = ViewerLimits.standard(RehearsalShow.BITRATES);

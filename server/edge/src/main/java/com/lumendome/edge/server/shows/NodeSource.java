@@ -7,6 +7,7 @@ import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.ProbedSource;
 import com.lumendome.edge.cache.Refusal;
 import com.lumendome.edge.cache.Source;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
@@ -19,9 +20,9 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * An origin or a neighbor, over HTTP.
+ * An origin or another site, over HTTP.
  *
- * @param origin only an origin takes several ranges in one request
+ * @param origin an origin takes ranges of packs, and a site the numbers of pieces
  */
 public record NodeSource(NodeClient client, String node, boolean origin) implements Source {
   /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
@@ -41,13 +42,13 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
 
   @Override
   public CompletableFuture<byte[]> get(Part part) {
-    return ask(NeighborRoutes.SHOWS + part.show() + "/", part)
+    return ask(PeerRoutes.SHOWS + part.show() + "/", part)
         .exceptionallyCompose(NodeSource::translated);
   }
 
   @Override
   public CompletableFuture<byte[]> getStriped(Part file, int count, int stripeBytes) {
-    String path = NeighborRoutes.SHOWS + file.show() + "/" + file.path();
+    String path = PeerRoutes.SHOWS + file.show() + "/" + file.path();
     CompletableFuture<ByteArrayOutputStream> all =
         CompletableFuture.completedFuture(new ByteArrayOutputStream(count * stripeBytes));
     for (int i = 0; i < count; i++) {
@@ -92,18 +93,13 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
       part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
       return fetch(part, ranges.toString(), "");
     }
-    CompletableFuture<ByteArrayOutputStream> all =
-        CompletableFuture.completedFuture(new ByteArrayOutputStream(part.length()));
-    for (Part.Range range : part.ranges()) {
-      String pack = folder + part.pack(range);
-      all =
-          all.thenCompose(
-              out ->
-                  fetch(part, pack, ByteRange.asking(range.offset(), range.length()))
-                      .thenAccept(out::writeBytes)
-                      .thenApply(_ -> out));
+    if (part.pieces().getFirst() == Pieces.BASE) {
+      return fetch(part, folder + part.pack(part.ranges().getFirst()), "");
     }
-    return all.thenApply(ByteArrayOutputStream::toByteArray);
+    StringJoiner tiles =
+        new StringJoiner(",", folder + part.path() + "/tiles?bytes=" + part.length() + "&of=", "");
+    part.pieces().forEach(piece -> tiles.add(piece.toString()));
+    return fetch(part, tiles.toString(), "");
   }
 
   private CompletableFuture<byte[]> fetch(Part part, String path, String range) {

@@ -12,13 +12,12 @@ import com.lumendome.edge.viewings.ExperienceTotals;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.node.MachineLoop;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs a site's ticks on the node's loop, between its {@link Intake} and its writers. */
 public final class SiteDriver implements PeerMachine {
-  private final LongAdder neighborBytes = new LongAdder();
+
   private final WriteDispatcher outbox;
   private final SiteFigures figures;
   private final Site site;
@@ -57,11 +56,6 @@ public final class SiteDriver implements PeerMachine {
     return figures.status(site.status(), experience, port, fetchedBytes, outbox.tcp.status());
   }
 
-  /** Any thread may call it. The next tick pays. */
-  public void sentToNeighbor(int bytes) {
-    neighborBytes.add(bytes);
-  }
-
   /** The clock is read afresh, here and in a tick, so that the site never sees it step back. */
   @Override
   public void receive(String from, byte[] message, long queuedUs) {
@@ -74,7 +68,7 @@ public final class SiteDriver implements PeerMachine {
     outbox.naps.ticked(dueUs);
     site.writesBehind(outbox.behindUs(dueUs));
     site.wireBehind(outbox.bookedUs(dueUs));
-    site.sentToNeighbor(neighborBytes.sumThenReset());
+
     intake.takeIn();
     long nowUs = nowUs();
     site.clear(nowUs);

@@ -4,6 +4,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.node.fill.FetchClass;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
@@ -65,11 +66,14 @@ public final class Fetch<T> {
     return FetchClass.ofBase(need.dueAtMs() - nowMs);
   }
 
-  Urgency urgency(long nowMs) {
+  Urgency urgency(long nowMs, OwnerRank rank) {
     // What is wanted at once has no time of its own, and must not pass what has long been due.
     long dueAtMs = need.dueAtMs() == Need.NOW.dueAtMs() ? queuedAtMs : need.dueAtMs();
     return new Urgency(
-        classAt(nowMs), Math.clamp(dueAtMs - nowMs, Integer.MIN_VALUE, Integer.MAX_VALUE), price);
+        classAt(nowMs),
+        Math.clamp(dueAtMs - nowMs, Integer.MIN_VALUE, Integer.MAX_VALUE),
+        need.isRelayed() ? need.price() : price,
+        rank.ordinal());
   }
 
   boolean isUrgent(long nowMs) {
@@ -78,7 +82,7 @@ public final class Fetch<T> {
 
   /** Whether nobody would miss it: a site asks again for the tiles that it still wants. */
   boolean isOptional() {
-    return sharp && waiters.isEmpty();
+    return sharp && (waiters.isEmpty() || need.isRelayed());
   }
 
   boolean isAboveStoreLevel(long nowMs) {

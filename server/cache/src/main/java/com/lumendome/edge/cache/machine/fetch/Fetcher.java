@@ -127,7 +127,11 @@ public final class Fetcher {
     fetch.need = both;
     if (queue != null) {
       fetch.queuedAtMs = time.nowMs();
-      queue(queue, fetch);
+      if (queue == forSources && both.isRelayed()) {
+        admit(fetch);
+      } else {
+        queue(queue, fetch);
+      }
     }
   }
 
@@ -151,6 +155,11 @@ public final class Fetcher {
   }
 
   private void queueForSources(Fetch<?> fetch) {
+    if (fetch.need.isRelayed()) {
+      admit(fetch);
+      return;
+    }
+
     if (fetch.classAt(time.nowMs()) == FetchClass.SHARP) {
       price.bought(fetch.bytes);
     }
@@ -192,11 +201,14 @@ public final class Fetcher {
         next != null && hasRoomFor(next);
         next = forSources.first(nowMs)) {
       forSources.remove(next);
-      next.admitted = true;
       pressedAtMs = next.classAt(nowMs) == FetchClass.BACKGROUND ? pressedAtMs : nowMs;
-
-      race(next).goOn();
+      admit(next);
     }
+  }
+
+  private void admit(Fetch<?> fetch) {
+    fetch.admitted = true;
+    race(fetch).goOn();
   }
 
   private boolean hasRoomFor(Fetch<?> fetch) {

@@ -44,7 +44,7 @@ final class OwedAnswers {
     owed.remove(request);
   }
 
-  /** {@code first} is whether no other right answer came before. A neighbor shares no bucket. */
+  /** {@code first} is whether no other right answer came before. A site may have had it at hand. */
   void served(Request request, Fetch<?> fetch, boolean first) {
     long tookMs = time.nowMs() - request.atMs();
     if (first || tookMs <= remotes.graceMs(request.to())) {
@@ -62,7 +62,7 @@ final class OwedAnswers {
           .filter(it -> request.atMs() - it.atMs() >= SlowStoreWatch.TRIAL_AFTER_MS)
           .forEach(it -> it.to().slowForSharp.outrun(time.nowMs()));
     }
-    if (first && !fetch.sharp && !request.to().isNeighbor()) {
+    if (first && !fetch.sharp && !request.to().isSite()) {
       owed.stream().filter(it -> it.to() != request.to()).forEach(it -> judge(it, tookMs));
     }
   }

@@ -9,6 +9,7 @@ import com.lumendome.edge.cache.machine.port.Answer.Reason;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SlowStoreWatch;
@@ -21,7 +22,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one fetch to the disk, the stores, the origins and the neighbors in turn. It asks the next
+ * Takes one fetch to the disk, and then to each source of its {@link SourceOrder}. It asks the next
  * when the last has failed or fallen silent. None is cancelled: the first right answer wins.
  *
  * <p>A source that is only slow is waited for, since all sources may share one bucket, where a
@@ -43,6 +44,12 @@ public final class SourceRace {
   /** A crowded path loses pings, and TCP takes this long to send one for the third time. */
   private static final long CROWDED_SILENCE_MS = 1_000;
 
+  /** An owner is pinged while a fetch waits. A viewer's base layer goes round it after so long. */
+  private static final long OWNER_SILENCE_MS = 150;
+
+  /** Its stand-in fetches all anew, so other fetches wait so many times as long. */
+  private static final int OWNER_GRACE = 3;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** What all races share. {@code queue} takes a fetch that must wait its turn for the sources. */
@@ -61,6 +68,7 @@ public final class SourceRace {
   private final CacheTime time;
   private final Consumer<Answer> finish;
   private final OwedAnswers owed;
+  private final SourceOrder order;
   private final List<Remote> asked = new ArrayList<>(2);
 
   /** Those of them that then said nothing at all, and so may never have had the request. */
@@ -77,6 +85,8 @@ public final class SourceRace {
   /** Whom it asked last, or null for the disk. */
   private @Nullable Remote awaited;
 
+  private OwnerRank awaitedRank = OwnerRank.NONE;
+  private boolean ownerTakesItsTime;
   private long askedAtMs;
 
   /** When the next source is asked too. */
@@ -96,6 +106,7 @@ public final class SourceRace {
     remotes = shared.remotes();
     time = shared.time();
     owed = new OwedAnswers(remotes, time);
+    order = new SourceOrder(fetch, remotes);
   }
 
   /** Starts it, or goes on once it has been admitted. It never finishes within this call. */
@@ -116,12 +127,20 @@ public final class SourceRace {
       dueAtMs = time.nowMs();
     }
     Remote source = awaited;
-    if (source != null && !source.isNeighbor() && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
+    if (source != null && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
       remotes.pinger(source).fetchWaits();
+    }
+    if (source != null && !source.isDown() && isSilentOwner(source)) {
+      source.fellSilent();
     }
     if (time.nowMs() >= dueAtMs) {
       overdue(source);
-    } else if (source != null && mayAsk() && seemsDead(source) && next(false) != null) {
+    } else if (source != null
+        && mayAsk()
+        && (seemsDead(source)
+            || mayWaitInACircle()
+            || (ownerTakesItsTime && order.outgrowsBackground(time.nowMs())))
+        && next(false) != null) {
       askNext();
     } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
       askSecondIfCheap();
@@ -132,8 +151,9 @@ public final class SourceRace {
   private void askSecondIfCheap() {
     Remote second = next(false);
     if (second != null
+        && awaitedRank == OwnerRank.NONE
         && mayAsk()
-        && !second.isNeighbor()
+        && !second.isSite()
         && remotes.pinger(second).idleConnections() > 0) {
       ask(second);
     }
@@ -147,11 +167,27 @@ public final class SourceRace {
     return fetch.sharp ? fetch.need.dueAtMs() <= time.nowMs() : isUrgent();
   }
 
+  /** Whether the site that it waits for may be the one that now waits for it. */
+  private boolean mayWaitInACircle() {
+    return awaitedRank != OwnerRank.NONE
+        && awaitedRank != OwnerRank.LAST_RESORT
+        && !awaitedRank.isAbove(fetch.need.rank());
+  }
+
+  private boolean isSilentOwner(Remote source) {
+    int grace = fetch.sharp || !fetch.need.hasDeadline() ? OWNER_GRACE : 1;
+    long sinceMs = time.nowMs() - grace * (OWNER_SILENCE_MS + source.delay.roundTripMs());
+    return source.isSite()
+        && askedAtMs < sinceMs
+        && source.isSilentSince(sinceMs)
+        && !time.wasHeldUpSince(sinceMs);
+  }
+
   private boolean seemsDead(Remote source) {
     long sinceMs = time.nowMs() - PATIENCE_MS - remotes.roundTripMs();
     return source.isDown()
         || (isUrgent()
-            && !source.isNeighbor()
+            && !source.isSite()
             && askedAtMs < sinceMs
             && source.isSilentSince(sinceMs)
             && !isHeldUpByLoad(source));
@@ -175,12 +211,15 @@ public final class SourceRace {
 
   /**
    * Whether the source is only as slow as its load makes it. A second request would then add to the
-   * load, whichever origin or neighbor got it.
+   * load, whichever source got it. An owner may be slow by itself too, so it gets only a while.
    */
   private boolean isHeldUpByLoad(Remote source) {
     long nowMs = time.nowMs();
-    return !source.isNeighbor()
-        && (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
+    if (source.isSite()) {
+      return remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
+          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs();
+    }
+    return (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
             || shared.requests().isCrowded())
         && !source.isSilentSince(nowMs - CROWDED_SILENCE_MS - remotes.roundTripMs());
   }
@@ -215,7 +254,7 @@ public final class SourceRace {
   private void noteWait(boolean came) {
     if (fetch.storeLevel != null && fetch.isOptional() && awaited != null) {
       long pathMs = SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
-      if (awaited.kind == Remote.Kind.STORE) {
+      if (remotes.leadsToStore(awaited)) {
         fetch.storeLevel.waited(fetch, time.nowMs() - askedAtMs - pathMs, came, time.nowMs());
       }
     }
@@ -233,8 +272,7 @@ public final class SourceRace {
     if (awaited != null && !owed.isEmpty() && awaited.isSilentSince(askedAtMs)) {
       silent.add(awaited);
     }
-    Remote next = nextThatIsUp();
-    if (suitsDisk(next)) {
+    if (suitsDisk()) {
       askDisk();
       // A slow disk gets only copies, by which it can show that it is well again.
       if (!shared.disk().isSlow(fetch.wanted)) {
@@ -251,9 +289,16 @@ public final class SourceRace {
       }
       return;
     }
+    Remote next = nextThatIsUp();
+    next = next == null ? first(it -> !it.isSite() && suits(it, true)) : next;
     next = next == null ? next(true) : next;
     if (next == null) {
       runOut();
+      return;
+    }
+    if (SourceOrder.isSwamped(next) && !fetch.need.hasDeadline()) {
+      awaited = null;
+      dueAtMs = time.nowMs() + 1;
       return;
     }
     Remote lagging = next;
@@ -284,18 +329,15 @@ public final class SourceRace {
 
   /**
    * Stores share a crowd's load, so when one is slow the others mostly are too. A viewer who waits
-   * for a base layer has no time to try them all before an origin.
+   * for a base layer has no time to try them all, or every owner, before an origin.
    */
   private @Nullable Remote nextThatIsUp() {
-    Remote other =
-        isUrgent() && !owed.isEmpty()
-            ? first(it -> it.kind != Remote.Kind.STORE && suits(it, false))
-            : null;
+    Remote other = isUrgent() && !owed.isEmpty() ? originThatIsUp() : null;
     return other != null ? other : next(false);
   }
 
   private @Nullable Remote first(Predicate<Remote> suits) {
-    return remotes.first(fetch.wanted, fetch.forCrowd, suits);
+    return order.first(time.nowMs(), suits);
   }
 
   private @Nullable Remote next(boolean down) {
@@ -303,14 +345,12 @@ public final class SourceRace {
   }
 
   private boolean suits(Remote remote, boolean down) {
-    boolean neighbors = fetch.need.asksNeighbors() && !fetch.skipsCopies;
-    return remote.isDown() == down
-        && (neighbors || !remote.isNeighbor())
-        && !asked.contains(remote);
+    return remote.isDown() == down && !asked.contains(remote);
   }
 
-  private boolean suitsDisk(@Nullable Remote otherwise) {
-    boolean lastResort = !fetch.sharp && (otherwise == null || otherwise.isNeighbor());
+  private boolean suitsDisk() {
+    boolean lastResort =
+        !fetch.sharp && remotes.first(fetch.wanted, fetch.forCrowd, it -> suits(it, false)) == null;
     return !askedDisk
         && !fetch.skipsCopies
         && shared.disk().hasRoom(fetch.wanted, lastResort)
@@ -329,7 +369,7 @@ public final class SourceRace {
     boolean hopes = time.nowMs() - fetch.queuedAtMs < LAST_HOPE_MS;
     if (!owed.isEmpty()) {
       // A cut that has healed must not cost a viewer the timeouts of all that it swallowed.
-      if (hopes && isUrgent() && fetch.need.asksNeighbors() && asked.removeAll(silent)) {
+      if (hopes && isUrgent() && fetch.need.hasLastResort() && asked.removeAll(silent)) {
         silent.clear();
         dueAtMs = time.nowMs() + 1;
       }
@@ -344,6 +384,9 @@ public final class SourceRace {
   private void await(@Nullable Remote source) {
     refusedAs = null;
     awaited = source;
+    awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
+    ownerTakesItsTime =
+        source != null && source.isSite() && fetch.classAt(time.nowMs()) == FetchClass.BACKGROUND;
     askedAtMs = time.nowMs();
     dueAtMs = askedAtMs + patienceMs();
   }
@@ -371,12 +414,16 @@ public final class SourceRace {
 
   private void ask(Remote remote) {
     asked.add(remote);
+    if (remote.isSite()) {
+      remotes.askedOwner(remote);
+    }
     OwedAnswers.Request request = owed.add(remote);
     countSurplus();
     shared
         .requests()
         .ask(
             remote,
+            order.rankOf(remote),
             fetch,
             answer -> {
               owed.remove(request);
@@ -392,7 +439,7 @@ public final class SourceRace {
 
   private void note(Remote remote, Failed failed) {
     lastFailure = remote.name + ": " + failed.cause();
-    if (failed.reason() == Reason.MISSING && !remote.isNeighbor() && !deniers.contains(remote)) {
+    if (failed.reason() == Reason.MISSING && !remote.isSite() && !deniers.contains(remote)) {
       deniers.add(remote);
       denial = failed.cause();
     }
@@ -405,12 +452,14 @@ public final class SourceRace {
     if (!(answer instanceof Failed failed)) {
       win(from, answer);
     } else if (fetch.wanted instanceof Wanted.ShowFiles && isDenied()) {
-      // A neighbor's copy would only bring a deleted show back.
+      // Another site's copy would only bring a deleted show back.
       end(verdict());
     } else if (fetch.isOptional() && time.nowMs() - fetch.queuedAtMs >= LAST_HOPE_MS) {
       // Its segment has been played.
       end(verdict());
-    } else if (from != null && failed.reason() == Reason.CROWDED_OUT) {
+    } else if (from != null
+        && failed.reason() == Reason.CROWDED_OUT
+        && !(from.isSite() && order.leavesBusyOwner())) {
       crowdedOut(from, failed);
     } else if (awaited == from || owed.isEmpty()) {
       askNext();
@@ -436,7 +485,7 @@ public final class SourceRace {
     if (isUrgent()) {
       shared.supply().baseCame(fetch.wanted.show());
     }
-    if (from != null && !from.isNeighbor()) {
+    if (from != null && !from.isSite()) {
       for (Remote denier : deniers) {
         String what = SegmentKey.of(fetch.wanted).brief();
         denier.health.failed("it denies " + what + ", which " + from.name + " has: " + denial);

@@ -7,9 +7,11 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
+import com.lumendome.node.fill.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -50,34 +52,42 @@ final class SourceRequests {
     return unanswered;
   }
 
-  void ask(Remote remote, Fetch<?> fetch, Consumer<Answer> reply) {
+  void ask(Remote remote, OwnerRank rank, Fetch<?> fetch, Consumer<Answer> reply) {
     long askedAtMs = time.nowMs();
     Stripes stripes = stripes(remote, fetch);
     int connections = stripes.requests(fetch.wanted);
     remote.connections += connections;
-    count(remote, fetch, 1);
+    boolean background = fetch.classAt(askedAtMs) == FetchClass.BACKGROUND;
+    int own = fetch.need.isRelayed() ? 0 : 1;
+    count(remote, fetch, own);
+    remote.owedBytes += fetch.bytes;
     sources.ask(
         remote.name,
         fetch.wanted,
         stripes,
-        fetch.urgency(askedAtMs),
+        fetch.urgency(askedAtMs, rank),
         given -> {
           remote.connections -= connections;
-          count(remote, fetch, -1);
+          count(remote, fetch, -own);
+          remote.owedBytes -= fetch.bytes;
           Answer answer = checked(fetch, given);
+
           remote.answered(fetch.wanted, answer, askedAtMs);
-          if (remote.isNeighbor() && remote.isDown()) {
-            remotes.pinger(remote).fetchWaits();
-          }
+
           if (!(answer instanceof Failed)) {
             fetchedBytes.addAndGet(answer.bytes());
-            tellWindow(remote, fetch, answer, askedAtMs);
+            // An owner keeps the background waiting for its own viewers, which says nothing of the
+            // origins.
+            if (own > 0) {
+              tellWindow(remote, fetch, answer, askedAtMs, remote.isSite() && background);
+            }
             if (!fetch.sharp) {
               remote.delay.baseCame(askedAtMs, time.nowMs());
             }
           }
           if (answer instanceof Failed failed
               && failed.reason() == Reason.UNREACHABLE
+              && !remote.isSite()
               && remote.delay.wasQueuedSince(askedAtMs)) {
             // The source is there, so its path is so crowded that it loses every packet.
             window.answered(fetch.sharp, 0, askedAtMs, true, true);
@@ -87,17 +97,21 @@ final class SourceRequests {
   }
 
   /** A wait for the site's own CPU says nothing of the source. */
-  private void tellWindow(Remote remote, Fetch<?> fetch, Answer answer, long askedAtMs) {
+  private void tellWindow(
+      Remote remote, Fetch<?> fetch, Answer answer, long askedAtMs, boolean mayBeLate) {
     boolean telling = !time.wasHeldUpSince(askedAtMs - remotes.patienceMs());
     window.answered(
         fetch.sharp,
         answer.bytes(),
         askedAtMs,
-        telling && !remote.isNeighbor() && remote.delay.hasHeldUp(askedAtMs, time.nowMs()),
-        telling && !remote.delay.wasBusySince(askedAtMs) && isLate(remote, fetch, askedAtMs));
+        telling && remotes.anyBehind(remote, it -> it.hasHeldUp(askedAtMs, time.nowMs())),
+        telling
+            && !remotes.anyBehind(remote, it -> it.wasBusySince(askedAtMs))
+            && !mayBeLate
+            && isLate(remote, fetch, askedAtMs));
   }
 
-  /** {@code sign} is 1 for a request that begins, and -1 for one that ends. */
+  /** {@code sign} is 1 for a request that begins, -1 for one that ends, and 0 if it is relayed. */
   private void count(Remote remote, Fetch<?> fetch, int sign) {
     unanswered += sign;
     remote.flyingBytes += (long) sign * fetch.bytes;
@@ -142,9 +156,12 @@ final class SourceRequests {
   /** Whether it has waited in a queue: on the path, as pings show, or at the source. */
   private boolean isLate(Remote remote, Fetch<?> fetch, long askedAtMs) {
     long pathMs = Remotes.PATIENCE_MS / 2 + Remotes.PATIENCE_ROUND_TRIPS * remotes.roundTripMs();
-    long readMs = remote.delay.isQueued(time.nowMs()) ? 0 : SourceDelay.LONGEST_READ_MS;
+    long readMs =
+        remotes.anyBehind(remote, it -> it.isQueued(time.nowMs()))
+            ? 0
+            : SourceDelay.LONGEST_READ_MS;
     long lockMs =
-        remote.kind != Remote.Kind.STORE
+        !remotes.leadsToStore(remote)
             ? 0
             : fetch.forCrowd ? StoreLevel.CROWD_LATE_MS : StoreLevel.LOCK_MS;
     return time.nowMs() - askedAtMs > pathMs * (fetch.sharp ? 2 : 1) + readMs + lockMs;

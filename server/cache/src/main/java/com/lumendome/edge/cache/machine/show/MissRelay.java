@@ -5,6 +5,7 @@ import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.source.Owners;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Map;
@@ -20,6 +21,7 @@ public final class MissRelay {
   private final ShowLoader loader;
   private final PieceLoader pieces;
   private final ReadAhead readAhead;
+  private final Owners owners;
   private final CacheTime time;
   private final Consumer<Runnable> inbox;
   private final Counter baseMisses;
@@ -44,6 +46,7 @@ public final class MissRelay {
     this.loader = loader;
     pieces = loader.pieces;
     readAhead = new ReadAhead(show, loader, tools);
+    owners = tools.remotes().owners;
     time = tools.time();
     inbox = tools.ports().inbox();
     baseMisses = tools.misses().base();
@@ -54,6 +57,7 @@ public final class MissRelay {
     inbox.accept(
         () -> {
           loader.playheads.playing(segment);
+          owners.playing(show.id, segment);
           readAhead.playing(segment);
         });
   }

@@ -58,13 +58,14 @@ public final class PieceLoader {
     }
     int batchBytes = tools.remotes().areFar() ? FAR_BATCH_BYTES : BATCH_BYTES;
     fetchInBatches(segment, onDisk, batchBytes, need);
-    fetchInBatches(
-        segment,
-        elsewhere,
+    long remoteBytes =
         need.hasDeadline()
             ? Math.min(batchBytes, tools.fetcher().windowBytes() / BATCHES_A_WINDOW + 1)
-            : batchBytes,
-        need);
+            : batchBytes;
+    for (List<Integer> ofOneOwner :
+        tools.remotes().owners.split(segment.show.id, segment.number, elsewhere, need.rank())) {
+      fetchInBatches(segment, ofOneOwner, remoteBytes, need);
+    }
   }
 
   /** The same, for one who then keeps the pieces. */

@@ -160,7 +160,7 @@ public final class ShowLoader {
   }
 
   /** About what a segment's index and base layer weigh. */
-  int headBytes() {
+  public int headBytes() {
     Bitrates rates = show == null ? Bitrates.FULL_SIZE : show.catalog().manifest().bitrates();
     return SegmentIndex.BYTES + (int) rates.baseBytes();
   }

@@ -5,11 +5,9 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.node.fill.SourceLoad;
+import java.util.function.BooleanSupplier;
 
-/**
- * The pings to one source, which measure it and keep connections to it open. A neighbor gets them
- * only when it seems to be down.
- */
+/** The pings to one source, which measure it and keep connections to it open. */
 public final class Pinger {
   private static final long IDLE_EVERY_MS = 1_000;
 
@@ -18,6 +16,9 @@ public final class Pinger {
 
   /** While a fetch waits. It is often enough to tell a dead source from a slow one in time. */
   private static final long BUSY_EVERY_MS = 75;
+
+  /** Each site pings all others, and notices a dead one anyway once a fetch waits. */
+  private static final long SITE_EVERY_MS = 12_000;
 
   /** While it has not answered, even if the last is still out: that one may have been lost. */
   private static final long SILENT_EVERY_MS = 500;
@@ -41,6 +42,7 @@ public final class Pinger {
   private final CacheTime time;
 
   private final PathWidth width;
+  private final BooleanSupplier cutOff;
   private boolean probing;
 
   private int pongs;
@@ -48,7 +50,8 @@ public final class Pinger {
   private long sentAtMs;
   private long warmAtMs;
 
-  Pinger(Remote remote, SourcePort sources, CacheTime time) {
+  Pinger(Remote remote, SourcePort sources, CacheTime time, BooleanSupplier cutOff) {
+    this.cutOff = cutOff;
     this.remote = remote;
     this.sources = sources;
     this.time = time;
@@ -79,11 +82,15 @@ public final class Pinger {
     if (pongs == 0 && time.nowMs() - sentAtMs >= SILENT_EVERY_MS) {
       probe();
     } else if (pongs > 0) {
-      pingAfter(
-          pongs < PONGS_TO_MEASURE
-              ? 0
-              : remote.delay.load().price() > 0 ? PRICED_EVERY_MS : IDLE_EVERY_MS);
+      pingAfter(pongs < PONGS_TO_MEASURE ? 0 : idleGapMs());
     }
+  }
+
+  private long idleGapMs() {
+    if (remote.isSite() && !remote.isDown()) {
+      return SITE_EVERY_MS;
+    }
+    return remote.delay.load().price() > 0 ? PRICED_EVERY_MS : IDLE_EVERY_MS;
   }
 
   public void fetchWaits() {
@@ -97,6 +104,10 @@ public final class Pinger {
   }
 
   private int connections() {
+    if (remote.isSite()) {
+      return 0;
+    }
+
     if (remote.delay.roundTripMs() <= Remotes.NEAR_MS) {
       return NEAR_CONNECTIONS;
     }
@@ -145,7 +156,7 @@ public final class Pinger {
       remote.ponged();
       pongs = Math.min(pongs + 1, PONGS_TO_MEASURE);
     } else if (answer instanceof Answer.Failed failed && remote.isSilentSince(askedAtMs)) {
-      remote.unreachable(failed.cause());
+      remote.unreachable(failed.cause(), cutOff.getAsBoolean());
       pongs = 0;
       openConnections = 0;
       warmAtMs = 0;

@@ -13,12 +13,12 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.SplittableRandom;
 
-/** A store, an origin or a neighbor, and whether it works. */
+/** A store, an origin or another site, and whether it works. */
 public final class Remote {
   public enum Kind {
     STORE,
     ORIGIN,
-    NEIGHBOR
+    SITE
   }
 
   private static final long PROBE_EVERY_MS = 1_000;
@@ -38,7 +38,10 @@ public final class Remote {
   /** That it has been asked for, and has not sent yet. */
   public long flyingBytes;
 
-  /** The part of that which is sharp tiles. */
+  /** The same with what this site relays, which its window does not count. */
+  public long owedBytes;
+
+  /** The part of {@link #flyingBytes} which is sharp tiles. */
   public long flyingSharpBytes;
 
   private final CacheTime time;
@@ -52,6 +55,8 @@ public final class Remote {
   private volatile boolean outrun;
 
   private int refusals;
+  private final RefusalBackoff forBase = new RefusalBackoff();
+  private final RefusalBackoff forSharp = new RefusalBackoff();
   private long heardAtMs;
   private long keptUpAtMs;
   private long pongAtMs;
@@ -72,17 +77,28 @@ public final class Remote {
   }
 
   /** By rendezvous hashing, so that a source which is added takes only its share of the keys. */
-  long rank(long key) {
-    return new SplittableRandom(new SplittableRandom(key).nextLong() + name.hashCode()).nextLong();
+  double rank(long key) {
+    return draw(key, name);
   }
 
-  public boolean isNeighbor() {
-    return kind == Kind.NEIGHBOR;
+  /** From 0 to 1, and the same on every node. */
+  static double draw(long key, String node) {
+    return new SplittableRandom(new SplittableRandom(key).nextLong() + node.hashCode())
+        .nextDouble();
+  }
+
+  public boolean isSite() {
+    return kind == Kind.SITE;
   }
 
   /** Whether fetches pass it over. */
   public boolean isDown() {
     return failing || unreachable || outrun;
+  }
+
+  /** Whether it is a site that has lately refused such a fetch. */
+  public boolean isFull(boolean sharp) {
+    return forBase.holds(time.nowMs()) || (sharp && forSharp.holds(time.nowMs()));
   }
 
   /** Whether it has answered neither a fetch nor a ping. */
@@ -100,9 +116,17 @@ public final class Remote {
       health.worked();
     } else if (failed.reason() == Reason.MISSING
         || failed.reason() == Reason.CROWDED_OUT
-        || (failed.reason() == Reason.REFUSED && isNeighbor())) {
+        || (failed.reason() == Reason.REFUSED && isSite())) {
       served(0);
-    } else if (failed.reason() == Reason.UNREACHABLE && isNeighbor()) {
+      // A site of version 0.5.0 answers 404 to a list of tiles.
+      if (isSite() && failed.reason() != Reason.CROWDED_OUT) {
+        if (wanted instanceof Wanted.Tiles tiles && tiles.which().sharp()) {
+          forSharp.refused(time.nowMs());
+        } else if (failed.reason() == Reason.REFUSED) {
+          forBase.refused(time.nowMs());
+        }
+      }
+    } else if (failed.reason() == Reason.UNREACHABLE && isSite()) {
       // It may only be waiting for the same origins. Its ping says whether it is failing itself.
       letDown(askedAtMs);
     } else {
@@ -115,11 +139,10 @@ public final class Remote {
     }
   }
 
-  /** It has kept a fetch waiting, and has answered nothing else. A neighbor was not pinged. */
+  /** It has kept a fetch waiting, and has answered nothing else. */
   public void fellSilent() {
     countFailure();
-    failing |= isNeighbor();
-    unreachable |= !isNeighbor();
+    unreachable = true;
   }
 
   /**
@@ -159,9 +182,12 @@ public final class Remote {
     }
   }
 
-  void unreachable(String cause) {
+  /** A site that is down is a failing part of this one only if it {@code isMissed}. */
+  void unreachable(String cause, boolean isMissed) {
     unreachable = true;
-    health.silent(cause);
+    if (!isSite() || isMissed) {
+      health.silent(cause);
+    }
   }
 
   /** Whether to send it a copy of a fetch, to learn if it is back. */

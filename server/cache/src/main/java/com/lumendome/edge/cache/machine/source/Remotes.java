@@ -2,6 +2,7 @@ package com.lumendome.edge.cache.machine.source;
 
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote.Kind;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,16 +48,31 @@ public final class Remotes {
   /** The trials of 120 sites then weigh about a quarter of one copy of a show. */
   private static final long TRIAL_EVERY_MS = 4_000;
 
+  /** Two owners on the way, at each of which an answer waits for a tick. */
+  private static final int USUAL_HOPS = 2;
+
+  private static final long HOP_MS = 25;
+
+  /** Fetches are planned with the way through owners for so long after the last that took it. */
+  private static final long DETOUR_REMEMBERED_MS = 10_000;
+
+  /** Origins show no queue while sites feed each other, so one that they showed is remembered. */
+  private static final long NARROW_REMEMBERED_MS = 300_000;
+
+  public final Owners owners;
+
   private final Map<String, Remote> known = new HashMap<>();
   private final Map<Remote, Pinger> pingers = new HashMap<>();
   private final CachePorts ports;
   private final CacheTime time;
   private List<Remote> stores = List.of();
   private List<Remote> origins = List.of();
-  private List<Remote> neighbors = List.of();
+  private List<Remote> sites = List.of();
   private List<Remote> holders = List.of();
   private List<Remote> all = List.of();
   private int crowdGroup;
+  private long ownerAskedAtMs;
+  private double ownerRoundTripMs;
   private long trialAtMs;
   private long sharpTrialAtMs;
   private volatile long roundTripMs;
@@ -64,13 +81,46 @@ public final class Remotes {
   public Remotes(CachePorts ports, CacheTime time) {
     this.ports = ports;
     this.time = time;
+    owners = new Owners(time);
   }
 
   /** A source that was known before keeps its health. */
-  public void use(Collection<String> origins, Collection<String> neighbors) {
+  public void useOrigins(Collection<String> origins) {
     this.origins = named(origins, Kind.ORIGIN);
-    this.neighbors = named(neighbors, Kind.NEIGHBOR);
     regroup();
+  }
+
+  public void useSites(FeedingFleet fleet) {
+    sites = named(fleet.otherNodes(), Kind.SITE);
+    owners.use(fleet.self(), fleet.others(), name -> Objects.requireNonNull(known.get(name)));
+    regroup();
+  }
+
+  public void askedOwner(Remote site) {
+    ownerAskedAtMs = time.nowMs();
+    ownerRoundTripMs += (site.delay.roundTripMs() - ownerRoundTripMs) / 8;
+  }
+
+  /** Whether the source's path passes a test. For a site, any holder's path will do. */
+  public boolean anyBehind(Remote source, Predicate<SourceDelay> test) {
+    return source.isSite()
+        ? holders.stream().anyMatch(it -> !it.isDown() && test.test(it.delay))
+        : test.test(source.delay);
+  }
+
+  public boolean leadsToStore(Remote source) {
+    return source.kind == Kind.STORE || (source.isSite() && hasStores());
+  }
+
+  /** Whether the holders could not feed every site by themselves, as far as is known. */
+  public boolean areNarrow() {
+    return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS);
+  }
+
+  /** Whether a holder has shown a queue since then. */
+  public boolean wereNarrowSince(long atMs) {
+    return holders.stream()
+        .anyMatch(it -> it.delay.wasQueuedSince(atMs) || it.delay.wasBusySince(atMs));
   }
 
   public void useStores(Collection<String> stores, int site) {
@@ -118,7 +168,9 @@ public final class Remotes {
     return roundTripMs;
   }
 
-  /** What the slowest of them takes to read a file. Any thread may ask. */
+  /**
+   * What the slowest of them takes to read a file, and owners to pass it on. Any thread may ask.
+   */
   public long readMs() {
     return readMs;
   }
@@ -143,7 +195,8 @@ public final class Remotes {
   }
 
   public Pinger pinger(Remote holder) {
-    return pingers.computeIfAbsent(holder, _ -> new Pinger(holder, ports.sources(), time));
+    return pingers.computeIfAbsent(
+        holder, _ -> new Pinger(holder, ports.sources(), time, this::isCutOff));
   }
 
   /** What the sources that are up still owe. The others must not hold the window shut. */
@@ -191,21 +244,20 @@ public final class Remotes {
   }
 
   /**
-   * The first in order that {@code suits}. Each segment has its own order, which spreads the load
-   * and suits the stores' caches. Of the origins, the one that owes least comes first, so that a
+   * The first holder that {@code suits}. Each segment has its own order, which spreads the load and
+   * suits the stores' caches. Of the origins, the one that owes least comes first, so that a
    * showing's segment does not fill one link and leave the others idle.
    */
   public @Nullable Remote first(Wanted wanted, boolean forCrowd, Predicate<Remote> suits) {
-    long key = SegmentKey.of(wanted).segment() + wanted.show().word0();
-    Comparator<Remote> byRank = Comparator.comparingLong(remote -> remote.rank(key));
+    long key = Owners.key(wanted.show(), SegmentKey.of(wanted).segment());
+    Comparator<Remote> byRank = Comparator.comparingDouble(remote -> remote.rank(key));
     List<Remote> ranked = stores.stream().sorted(byRank).collect(Collectors.toList());
     Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
-    Comparator<Remote> byDebt = Comparator.comparingLong(remote -> remote.flyingBytes);
+    Comparator<Remote> byDebt = Comparator.comparingLong(remote -> remote.owedBytes);
     return ranked.stream()
         .filter(suits)
         .findFirst()
         .or(() -> origins.stream().filter(suits).min(byDebt.thenComparing(byRank)))
-        .or(() -> neighbors.stream().filter(suits).min(byRank))
         .orElse(null);
   }
 
@@ -221,14 +273,16 @@ public final class Remotes {
     }
     if (farthestMs >= 0) {
       roundTripMs = farthestMs;
-      readMs = slowestMs;
+      boolean detours = time.nowMs() - ownerAskedAtMs < DETOUR_REMEMBERED_MS;
+      readMs = slowestMs + (detours ? USUAL_HOPS * (HOP_MS + (long) ownerRoundTripMs) : 0);
     }
+    sites.forEach(site -> pinger(site).tick());
     all.forEach(remote -> remote.health.tick());
   }
 
   private void regroup() {
     holders = Stream.concat(stores.stream(), origins.stream()).toList();
-    List<Remote> now = Stream.concat(holders.stream(), neighbors.stream()).toList();
+    List<Remote> now = Stream.concat(holders.stream(), sites.stream()).toList();
     all.stream().filter(remote -> !now.contains(remote)).forEach(gone -> gone.health.clear());
     all = now;
   }

@@ -55,7 +55,7 @@ public final class SourceDelay {
   }
 
   /** 0 until the source has answered. */
-  long roundTripMs() {
+  public long roundTripMs() {
     return leastMs == UNKNOWN
         ? 0
         : Math.min(Math.min(leastMs, earlierLeastMs), LONGEST_ROUND_TRIP_MS);

@@ -1,0 +1,93 @@
+package com.lumendome.edge.cache.machine.fetch;
+
+import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.edge.cache.machine.source.Owners;
+import com.lumendome.edge.cache.machine.source.Remote;
+import com.lumendome.edge.cache.machine.source.Remotes;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Whom one fetch may ask, in turn: its owners, the stores and origins, and a few other sites. */
+final class SourceOrder {
+  /** Any more would share a connection, and wait behind an answer that the owner has yet to get. */
+  private static final int MOST_CONNECTIONS = 60;
+
+  /** A newcomer's first two base layers are due within this time. */
+  private static final long NEWCOMER_MS = 2_500;
+
+  private final Fetch<?> fetch;
+  private final Remotes remotes;
+  private @Nullable List<Owners.Hop> route;
+
+  SourceOrder(Fetch<?> fetch, Remotes remotes) {
+    this.fetch = fetch;
+    this.remotes = remotes;
+  }
+
+  @Nullable Remote first(long nowMs, Predicate<Remote> suits) {
+
+    Remote holder = remotes.first(fetch.wanted, fetch.forCrowd, suits);
+    if (holder != null && !holder.isDown() && skipsOwners(nowMs)) {
+      return holder;
+    }
+    for (Owners.Hop hop : route()) {
+      if (hop.rank().isAbove(fetch.need.rank())
+          && suits.test(hop.site())
+          && !goesRound(hop.site())) {
+        return hop.site();
+      }
+    }
+    if (holder != null || !fetch.need.hasLastResort() || fetch.skipsCopies) {
+      return holder;
+    }
+    return remotes.owners.lastResorts(fetch.wanted).stream().filter(suits).findFirst().orElse(null);
+  }
+
+  /** Few base layers are ever so near, and a newcomer's start is worth more than their copies. */
+  private boolean skipsOwners(long nowMs) {
+    return !fetch.sharp && fetch.need.dueAtMs() - nowMs <= NEWCOMER_MS && !remotes.areNarrow();
+  }
+
+  /** Whether a viewer has come to need what an owner was told that it could take its time with. */
+  boolean outgrowsBackground(long nowMs) {
+    return fetch.sharp
+        ? fetch.need.hasDeadline() && !remotes.areNarrow()
+        : skipsOwners(nowMs) || fetch.isUrgent(nowMs);
+  }
+
+  /** Whether it goes on from an owner that has no spare room. Warming waits, since it is large. */
+  boolean leavesBusyOwner() {
+    return !fetch.sharp
+        || (!fetch.need.hasDeadline() && fetch.waiters.isEmpty() && !remotes.areNarrow());
+  }
+
+  /** As what a source would be asked now. */
+  OwnerRank rankOf(Remote source) {
+    for (Owners.Hop hop : route()) {
+      if (hop.site() == source && hop.rank().isAbove(fetch.need.rank())) {
+        return remotes.isCutOff() && fetch.need.hasLastResort()
+            ? OwnerRank.LAST_RESORT
+            : hop.rank();
+      }
+    }
+    return source.isSite() ? OwnerRank.LAST_RESORT : OwnerRank.NONE;
+  }
+
+  static boolean isSwamped(Remote source) {
+    return source.isSite() && source.connections >= MOST_CONNECTIONS;
+  }
+
+  private boolean goesRound(Remote owner) {
+    return fetch.need.hasDeadline()
+        ? owner.isFull(fetch.sharp) || isSwamped(owner)
+        : owner.isFull(fetch.sharp) && leavesBusyOwner();
+  }
+
+  private List<Owners.Hop> route() {
+    if (route == null) {
+      route = remotes.owners.route(fetch.wanted);
+    }
+    return route;
+  }
+}
