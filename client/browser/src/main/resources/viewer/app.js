@@ -5,9 +5,10 @@ import { Display } from './display.js';
 import { byId, fill } from './dom.js';
 import { ViewerError } from './error.js';
 import { showFigures } from './figures.js';
+import { findHome } from './home-search.js';
 import { Look } from './look.js';
 import { recall, remember } from './memory.js';
-import { showMessage } from './messages.js';
+import { showLobby, showMessage } from './messages.js';
 import { untilOpen } from './opening.js';
 import { Player } from './player.js';
 import { Scene } from './scene.js';
@@ -36,8 +37,11 @@ async function start() {
   const stadium = new Stadium();
   const scene = new Scene(canvas, stadium);
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
+  document.body.dataset.state = 'loading';
+  document.body.classList.add('waiting');
   const twin = viewing.twin && (await prefersAv1()) ? viewing.twin : undefined;
-  play({ ...viewing, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
+  const home = viewing.routed ? await findHome({ ...viewing, twin }) : {};
+  play({ ...viewing, ...home, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
 /** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
@@ -59,11 +63,14 @@ function play(viewing, scene, stadium, look, note) {
 
   function show() {
     const nowMs = performance.now();
-    const waiting = playhead.waiting && !player.failure;
+    const lobbyMs = player.failure || !receiver.title ? 0 : -player.showing.positionMs(nowMs);
+    const inLobby = lobbyMs > 0;
+    const waiting = playhead.waiting && !player.failure && !inLobby;
     if ((!waiting && !scene.isLost) || document.hidden) movingAtMs = nowMs;
     const explanation = () => (scene.isLost ? new ViewerError('picture-lost', 'The WebGL context is lost.') : player.whyWaiting(navigator.onLine, nowMs));
-    showMessage(player.failure ?? (nowMs - movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined));
-    document.body.dataset.state = player.failure ? 'stopped' : playhead.state;
+    if (inLobby) showLobby(receiver.title, lobbyMs);
+    else showMessage(player.failure ?? (nowMs - movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined));
+    document.body.dataset.state = player.failure ? 'stopped' : inLobby ? 'lobby' : playhead.state;
     document.body.classList.toggle('waiting', waiting);
     if (receiver.title && document.title !== receiver.title) document.title = receiver.title;
     fill({ title: document.title, state: document.body.dataset.state });

@@ -164,8 +164,14 @@ export class Connection {
     this.burst = new Burst(nowMs);
     this.leaving = leave;
     this.cutOffSinceMs = standing === 'cut-off' ? Math.min(this.cutOffSinceMs, nowMs) : Infinity;
-    const recent = echo > 0 && echo <= this.#bids && this.#bids - echo < BIDS_REMEMBERED;
-    return recent ? nowMs - this.#sentAtMs[echo % BIDS_REMEMBERED] - Number(timeUs - echoTimeUs) / 1000 : undefined;
+    const sentAtMs = echo > 0 ? this.sentAtMs(echo) : undefined;
+    return sentAtMs === undefined ? undefined : nowMs - sentAtMs - Number(timeUs - echoTimeUs) / 1000;
+  }
+
+  /** When the bid that a beat echoes was sent, if that is remembered. Number 0 is the hello. @param {number} bid */
+  sentAtMs(bid) {
+    if (bid === 0) return this.helloAtMs;
+    return bid <= this.#bids && this.#bids - bid < BIDS_REMEMBERED ? this.#sentAtMs[bid % BIDS_REMEMBERED] : undefined;
   }
 
   /** @param {Bytes} message */

@@ -20,6 +20,7 @@ export function decode(bytes) {
   const [u8, u16, u24, u32, u64] = [1, 2, 3, 4, 8].map(size => () => from.unsigned(size));
   const digests = (/** @type {number} */ count) => from.list(count, () => from.digest());
   const sites = () => from.list(u8(), () => ({ address: from.text(), room: u32() }));
+  const texts = () => from.list(u8(), () => from.text());
   switch (u8()) {
     case 1:
       return message('welcome', { site: from.text(), incarnation: from.take(8), manifest: from.rest() });
@@ -56,7 +57,7 @@ export function decode(bytes) {
     case 12:
       return message('goodbye', { reason: REASONS[u8()], counter: u64(), cause: from.text() });
     case 13:
-      return message('ready', { room: u32(), hears: from.list(u8(), () => from.text()) });
+      return message('ready', { room: u32(), hears: texts() });
     case 14:
       return message('pace', { slowness: SLOWNESSES[u8()], calmBidMs: u16(), beatMs: u16() });
     case 16:
@@ -69,6 +70,10 @@ export function decode(bytes) {
       return message('refuges', { sites: sites() });
     case 20:
       return message('your-turn', {});
+    case 21:
+      return message('showing-start', { timeUs: from.time() });
+    case 22:
+      return message('directions', { sites: texts(), refuges: texts(), far: texts(), close: texts() });
     default:
       return message('unused', {}); // Grants.
   }

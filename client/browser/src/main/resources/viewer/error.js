@@ -17,7 +17,7 @@ export class ViewerError extends Error {
 const TICKET_CAUSES = [
   [/opens at/, 'not-open'],
   [/expired|ended|retired/, 'expired'],
-  [/revoked/, 'revoked'],
+  [/revoked|cancelled/, 'revoked'],
 ];
 
 /** @param {'bad-ticket' | 'bad-message' | 'unknown-show'} reason a goodbye's @param {string} cause */

@@ -1,9 +1,9 @@
-// What a watch link holds: #ticket=JWT&site=ADDRESS&site=ADDRESS&refuge=ADDRESS. The first site is home.
+// What a watch link holds: #ticket=JWT&site=ADDRESS&site=ADDRESS&refuge=ADDRESS. The first site is home, unless &route=1 leaves that to the fleet.
 
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, sites: string[], refuges?: string[]}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -18,7 +18,7 @@ export function readLink(fragment) {
   const sites = all('site').filter(isSafeAddress);
   if (!ticket) throw new ViewerError('bad-link', 'The link has no ticket.');
   if (sites.length === 0) throw new ViewerError('bad-link', 'The link has no site of the form wss://HOST:PORT, or ws:// on loopback.');
-  return { ticket, sites, refuges: all('refuge').filter(isSafeAddress), ...claims(ticket) };
+  return { ticket, sites, refuges: all('refuge').filter(isSafeAddress), routed: all('route').includes('1'), ...claims(ticket) };
 }
 
 /** A ticket never leaves this machine in the clear. @param {string} address */
@@ -30,8 +30,8 @@ export function isSafeAddress(address) {
 /** @param {string} ticket */
 function claims(ticket) {
   try {
-    const { sub, show, twin, nbf } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
-    return { viewer: String(sub), show: String(show), twin: twin && String(twin), opensAtMs: new Date(1000 * nbf).getTime() || 0 };
+    const { sub, show, twin, showing, nbf } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    return { viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0 };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');
   }

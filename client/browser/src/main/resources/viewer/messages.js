@@ -47,13 +47,23 @@ export function showMessage(error) {
 
 /** @param {number} opensAtMs on the wall clock @param {number} leftMs @param {boolean} confirmed whether a site has just found the ticket good */
 export function showCountdown(opensAtMs, leftMs, confirmed) {
+  count(`The show opens on ${localTime.format(opensAtMs)}`, confirmed ? `${GOES_ON} Or open your link again at that time.` : 'Your ticket is being checked.', leftMs);
+}
+
+/** @param {string} title @param {number} leftMs */
+export function showLobby(title, leftMs) {
+  count(`\u2068${title}\u2069 is about to begin`, 'You are in the lobby. Keep this page open, and the show will start for everybody at once.', leftMs);
+}
+
+/** @param {string} heading @param {string} step @param {number} leftMs */
+function count(heading, step, leftMs) {
   const wholeMs = 1000 * Math.ceil(leftMs / 1000);
   const days = Math.floor(wholeMs / DAY_MS);
   byId('error').hidden = false;
   byId('error-details').hidden = true;
   fill({
-    'error-heading': `The show opens on ${localTime.format(opensAtMs)}`,
-    'error-step': confirmed ? `${GOES_ON} Or open your link again at that time.` : 'Your ticket is being checked.',
+    'error-heading': heading,
+    'error-step': step,
     'error-action': '',
     countdown: `${days ? `${days} ${days === 1 ? 'day' : 'days'}, ` : ''}${clock(wholeMs % DAY_MS)}`,
   });

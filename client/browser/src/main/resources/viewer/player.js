@@ -13,6 +13,7 @@ import { LinkMeter } from './meter.js';
 import { Playhead, SEGMENT_MS } from './playhead.js';
 import { Predictor } from './predict/predictor.js';
 import { Receiver } from './receiver.js';
+import { ShowingClock } from './showing.js';
 import { Trace } from './trace.js';
 
 /** @import { Opening } from './connection.js' */
@@ -36,6 +37,7 @@ export class Player {
   predictor = new Predictor();
   bidder = new Bidder(this.meter, this.predictor);
   #dialer = new Dialer();
+  #inShowing;
   #tickedAtMs;
   #skipped = false;
   #rested = false;
@@ -44,11 +46,13 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, positionMs, gaze }, nowMs) {
+  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, positionMs, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
+    this.#inShowing = inShowing;
+    this.showing = new ShowingClock(this.playhead);
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
     this.failover = new Failover(sites, this, this.deadline, refuges);
     for (const address of heardOf) this.failover.sites.knows(address);
@@ -109,6 +113,11 @@ export class Player {
     }
     playhead.siteIsShortOfCpu = failover.playing?.isStrained ?? false;
     playhead.advance(nowMs);
+    const jump = this.showing.steer(nowMs);
+    if (jump) {
+      this.#moveTo(jump.toMs, nowMs);
+      playhead.startAt(jump.atMs);
+    }
     if (this.#rested && !playhead.resting) failover.rivalry.resumed();
     this.#rested = playhead.resting;
     if (playhead.state === 'playing') trace.record(playhead.positionMs, this.#gaze);
@@ -135,6 +144,11 @@ export class Player {
 
   /** @param {number} positionMs @param {number} nowMs */
   seek(positionMs, nowMs) {
+    if (!this.showing.leads) this.#moveTo(positionMs, nowMs);
+  }
+
+  /** @param {number} positionMs @param {number} nowMs */
+  #moveTo(positionMs, nowMs) {
     this.trace.cut();
     this.playhead.seek(positionMs, nowMs);
     this.deadline.sought(nowMs);
@@ -144,7 +158,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, ...(this.#inShowing ? ['showing'] : []), 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

@@ -5,6 +5,9 @@ export const SEGMENT_MS = 1000;
 /** Time for the first tiles to arrive, at the start and after a seek. */
 const LEAD_MS = 600;
 
+/** To get in step with a showing, the pace changes by up to one part in so many. */
+const SLEW = 20;
+
 /** Media time. It moves only over segments whose base layer is in the buffer. */
 export class Playhead {
   durationMs = Infinity;
@@ -18,6 +21,9 @@ export class Playhead {
 
   /** Whether the playing site may be slow with the next segment. */
   siteIsShortOfCpu = false;
+
+  /** How far it is behind its showing. */
+  toGainMs = 0;
   stalls = 0;
   playedMs = 0;
 
@@ -79,8 +85,10 @@ export class Playhead {
   /** @param {number} nowMs */
   advance(nowMs) {
     if (nowMs <= this.#movesFromMs) return;
+    const mostMs = (nowMs - this.#movesFromMs) / SLEW;
+    const gainMs = Math.max(-mostMs, Math.min(mostMs, this.toGainMs));
     // A page that was frozen goes on from where it was, and skips no segment.
-    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(nowMs - this.#movesFromMs, SEGMENT_MS);
+    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(nowMs - this.#movesFromMs + gainMs, SEGMENT_MS);
     if (dueMs === SEGMENT_MS) this.epoch++; // Its site has guessed otherwise, and may have sent what did not fit.
     const stepMs = Math.min(dueMs, this.bufferedMs);
     const late = !this.#hasMoved && stepMs === 0 && !this.#sought && !this.resting;
@@ -105,6 +113,11 @@ export class Playhead {
     this.#sought = true;
     this.#movesFromMs = nowMs + LEAD_MS;
     this.#buffer.moveTo(this.segment);
+  }
+
+  /** Moves the start of a playhead that has yet to move. @param {number} atMs */
+  startAt(atMs) {
+    this.#movesFromMs = atMs;
   }
 
   /** @param {number} nowMs @returns {import('./encode.js').PlayheadReport} */

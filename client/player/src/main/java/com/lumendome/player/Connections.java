@@ -13,6 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Connections {
     /** A random number that is the same for the player's whole life. */
     long sitting();
 
+    /** Those to name on every connection. */
+    Set<Ability> abilities();
+
     Hello hello(long counter, Need need, long nowUs);
 
     Dialer.Connection dial(String address, Hello hello);
@@ -42,7 +46,7 @@ final class Connections {
   record Plea(Need need, boolean invited) {}
 
   private final Opener opener;
-  private final String home;
+  private final Supplier<String> home;
   private final Counters counters;
 
   /** The oldest first. A change replaces the list, so one may be closed during a walk. */
@@ -50,7 +54,7 @@ final class Connections {
 
   private @Nullable SiteConnection playing;
 
-  Connections(Opener opener, String home) {
+  Connections(Opener opener, Supplier<String> home) {
     this.home = home;
     this.opener = opener;
     counters = new Counters(opener::sitting);
@@ -104,7 +108,9 @@ final class Connections {
 
   void dialSpare(String address, long nowUs) {
     Hello hello = opener.hello(0, Need.NEWCOMER, nowUs);
-    open(address, hello.with(Set.of(Ability.STANDBY, Ability.HEDGE)), nowUs);
+    Set<Ability> abilities = EnumSet.of(Ability.STANDBY, Ability.HEDGE);
+    abilities.addAll(opener.abilities());
+    open(address, hello.with(abilities), nowUs);
   }
 
   /** Asks a standby for base layer. A site keeps only a viewer's newest session. */
@@ -207,7 +213,8 @@ final class Connections {
             Ability.REFUGES,
             Ability.QUEUE,
             Ability.CROWDED);
-    if (address.equals(home)) {
+    abilities.addAll(opener.abilities());
+    if (address.equals(home.get())) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));
     }
     if (plea.invited()) {

@@ -70,6 +70,11 @@ final class ExperienceReporter {
     }
   }
 
+  /** The wait for a ticket to open is no part of the start-up. */
+  void restart() {
+    openedAtUs = Long.MAX_VALUE;
+  }
+
   void observe(Pose pose, long nowUs) {
     byte[] levels = quality.isDue(clock.playedUs()) ? buffer.displayableLevels(nowUs) : null;
     if (levels != null) {

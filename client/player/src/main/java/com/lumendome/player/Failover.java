@@ -3,6 +3,7 @@ package com.lumendome.player;
 import com.lumendome.player.MovePolicy.Motive;
 import com.lumendome.player.SiteConnection.State;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Pace;
@@ -47,12 +48,21 @@ final class Failover {
   Failover(PlayerConfig config, Connections.Opener opener, Deadline deadline, Randomness random) {
     this.deadline = deadline;
     DialBudget budget = new DialBudget(random);
-    connections = new Connections(opener, config.sites().get(0));
+    connections = new Connections(opener, this::home);
     sites = new KnownSites(config.sites(), config.refuges(), connections::isOpenTo, random);
     moves = new VoluntaryMoves(sites, random);
     policy = new MovePolicy(connections, sites, deadline, moves);
     search = new BaseSearch(connections, policy, sites, deadline, budget, new DialBudget(random));
     standby = new StandbyKeeper(connections, sites, deadline, budget, random);
+  }
+
+  /** Takes the fleet's choice of a home, before any site has been asked. */
+  void follow(SiteMessage.Directions directions) {
+    sites.beginAt(directions.sites(), directions.refuges());
+  }
+
+  private String home() {
+    return sites.home();
   }
 
   /** Chooses where to bid, and returns that connection if it is another than before. */

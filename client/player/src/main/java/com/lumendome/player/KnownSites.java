@@ -34,7 +34,7 @@ final class KnownSites {
   private final Map<String, Entry> sites = new LinkedHashMap<>();
 
   private final Randomness random;
-  private final String home;
+  private String home;
   private final Predicate<String> inUse;
 
   /** The site that has played last, and its neighbors. */
@@ -71,6 +71,11 @@ final class KnownSites {
       List<String> addresses, List<String> refuges, Predicate<String> inUse, Randomness random) {
     this.random = random;
     this.inUse = inUse;
+    beginAt(addresses, refuges);
+  }
+
+  /** The sites that it knew before stay as a last resort. */
+  void beginAt(List<String> addresses, List<String> refuges) {
     home = addresses.get(0);
     near = new HashSet<>(addresses);
     this.refuges = new HashSet<>(refuges);

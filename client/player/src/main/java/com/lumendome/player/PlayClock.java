@@ -67,6 +67,24 @@ final class PlayClock {
     siteIsShortOfCpu = isShort;
   }
 
+  /** How far the position is ahead of the time. It is steady while the playhead moves. */
+  long leadUs() {
+    return positionUs - atUs;
+  }
+
+  /** Moves the start of a playhead that has yet to move. */
+  void startAt(long startAtUs) {
+    atUs = startAtUs;
+  }
+
+  /** Has the next advance gain or lose up to this much: one part in so many of its time at most. */
+  void slew(long gainUs, int parts, long nowUs) {
+    long mostUs = (nowUs - atUs) / parts;
+    if (!paused && !ended() && mostUs > 0 && movesAtUs() <= atUs - mostUs) {
+      atUs -= Math.max(-mostUs, Math.min(mostUs, gainUs));
+    }
+  }
+
   void pause() {
     paused = true;
   }

@@ -10,8 +10,10 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,14 @@ public final class Player {
   /** What a player has in hand once it holds the end of the show. */
   private static final long ENDLESS_US = Long.MAX_VALUE / 2;
 
+  /**
+   * A whole audience waits for the same instant, and their handshakes should not all come in it.
+   */
+  private static final long OPENING_SPREAD_US = 2_000_000;
+
+  /** A ticket may be revoked before it opens, so the player asks after one to two times this. */
+  private static final long RECHECK_US = 20_000_000;
+
   private final PlayerConfig config;
   private final Dialer dialer;
   private final PlayerListener listener;
@@ -48,6 +58,17 @@ public final class Player {
   private final TraceUploader uploader;
   private final ExperienceReporter reporter;
   private final Receiver receiver;
+
+  private final ShowingClock showing;
+  private final boolean scheduled;
+
+  /** Null unless the player has yet to learn its home. */
+  private @Nullable HomeSearch homeSearch;
+
+  /** Until then it dials nobody, since a site has said that the ticket is not open yet. */
+  private long earlyUntilUs = Long.MIN_VALUE;
+
+  private String whyEarly = "";
 
   private boolean leaving;
   private boolean closed;
@@ -74,6 +95,9 @@ public final class Player {
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);
     this.receiver =
         new Receiver(config, listener, buffer, partial, meter, bidding, failover, uploader);
+    this.showing = new ShowingClock(clock, buffer);
+    this.scheduled = config.abilities().contains(Ability.SHOWING);
+    this.homeSearch = newHomeSearch();
   }
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
@@ -83,6 +107,13 @@ public final class Player {
     }
     lag.tick(nowUs);
     advance(nowUs);
+    if (nowUs < earlyUntilUs || isSeekingHome(nowUs)) {
+      return;
+    }
+    ShowingClock.Jump jump = showing.steer(nowUs);
+    if (jump != null) {
+      moveTo(jump.positionUs(), jump.atUs(), nowUs);
+    }
     if (clock.ended()) {
       uploader.cut();
     }
@@ -140,7 +171,17 @@ public final class Player {
 
   public PlaybackState state(long nowUs) {
     advance(nowUs);
-    return closed || leaving ? PlaybackState.STOPPED : clock.state(nowUs);
+    if (closed || leaving) {
+      return PlaybackState.STOPPED;
+    }
+    return earlyUntilUs > Long.MIN_VALUE && !buffer.knowsShow()
+        ? PlaybackState.WAITING
+        : clock.state(nowUs);
+  }
+
+  /** How long the viewer has yet to wait in a showing's lobby; 0 if it is in none. */
+  public long untilStartUs(long nowUs) {
+    return showing.untilStartUs(nowUs);
   }
 
   /** The latest ticket, which a site may have renewed. */
@@ -194,19 +235,26 @@ public final class Player {
     tick(nowUs);
   }
 
-  /** Jumps to a position, which is shown from {@code startAtUs} on, or as soon as it is here. */
+  /**
+   * Jumps to a position, which is shown from {@code startAtUs} on, or as soon as it is here. It
+   * does nothing during a showing.
+   */
   public void seek(long positionUs, long startAtUs, long nowUs) {
     checkedPosition(positionUs);
-    if (closed) {
+    if (closed || showing.leads()) {
       return;
     }
     advance(nowUs);
+    moveTo(positionUs, startAtUs, nowUs);
+    tick(nowUs);
+  }
+
+  private void moveTo(long positionUs, long startAtUs, long nowUs) {
     clock.seek(positionUs, Math.max(startAtUs, nowUs));
     uploader.cut();
     bidding.sought();
     deadline.sought(nowUs);
     failover.rivalry().wantsSite();
-    tick(nowUs);
   }
 
   /** Queues a chunk that was recorded elsewhere. */
@@ -222,7 +270,7 @@ public final class Player {
   public void close() {
     closed = true;
     uploader.cut();
-    failover.close();
+    hangUp();
   }
 
   public PlayerStats stats() {
@@ -242,6 +290,10 @@ public final class Player {
 
   /** Takes a message, with the time at which its last byte arrived. */
   public void receive(Dialer.Connection socket, SiteMessage message, long nowUs) {
+    if (!buffer.knowsShow() && takesBeforeWelcome(socket, message, nowUs)) {
+      tick(nowUs);
+      return;
+    }
     SiteConnection connection = failover.find(socket);
     if (connection == null) {
       return;
@@ -252,6 +304,9 @@ public final class Player {
     connection.receivedBytes += bytes;
     connection.heard(message, nowUs);
     reporter.receive(connection, message);
+    if (scheduled) {
+      showing.receive(connection, message, nowUs);
+    }
     if (receiver.take(connection, message, bytes, nowUs)) {
       tick(nowUs);
     }
@@ -268,12 +323,15 @@ public final class Player {
     if (connection != null) {
       failover.failed(connection, cause, nowUs);
       tick(nowUs);
+    } else if (homeSearch != null) {
+      homeSearch.closed(socket);
+      tick(nowUs);
     }
   }
 
   /** Why no site serves the player, until one does. It keeps trying meanwhile. */
   public Optional<String> trouble(long nowUs) {
-    return Optional.ofNullable(failover.trouble(nowUs));
+    return Optional.ofNullable(nowUs < earlyUntilUs ? whyEarly : failover.trouble(nowUs));
   }
 
   /** A player that was frozen goes on from where it was, so that the viewer misses nothing. */
@@ -287,7 +345,57 @@ public final class Player {
       bidding.sought();
     }
     calledAtUs = nowUs;
+    showing.pace(nowUs);
     clock.advance(nowUs);
+  }
+
+  private @Nullable HomeSearch newHomeSearch() {
+    List<String> all = new ArrayList<>(config.sites());
+    // Home's neighbors may be down with it, so refuges take turns with them.
+    for (int i = 0; i < config.refuges().size(); i++) {
+      all.add(Math.min(all.size(), 2 * i + 2), config.refuges().get(i));
+    }
+    return config.abilities().contains(Ability.ROUTE) ? new HomeSearch(all, new Opener()) : null;
+  }
+
+  private boolean isSeekingHome(long nowUs) {
+    HomeSearch search = homeSearch;
+    if (search != null) {
+      reporter.tick(null, 0, leaving, nowUs);
+      if (!search.tick(nowUs)) {
+        Optional.ofNullable(search.directions()).ifPresent(failover::follow);
+        homeSearch = null;
+      }
+    }
+    return homeSearch != null;
+  }
+
+  private boolean takesBeforeWelcome(Dialer.Connection socket, SiteMessage message, long nowUs) {
+    if (message instanceof SiteMessage.Goodbye goodbye && goodbye.untilOpenMs() > 0) {
+      hangUp();
+      long untilOpenUs = 1_000 * Math.min(goodbye.untilOpenMs(), Integer.MAX_VALUE);
+      earlyUntilUs =
+          nowUs
+              + Math.min(
+                  untilOpenUs + random.nextLong(0, OPENING_SPREAD_US),
+                  random.nextLong(RECHECK_US, 2 * RECHECK_US));
+      clock.holdUntil(earlyUntilUs + Grid.SEGMENT_US);
+      whyEarly = goodbye.cause();
+      reporter.restart();
+      homeSearch = newHomeSearch();
+      return true;
+    }
+    if (homeSearch != null) {
+      homeSearch.receive(socket, message, nowUs);
+    }
+    return homeSearch != null;
+  }
+
+  private void hangUp() {
+    failover.close();
+    if (homeSearch != null) {
+      homeSearch.close();
+    }
   }
 
   private long bufferedUs() {
@@ -305,6 +413,11 @@ public final class Player {
     @Override
     public long sitting() {
       return uploader.viewing();
+    }
+
+    @Override
+    public Set<Ability> abilities() {
+      return scheduled ? Set.of(Ability.SHOWING) : Set.of();
     }
 
     @Override

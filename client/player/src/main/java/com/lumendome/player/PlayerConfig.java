@@ -4,7 +4,9 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.player.decode.DecoderLimits;
+import com.lumendome.protocol.Ability;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param uploadTrace whether the viewer's head trace is saved
  * @param decoders the player bids for no tile that these could not show
  * @param twin the ticket's show in AV1, if the player prefers that
+ * @param abilities {@link Ability#ROUTE} to ask the sites for a home first, and {@link
+ *     Ability#SHOWING} if the ticket may be for one
  */
 public record PlayerConfig(
     String ticket,
@@ -28,7 +32,8 @@ public record PlayerConfig(
     boolean keepBytes,
     boolean uploadTrace,
     DecoderLimits decoders,
-    @Nullable Digest twin) {
+    @Nullable Digest twin,
+    Set<Ability> abilities) {
   public PlayerConfig {
     if (sites.isEmpty()) {
       throw new BadInputException("a player needs the address of at least one site");
@@ -57,6 +62,7 @@ public record PlayerConfig(
         keepBytes,
         uploadTrace,
         DecoderLimits.DEFAULT,
-        null);
+        null,
+        Set.of());
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.player;
 
+import com.lumendome.media.ClockOffset;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
@@ -86,6 +87,11 @@ final class SiteConnection {
 
   /** When a standby last brought the news that it has lost this site. */
   long missedAtUs = LONG_AGO;
+
+  /** Only for a showing, as is {@link #siteClock}. */
+  SiteMessage.@Nullable ShowingStart showing;
+
+  final ClockOffset siteClock = new ClockOffset();
 
   /** The playhead that it was last told without a bid, and when. */
   Playhead told;
@@ -213,6 +219,18 @@ final class SiteConnection {
     }
     long heldUs = beat.siteUs() - beat.echoAtUs();
     return OptionalLong.of(nowUs - bidSentAtUs[beat.echo() % REMEMBERED_BIDS] - heldUs);
+  }
+
+  /** When the bid that a beat echoes was sent, if that is remembered. Number 0 is the hello. */
+  OptionalLong sentAtUs(int bid) {
+    if (bid == 0) {
+      return state == State.ASKED && media != null
+          ? OptionalLong.of(helloAtUs)
+          : OptionalLong.empty();
+    }
+    return isRecent(bid)
+        ? OptionalLong.of(bidSentAtUs[bid % REMEMBERED_BIDS])
+        : OptionalLong.empty();
   }
 
   private boolean isRecent(int bid) {

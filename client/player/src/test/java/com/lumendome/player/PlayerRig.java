@@ -18,6 +18,7 @@ import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -144,9 +145,22 @@ final class PlayerRig implements Dialer, PlayerListener {
   }
 
   PlayerRig(long seed, List<String> sites, List<String> refuges) {
+    this(seed, sites, refuges, Set.of());
+  }
+
+  PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities) {
     PlayerConfig config =
         new PlayerConfig(
-            "ticket", SHOW.id(), sites, refuges, 5, true, true, DecoderLimits.DEFAULT, null);
+            "ticket",
+            SHOW.id(),
+            sites,
+            refuges,
+            5,
+            true,
+            true,
+            DecoderLimits.DEFAULT,
+            null,
+            abilities);
     player =
         new Player(
             config,

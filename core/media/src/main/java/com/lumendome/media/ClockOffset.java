@@ -12,6 +12,7 @@ public final class ClockOffset {
   private long leastUs = Long.MIN_VALUE / 4;
   private long mostUs = Long.MAX_VALUE / 4;
   private long atUs;
+  private boolean known;
 
   /** Takes bounds that hold now. If they contradict the earlier ones, a clock has been set. */
   public void liesBetween(long fromUs, long toUs, long nowUs) {
@@ -23,6 +24,11 @@ public final class ClockOffset {
       mostUs = toUs;
     }
     atUs = nowUs;
+    known = true;
+  }
+
+  public boolean isKnown() {
+    return known;
   }
 
   public long leastUs() {

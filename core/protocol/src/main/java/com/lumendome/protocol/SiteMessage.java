@@ -197,6 +197,11 @@ public sealed interface SiteMessage {
     public static Goodbye of(Reason reason, String cause) {
       return new Goodbye(reason, 0, cause);
     }
+
+    /** For a ticket that is good but not open yet, which the counter then tells; otherwise 0. */
+    public long untilOpenMs() {
+      return reason == Reason.BAD_TICKET ? counter : 0;
+    }
   }
 
   /** Why a site ends a connection. */

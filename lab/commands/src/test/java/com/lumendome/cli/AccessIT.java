@@ -71,7 +71,9 @@ class AccessIT {
     assertThat(new Viewing(ticket, cluster.address("s1")).opensAt().orElseThrow())
         .isCloseTo(OffsetDateTime.parse(opens).toInstant(), within(1, ChronoUnit.SECONDS));
     try (HeadsetPlayer early = open(ticket)) {
-      assertThat(failure(early)).hasMessageContaining("opens at");
+      await().atMost(WAIT).until(() -> early.trouble().orElse("").contains("opens at"));
+      assertThat(early.frame()).isEmpty();
+      assertThat(early.show()).isEmpty();
     }
     lumen(0, "keys rotate-tickets", "--after-s", "0");
     await()

@@ -2,6 +2,8 @@ package com.lumendome.cli;
 
 import com.lumendome.cli.access.KeysCommand;
 import com.lumendome.cli.access.RevokeCommand;
+import com.lumendome.cli.access.RouteCommand;
+import com.lumendome.cli.access.ShowingCommand;
 import com.lumendome.cli.access.TicketCommand;
 import com.lumendome.cli.cluster.ControlCommand;
 import com.lumendome.cli.cluster.DrainCommand;
@@ -50,6 +52,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       PublishCommand.class,
       ShowsCommand.class,
       TicketCommand.class,
+      RouteCommand.class,
+      ShowingCommand.class,
       RevokeCommand.class,
       UnpublishCommand.class,
       WarmCommand.class,

@@ -8,17 +8,13 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Answers the dashboard's requests. Files come from the jar, hold no data, and are public. */
 final class DashboardPages implements HttpHandler {
-  private static final String VIEWER = "/viewer/";
-  private static final String UPLOT = "/uplot/";
-  private static final String UPLOT_FOLDER = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+  private static final String VIEWER = PageFiles.VIEWER;
 
   /** No part is empty or starts with a dot, so no path leaves its folder. */
   private static final Pattern FILE = Pattern.compile("(?:/[\\w-][\\w.-]*+){1,8}");
@@ -37,6 +33,12 @@ final class DashboardPages implements HttpHandler {
   /** The browser viewer connects to sites, and may first ask whether one answers. */
   private static final String VIEWER_POLICY = POLICY + "; connect-src ws: wss: http: https:";
 
+  private static final Pattern TAKES_GZIP =
+      Pattern.compile("\\bgzip(?!\\s*;\\s*q=0[.0]*+(?![0-9]))");
+
+  private final PageFiles files = new PageFiles();
+  private final String viewerPolicy =
+      VIEWER_POLICY + "; script-src 'self' " + files.importMapSource();
   private final Watcher watcher;
 
   DashboardPages(Watcher watcher) {
@@ -48,7 +50,7 @@ final class DashboardPages implements HttpHandler {
     try (exchange) {
       String path = exchange.getRequestURI().getRawPath();
       Headers headers = exchange.getResponseHeaders();
-      headers.set("content-security-policy", path.startsWith(VIEWER) ? VIEWER_POLICY : POLICY);
+      headers.set("content-security-policy", path.startsWith(VIEWER) ? viewerPolicy : POLICY);
       headers.set("x-content-type-options", "nosniff");
       headers.set("cache-control", "no-store");
       if (!exchange.getRequestMethod().equals("GET")) {
@@ -79,24 +81,29 @@ final class DashboardPages implements HttpHandler {
     send(exchange, 200, "application/json", Json.write(watcher.fleet().view(site.getFirst())));
   }
 
-  private static void sendFile(HttpExchange exchange, String path) throws IOException {
+  private void sendFile(HttpExchange exchange, String path) throws IOException {
     String type = TYPES.get(path.substring(path.lastIndexOf('.') + 1));
-    boolean allowed = type != null && FILE.matcher(path).matches();
-    try (InputStream file =
-        allowed ? DashboardPages.class.getResourceAsStream(resource(path)) : null) {
-      if (file == null) {
-        refuse(exchange, 404, "no such page");
-      } else {
-        send(exchange, 200, Objects.requireNonNull(type), file.readAllBytes());
-      }
+    PageFiles.PageFile file =
+        type != null && FILE.matcher(path).matches() ? files.find(path).orElse(null) : null;
+    if (type == null || file == null) {
+      refuse(exchange, 404, "no such page");
+      return;
     }
-  }
-
-  private static String resource(String path) {
-    if (path.startsWith(UPLOT)) {
-      return UPLOT_FOLDER + path.substring(UPLOT.length());
+    Headers asked = exchange.getRequestHeaders();
+    Headers headers = exchange.getResponseHeaders();
+    String tag = "W/\"" + file.version() + "\"";
+    boolean lasting = file.version().equals(exchange.getRequestURI().getRawQuery());
+    headers.set("cache-control", lasting ? "max-age=31536000, immutable" : "no-cache");
+    headers.set("etag", tag);
+    headers.set("vary", "accept-encoding");
+    if (tag.equals(asked.getFirst("if-none-match"))) {
+      exchange.sendResponseHeaders(304, -1);
+    } else if (TAKES_GZIP.matcher(String.valueOf(asked.getFirst("accept-encoding"))).find()) {
+      headers.set("content-encoding", "gzip");
+      send(exchange, 200, type, file.gzipped());
+    } else {
+      send(exchange, 200, type, file.plain());
     }
-    return path.startsWith(VIEWER) ? path : "/dashboard" + path;
   }
 
   private static void refuse(HttpExchange exchange, int status, String cause) throws IOException {

@@ -10,6 +10,7 @@ import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,45 +130,78 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
   public List<String> tickets(
       String idOrTitle, List<String> viewers, @Nullable Integer lifeS, @Nullable Instant opens)
       throws IOException {
-    viewers.forEach(Ticket::checkViewer);
-    if (lifeS != null) {
-      TicketOffice.checkLife(lifeS);
-    }
-    String show = idOrTitle;
-    List<String> tickets = new ArrayList<>();
-    while (tickets.size() < viewers.size()) {
-      int end = Math.min(viewers.size(), tickets.size() + BATCH);
-      List<@Nullable String> batch = new ArrayList<>(viewers.subList(tickets.size(), end));
-      TicketOffice.Issued issued = buy(new TicketOffice.Order(show, batch, lifeS, opens, null));
-      show = issued.show();
-      tickets.addAll(issued.tickets());
-    }
-    return tickets;
+    return buy(new TicketOffice.Order(
+            idOrTitle, new ArrayList<>(viewers), lifeS, opens, null, null, null, null))
+        .tickets();
   }
 
-  /** From the first that sells it. */
-  private TicketOffice.Issued buy(TicketOffice.Order order) throws IOException {
+  /** Takes an order of any size. */
+  public TicketOffice.Issued buy(TicketOffice.Order order) throws IOException {
+    List<@Nullable String> viewers = Objects.requireNonNull(order.viewers());
+    viewers.forEach(name -> Ticket.checkViewer(Objects.requireNonNull(name)));
+    if (order.lifeS() != null) {
+      TicketOffice.checkLife(order.lifeS());
+    }
+    String show = order.show();
+    BadInputException unknown =
+        order.showing() == null ? unknown(String.valueOf(show)) : unknownShowing(order.showing());
+    List<String> tickets = new ArrayList<>();
+    List<List<String>> sites = new ArrayList<>();
+    while (tickets.size() < viewers.size()) {
+      int end = Math.min(viewers.size(), tickets.size() + BATCH);
+      TicketOffice.Order batch = order.part(show, viewers.subList(tickets.size(), end));
+      TicketOffice.Issued issued =
+          fromAny(
+              "sell the show",
+              unknown,
+              id -> client.post(id, TicketOffice.ISSUE_PATH, batch, TicketOffice.Issued.class));
+      show = issued.show();
+      tickets.addAll(issued.tickets());
+      sites.addAll(
+          Objects.requireNonNullElse(
+              issued.sites(), Collections.nCopies(issued.tickets().size(), List.of())));
+    }
+    return new TicketOffice.Issued(String.valueOf(show), tickets, sites);
+  }
+
+  /** One request to one origin. */
+  public interface Call<T> {
+    T at(String origin) throws IOException;
+  }
+
+  /**
+   * The answer of the first origin that can give one.
+   *
+   * @param job what they are asked to do, for an error's message
+   * @param unknown what to throw if they answer with status 404
+   */
+  public <T> T fromAny(String job, BadInputException unknown, Call<T> call) throws IOException {
     List<String> failures = new ArrayList<>();
-    boolean unknown = false;
+    boolean missing = false;
     boolean unreadable = false;
     for (Member origin : answeringFirst()) {
       try {
-        return client.post(origin.id(), TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+        return call.at(origin.id());
       } catch (HttpError e) {
         if (e.status() != 404 && e.status() != 503) {
           throw e;
         }
-        unknown |= e.status() == 404;
+        missing |= e.status() == 404;
         unreadable |= e.status() == 503;
         failures.add(e.getMessage());
       } catch (IOException e) {
         failures.add(e.getMessage());
       }
     }
-    if (unknown && !unreadable) {
-      throw unknown(String.valueOf(order.show()));
+    if (missing && !unreadable) {
+      throw unknown;
     }
-    throw new IOException("no origin can sell the show now: " + String.join("; ", failures));
+    throw new IOException("no origin can " + job + " now: " + String.join("; ", failures));
+  }
+
+  public static BadInputException unknownShowing(String name) {
+    return new BadInputException(
+        "there is no showing '" + name + "' of a published show; see 'lumen showing list'");
   }
 
   /** So that a silent origin costs no timeout while another answers. */

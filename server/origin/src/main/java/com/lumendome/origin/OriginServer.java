@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
+import com.lumendome.node.door.FrontDoor;
 import com.lumendome.node.fill.SendQueue;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
@@ -45,6 +46,8 @@ public final class OriginServer {
 
   /** The operator's command waits 15 s. */
   private static final int DISCARD_WAIT_MS = 12_000;
+
+  private static final long GOSSIP_TICK_US = 25_000;
 
   /** A show, by its id or title. */
   record Named(String show) {
@@ -110,7 +113,10 @@ public final class OriginServer {
     ShowList shows = server.shows;
     server.watch.start();
     node.readyUnless(server.watch::notYetLooked);
-    TicketOffice.install(node, access, shows::find);
+    FrontDoor door = new FrontDoor(node);
+    node.loop().start(door.gossip(), GOSSIP_TICK_US);
+    new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());
+    TicketOffice.install(node, access, door, shows::find);
     String show = SHOWS_PATH + "/{show}";
     node.routes()
         .get(SHOWS_PATH, Access.NODE_OR_TICKETS, server::list)

@@ -2,8 +2,6 @@ package com.lumendome.origin;
 
 import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.http.HttpError;
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.keys.TicketIssuer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -11,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Signs tickets on threads of its own. A signature takes a quarter of a millisecond of CPU, and the
@@ -49,26 +49,30 @@ final class SigningThreads implements AutoCloseable {
     refused = metrics.counter("lumen.tickets.refused.busy");
   }
 
-  /** Blocks. Throws status 503 if too many tickets wait already. */
-  List<String> sign(TicketIssuer issuer, List<Ticket> tickets) {
-    if (!room.tryAcquire(tickets.size())) {
+  /**
+   * Makes so many tickets, by their numbers, and blocks meanwhile. Throws status 503 if too many
+   * tickets wait already.
+   */
+  <T> List<T> sign(int count, IntFunction<T> ticket) {
+    if (!room.tryAcquire(count)) {
       refused.increment();
       throw new HttpError(503, "this origin has too many tickets to sign; ask again later");
     }
     try {
-      return tickets.stream()
+      return IntStream.range(0, count)
+          .boxed()
           .gather(Gatherers.windowFixed(SLICE))
           .gather(
               Gatherers.mapConcurrent(
                   2 * THREADS,
-                  (List<Ticket> slice) ->
+                  (List<Integer> slice) ->
                       CompletableFuture.supplyAsync(
-                              () -> slice.stream().map(issuer::sign).toList(), threads)
+                              () -> slice.stream().map(ticket::apply).toList(), threads)
                           .join()))
           .flatMap(List::stream)
           .toList();
     } finally {
-      room.release(tickets.size());
+      room.release(count);
     }
   }
 

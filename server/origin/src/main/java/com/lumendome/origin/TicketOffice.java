@@ -9,18 +9,23 @@ import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.door.FrontDoor;
+import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.SigningSchedule;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +40,7 @@ public final class TicketOffice {
   /** Over a second of signing on one core. */
   public static final int MAX_BATCH = 5_000;
 
-  private static final Duration LONGEST_ADVANCE = Duration.ofDays(366);
+  static final Duration LONGEST_ADVANCE = Duration.ofDays(366);
 
   /**
    * A request for tickets, as it was sent.
@@ -44,20 +49,36 @@ public final class TicketOffice {
    * @param lifeS the cluster's {@code ticket_life_s} if absent
    * @param opens when the tickets' life begins; at once if absent
    * @param after ignored. Storefronts for version 0.5.0 name the revocations that a sale follows
+   * @param showing its name. It gives the show and the tickets' opening, and their life runs from
+   *     its end
+   * @param location see {@link OrderPlaces}, as for {@code address}
    */
   public record Order(
       @Nullable String show,
       @Nullable List<@Nullable String> viewers,
       @Nullable Integer lifeS,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant opens,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, @Nullable String> after) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, @Nullable String> after,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String showing,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object location,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object address) {
     public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
-      this(show, viewers, lifeS, null, null);
+      this(show, viewers, lifeS, null, null, null, null, null);
+    }
+
+    Order part(@Nullable String showId, List<@Nullable String> some) {
+      return new Order(showId, some, lifeS, opens, after, showing, location, address);
     }
   }
 
-  /** The show's id, and a ticket for each viewer in the order's order. */
-  public record Issued(String show, List<String> tickets) {}
+  /**
+   * The show's id, and a ticket for each viewer in the order's order.
+   *
+   * @param sites for each ticket, the URLs to give its player; an origin of 0.5.0 gives none
+   */
+  public record Issued(String show, List<String> tickets, @Nullable List<List<String>> sites) {}
+
+  private record Sold(String ticket, List<String> sites) {}
 
   private record Signing(
       TicketIssuer issuer, Map<String, Digest> passSecrets, SigningSchedule schedule) {}
@@ -65,21 +86,25 @@ public final class TicketOffice {
   private final Node node;
   private final Function<String, Optional<ShowEntry>> shows;
   private final NodeAccess access;
+  private final FrontDoor door;
   private final SigningThreads threads;
   private final Counter issued;
   private volatile Signing signing;
 
-  private TicketOffice(Node node, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
+  private TicketOffice(
+      Node node, NodeAccess access, FrontDoor door, Function<String, Optional<ShowEntry>> shows) {
     this.node = node;
     this.shows = shows;
     this.access = access;
+    this.door = door;
     threads = node.own(new SigningThreads(node.metrics()));
     issued = node.metrics().counter("lumen.tickets.issued");
     signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }
 
-  static void install(Node node, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
-    TicketOffice office = new TicketOffice(node, access, shows);
+  static void install(
+      Node node, NodeAccess access, FrontDoor door, Function<String, Optional<ShowEntry>> shows) {
+    TicketOffice office = new TicketOffice(node, access, door, shows);
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
     access.routes().reportSigningKeyWith(() -> office.keyId(office.signing));
@@ -114,7 +139,7 @@ public final class TicketOffice {
 
   private Response issue(Order order) {
     List<@Nullable String> viewers = order.viewers();
-    if (order.show() == null
+    if ((order.show() == null && order.showing() == null)
         || viewers == null
         || viewers.isEmpty()
         || viewers.size() > MAX_BATCH) {
@@ -126,18 +151,37 @@ public final class TicketOffice {
         viewers.stream()
             .map(name -> Ticket.checkViewer(Objects.requireNonNullElse(name, "")))
             .toList();
+    List<ViewerPlace> places = OrderPlaces.of(order, names.size(), door);
     SaleOrder sale = new SaleOrder(access);
     sale.catchUp();
+    Optional<Showing> showing =
+        Optional.ofNullable(order.showing())
+            .map(name -> ShowingOffice.find(access.log().part(Showings.KIND), name));
     ShowEntry show =
-        shows
-            .apply(order.show())
+        showing
+            .map(Showing::show)
+            .or(() -> Optional.ofNullable(order.show()))
+            .flatMap(shows)
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+    if (showing.isPresent()
+        && (order.opens() != null
+            || !Arrays.asList(null, show.id(), show.title()).contains(order.show()))) {
+      throw new BadInputException(
+          "a showing has its own show, and its tickets open with its lobby");
+    }
     Instant now = Instant.now();
-    Instant opens = Objects.requireNonNullElse(order.opens(), Ticket.OPEN);
+    Instant opens =
+        showing
+            .map(it -> it.start().minusSeconds(it.lobbyS()))
+            .orElse(Objects.requireNonNullElse(order.opens(), Ticket.OPEN));
     if (opens.isAfter(now.plus(LONGEST_ADVANCE))) {
       throw new BadInputException("a ticket opens within " + LONGEST_ADVANCE.toDays() + " days");
     }
-    Instant expires = (order.opens() == null ? now : opens).plusSeconds(lifeS);
+    Instant expires =
+        showing
+            .map(it -> it.start().plusSeconds(show.seconds()))
+            .orElse(order.opens() == null ? now : opens)
+            .plusSeconds(lifeS);
     if (expires.isBefore(now)) {
       throw new BadInputException("those tickets would have expired at " + expires);
     }
@@ -147,28 +191,37 @@ public final class TicketOffice {
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
     String cluster = access.log().clusterId();
+    String showingName = showing.map(Showing::name).orElse("");
+    long startMs = showing.map(Showing::startMs).orElse(0L);
     Optional<Digest> twin =
         access.log().part(ShowCatalogue.KIND).twinOf(show).map(it -> Digest.parse(it.id()));
-    List<Ticket> tickets =
-        names.stream()
-            .map(
-                viewer ->
-                    new Ticket(
-                        viewer,
-                        showId,
-                        keyId,
-                        node.id(),
-                        opens,
-                        expires,
-                        serial,
-                        show.serial(),
-                        false,
-                        cluster,
-                        null,
-                        new Ticket.Extras("", "", 0, twin)))
-            .toList();
-    List<String> signed = threads.sign(signer.issuer(), tickets);
-    issued.increment(signed.size());
-    return Response.json(new Issued(show.id(), signed));
+    List<Sold> sold =
+        threads.sign(
+            names.size(),
+            i -> {
+              Ticket.Extras extras =
+                  new Ticket.Extras(places.get(i).text(), showingName, startMs, twin);
+              Ticket ticket =
+                  new Ticket(
+                      names.get(i),
+                      showId,
+                      keyId,
+                      node.id(),
+                      opens,
+                      expires,
+                      serial,
+                      show.serial(),
+                      false,
+                      cluster,
+                      null,
+                      extras);
+              return new Sold(signer.issuer().sign(ticket), door.sitesFor(places.get(i), showId));
+            });
+    issued.increment(sold.size());
+    return Response.json(
+        new Issued(
+            show.id(),
+            sold.stream().map(Sold::ticket).toList(),
+            sold.stream().map(Sold::sites).toList()));
   }
 }

@@ -95,7 +95,8 @@ public final class HeadsetPlayer implements AutoCloseable {
             true,
             viewing.uploadTrace,
             viewing.decoders,
-            viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null);
+            viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null,
+            viewing.abilities());
     Wiring wiring = new Wiring();
     long startAtUs = nowUs() + Math.max(0, micros(viewing.delay));
     player =
@@ -148,6 +149,13 @@ public final class HeadsetPlayer implements AutoCloseable {
   /** The show's title, length and format; empty until a site has admitted the player. */
   public Optional<ShowInfo> show() {
     return snapshot.show();
+  }
+
+  /**
+   * How long until the ticket's showing starts, once the player is in its lobby; otherwise zero.
+   */
+  public Duration untilStart() {
+    return Duration.ofMillis(snapshot.untilStartUs() / 1_000);
   }
 
   /** The latest ticket. Sites renew one before it expires. */
@@ -225,7 +233,10 @@ public final class HeadsetPlayer implements AutoCloseable {
     post(player::resume);
   }
 
-  /** Plays from this position as soon as it has arrived. A position past the end ends the show. */
+  /**
+   * Plays from this position as soon as it has arrived. A position past the end ends the show. It
+   * does nothing during a showing.
+   */
   public void seek(Duration position) {
     if (given(position, "a position").isNegative()
         || position.getSeconds() > Playhead.MAX_POSITION_MS / 1_000 - 1) {
@@ -290,7 +301,8 @@ public final class HeadsetPlayer implements AutoCloseable {
         Optional.ofNullable(show),
         player.ticket(),
         Optional.ofNullable(failure),
-        seeksDone);
+        seeksDone,
+        player.untilStartUs(nowUs));
   }
 
   private void stop(long nowUs) {

@@ -21,7 +21,8 @@ record Snapshot(
     Optional<ShowInfo> show,
     String ticket,
     Optional<PlayerException> failure,
-    long seeks) {
+    long seeks,
+    long untilStartUs) {
 
   Snapshot failedWith(PlayerException error) {
     return new Snapshot(
@@ -33,7 +34,8 @@ record Snapshot(
         show,
         ticket,
         Optional.of(error),
-        seeks);
+        seeks,
+        0);
   }
 
   /** Each call is a task of its own, so that a listener that throws misses no later one. */

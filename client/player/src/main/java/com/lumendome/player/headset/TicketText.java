@@ -25,7 +25,13 @@ final class TicketText {
   private static final Pattern OPENS =
       Pattern.compile("[{,]\\s*\"nbf\"\\s*:\\s*(\\d{1,12})\\s*[,}]");
 
+  private static final Pattern SHOWING = Pattern.compile("[{,]\\s*\"(showing)\"\\s*:");
+
   private TicketText() {}
+
+  static boolean namesShowing(String ticket) {
+    return claim(ticket, SHOWING).isPresent();
+  }
 
   static Digest show(String ticket) {
     return Digest.parse(claim(ticket, SHOW).orElseThrow(TicketText::malformed));

@@ -7,6 +7,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.player.decode.DecoderLimits;
+import com.lumendome.protocol.Ability;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -18,8 +19,10 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import javax.net.ssl.TrustManagerFactory;
@@ -45,6 +48,7 @@ public final class Viewing {
   boolean twoEyes;
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
+  boolean routed;
   HeadsetListener listener = new HeadsetListener() {};
   Executor listenerThread = Runnable::run;
   private @Nullable X509TrustManager authorities;
@@ -59,6 +63,15 @@ public final class Viewing {
   /** Sites in other regions, with which play can begin while home and those others are down. */
   public Viewing refuges(String... addresses) {
     refuges = checked(addresses);
+    return this;
+  }
+
+  /**
+   * First asks those sites where this viewer should play, which takes one more handshake. If none
+   * answers, the first is its home.
+   */
+  public Viewing routed() {
+    routed = true;
     return this;
   }
 
@@ -196,9 +209,23 @@ public final class Viewing {
     return this;
   }
 
-  /** The time before which sites refuse the ticket, if it was sold in advance. */
+  /**
+   * The time before which sites refuse the ticket, if it was sold in advance. A player that is
+   * opened earlier waits.
+   */
   public Optional<Instant> opensAt() {
     return TicketText.opensAt(ticket);
+  }
+
+  Set<Ability> abilities() {
+    Set<Ability> abilities = EnumSet.noneOf(Ability.class);
+    if (routed) {
+      abilities.add(Ability.ROUTE);
+    }
+    if (opensAt().isPresent() || TicketText.namesShowing(ticket)) {
+      abilities.add(Ability.SHOWING);
+    }
+    return abilities;
   }
 
   /** Starts to connect, and returns at once. */

@@ -204,14 +204,23 @@ public record Scenario(
     }
   }
 
-  /** The nodes behind the sites, which a scenario counts but does not list. */
-  public record Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
+  /**
+   * The nodes behind the sites, which a scenario counts but does not list.
+   *
+   * @param routed whether players ask the front door for their homes
+   */
+  public record Backend(
+      int registrarGroups, int traceGroups, Cache cache, OriginLink originLink, boolean routed) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
 
     private static final int GROUP_SIZE = 3;
 
     public Backend(int registrarGroups, int traceGroups, Cache cache) {
       this(registrarGroups, traceGroups, cache, OriginLink.NEAR);
+    }
+
+    public Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
+      this(registrarGroups, traceGroups, cache, originLink, false);
     }
 
     public List<String> origins() {

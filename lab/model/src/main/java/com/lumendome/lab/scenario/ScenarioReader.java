@@ -61,6 +61,7 @@ public final class ScenarioReader {
         "duration_s",
         "byte_scale",
         "steering",
+        "routed",
         "headset",
         "shows",
         "sites",
@@ -84,7 +85,8 @@ public final class ScenarioReader {
                 root, "registrar_groups", cluster == null ? 1 : cluster.registrarGroups().size()),
             groups(root, "trace_groups", cluster == null ? 1 : cluster.traceGroups().size()),
             root.find("cache").map(ScenarioReader::cache).orElse(Cache.DEFAULT),
-            OriginLink.read(root));
+            OriginLink.read(root),
+            root.find("routed").map(YamlValue::flag).orElse(false));
     List<SiteSpec> deployed = cluster == null ? List.of() : deployed(root, cluster, backend);
     Optional<Generator> made = generator(root, seed, durationUs, deployed);
     List<Show> shows = made.map(Generator::shows).orElseGet(() -> shows(root.get("shows"), folder));

@@ -193,7 +193,7 @@ final class EmulatedViewerLink implements Dialer {
       addInOrder(arrivals, arrival);
       switch (message) {
         case SiteMessage.Welcome _, SiteMessage.Goodbye _ -> hurry(arrival);
-        case SiteMessage.MoveTo _, SiteMessage.Ready _ -> hurry(arrival);
+        case SiteMessage.MoveTo _, SiteMessage.Ready _, SiteMessage.Directions _ -> hurry(arrival);
         // The first base layer makes the player leave its old site, and bid here.
         case SiteMessage.BasePiece _ when !hasBid -> hurry(arrival);
         case null -> hurry(arrival);

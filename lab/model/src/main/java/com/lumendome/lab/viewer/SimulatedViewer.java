@@ -18,9 +18,11 @@ import com.lumendome.player.Randomness;
 import com.lumendome.player.Tile;
 import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.Predictor;
+import com.lumendome.protocol.Ability;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -127,7 +129,8 @@ public final class SimulatedViewer {
             false,
             true,
             headset.headset().decoders().orElse(DecoderLimits.DEFAULT),
-            null);
+            null,
+            stage.scenario().backend().routed() ? Set.of(Ability.ROUTE) : Set.of());
     player =
         new Player(
             config,

@@ -13,7 +13,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param running its nodes that ran at the end
  * @param use of the whole machine, while viewers played
  */
-record MachineFacts(Showing.Seen seen, List<String> running, MachineUse use) {
+record MachineFacts(Performance.Seen seen, List<String> running, MachineUse use) {
   static final String FILE = "machine.json";
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -223,15 +223,15 @@ final class MachineRunner {
   private MachineFacts playShowing(Rig rig, Meeting meeting)
       throws IOException, InterruptedException {
     List<String> homes = machines.crowds().getOrDefault(host, List.of());
-    Showing showing =
-        new Showing(
+    Performance showing =
+        new Performance(
             scenario, rig, listener, CrowdProcess.start(plan, scenario.homeAt(homes), homes, rig));
     showing.awaitCrowdsReady();
     meeting.reach("rehearsed");
     showing.retireRehearsalSites();
     Instant start = meeting.reach("ready").plus(LEAD);
     MachineUse.Reading before = MachineUse.Reading.now();
-    Showing.Seen seen = showing.playFrom(start);
+    Performance.Seen seen = showing.playFrom(start);
     List<String> running =
         rig.nodes().keySet().stream().filter(node -> rig.node(node).running()).toList();
     return new MachineFacts(seen, running, MachineUse.Reading.now().since(before));

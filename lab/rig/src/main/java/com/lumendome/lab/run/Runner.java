@@ -119,8 +119,9 @@ public final class Runner {
     }
   }
 
-  private Showing showing(Rig rig) {
-    return new Showing(scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig));
+  private Performance showing(Rig rig) {
+    return new Performance(
+        scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig));
   }
 
   private boolean hasSlowDisk(String node) {
@@ -138,7 +139,8 @@ public final class Runner {
     }
   }
 
-  private JudgedRun finish(Rig rig, Showing.Seen seen) throws IOException, InterruptedException {
+  private JudgedRun finish(Rig rig, Performance.Seen seen)
+      throws IOException, InterruptedException {
     listener.step("Reading the traces back and checking the promises");
     Finish finish = new Finish(folder);
     LinkAudit audit = LinkAudit.of(seen.traffic(), CrowdFacts.read(folder.root()));

@@ -12,6 +12,7 @@ import com.lumendome.lab.viewer.Line;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.Digest;
 import com.lumendome.player.Dialer;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
@@ -50,11 +51,17 @@ final class Pipe {
   /**
    * The viewer, as the network sees it.
    *
+   * @param near its nearest site, as its ticket would say
    * @param deafness when it does not read its sockets
    * @param wake tells it that its sockets had news
    */
   record Caller(
-      String viewer, Digest show, Lane lane, List<ViewerAction> deafness, Runnable wake) {}
+      String viewer,
+      String near,
+      Digest show,
+      Lane lane,
+      List<ViewerAction> deafness,
+      Runnable wake) {}
 
   Pipe(
       Caller caller,
@@ -177,7 +184,10 @@ final class Pipe {
     }
 
     private void open(Hello hello, long queuedUs) {
-      if (!closed) {
+      if (hello.can(Ability.ROUTE)) {
+        send(List.of(edge.direct(caller.near(), caller.show())));
+        close();
+      } else if (!closed) {
         site = edge.site();
         site.callerWaited(queuedUs, host.clockUs());
         session = site.open(this, caller.viewer(), caller.show(), hello, host.clockUs());

@@ -18,7 +18,14 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Decimals;
+import com.lumendome.media.Digest;
 import com.lumendome.node.fill.Urgency;
+import com.lumendome.node.fleet.FleetGossip;
+import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.node.fleet.HeldShows;
+import com.lumendome.node.fleet.Router;
+import com.lumendome.node.fleet.ViewerPlace;
+import com.lumendome.protocol.SiteMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -48,6 +55,7 @@ final class SiteProgram implements Program, SiteLog {
   private final PhantomDisk disk;
   private @Nullable EdgeCpu cpu;
   private @Nullable Site site;
+  private @Nullable Router router;
   private @Nullable SimulatedCache cache;
   private @Nullable SiteRecordWriter log;
   private PortRule portRule = PortRule.OPEN;
@@ -152,7 +160,30 @@ final class SiteProgram implements Program, SiteLog {
             spec.cores().isPresent()
                 ? CpuCosts.MEASURED.times(conditions.cpuSlowdown())
                 : CpuCosts.writing(linkMbps * conditions.cpuShare()));
-    return cache.beside(driver(site, cpu, host));
+    PeerMachine machine = cache.beside(driver(site, cpu, host));
+    return scenario.backend().routed() ? withFrontDoor(machine, cache, host) : machine;
+  }
+
+  /** Only a routed scenario has it, since its messages would change every other's draws. */
+  private PeerMachine withFrontDoor(PeerMachine machine, SimulatedCache held, Host host) {
+    FleetMap map = world.scenario().fleetMap();
+    FleetGossip gossip = new FleetGossip(spec.id(), map, host, host.clockUs());
+    router = new Router(map, gossip);
+    return gossip.beside(
+        machine,
+        site()::load,
+        nowUs -> HeldShows.of(held.machine().heldShares(), site().watchedShows(nowUs)));
+  }
+
+  SiteMessage.Directions direct(String near, Digest show) {
+    Router.Routing to =
+        Objects.requireNonNull(router)
+            .route(new ViewerPlace.Near(near), show, world.host(spec.id()).clockUs());
+    return new SiteMessage.Directions(
+        to.sites().stream().map(World::addressOf).toList(),
+        to.refuges().stream().map(World::addressOf).toList(),
+        List.of(),
+        List.of());
   }
 
   /**

@@ -4,16 +4,25 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.FleetMap;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.TicketOffice;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,29 +63,50 @@ public final class TicketCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "ID",
-      description = "The links' home; by default, the first site.")
+      description = "The links' home; by default, the fleet chooses.")
   private @Nullable String site;
+
+  @Option(
+      names = "--showing",
+      paramLabel = "NAME",
+      description = "The showing of SHOW that they are for.")
+  private @Nullable String showing;
+
+  @Mixin private PlaceOptions place;
 
   @Spec private CommandSpec spec;
 
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
-    UnaryOperator<String> form = form(cluster);
+    BiFunction<String, List<String>, String> form = form(cluster);
+    TicketOffice.Order order =
+        new TicketOffice.Order(
+            show,
+            new ArrayList<>(viewers),
+            lifeS,
+            opens == null ? null : opens.toInstant(),
+            null,
+            showing,
+            place.location().map(at -> at.point().asList()).orElse(null),
+            place.address().orElse(null));
     try (OperatorClient client = new OperatorClient(cluster, Privilege.TICKETS, TIMEOUT)) {
-      new OriginClient(cluster, client)
-          .tickets(show, viewers, lifeS, opens == null ? null : opens.toInstant())
-          .forEach(ticket -> spec.commandLine().getOut().println(form.apply(ticket)));
+      TicketOffice.Issued sold = new OriginClient(cluster, client).buy(order);
+      List<List<String>> sites = Objects.requireNonNull(sold.sites());
+      for (int i = 0; i < sites.size(); i++) {
+        spec.commandLine().getOut().println(form.apply(sold.tickets().get(i), sites.get(i)));
+      }
     }
     return ExitStatus.OK;
   }
 
-  private UnaryOperator<String> form(ClusterFile cluster) {
+  /** Makes a line from a ticket and the sites that came with it. */
+  private BiFunction<String, List<String>, String> form(ClusterFile cluster) {
     if (dashboard == null) {
       if (site != null) {
         throw new BadInputException("--site goes with --link: a ticket is good at every site");
       }
-      return UnaryOperator.identity();
+      return (ticket, _) -> ticket;
     }
     if (!dashboard.toString().matches("https?://[^/].*")) {
       throw new BadInputException("--link takes an http or https address, not '" + dashboard + "'");
@@ -84,7 +114,7 @@ public final class TicketCommand implements Callable<Integer> {
     WatchLink link =
         site == null
             ? new WatchLink(cluster, dashboard)
-            : new WatchLink(cluster, dashboard, cluster.site(site).id());
+            : new WatchLink(cluster, dashboard, cluster.edgesCalled(site).getFirst().id());
     if (link.browsersDistrustHome()) {
       spec.commandLine()
           .getErr()
@@ -92,6 +122,24 @@ public final class TicketCommand implements Callable<Integer> {
               "lumen: %s has no viewer certificate, so a browser must trust the cluster's authority; see docs/tasks/browser-viewer.md%n",
               link.home());
     }
-    return link::with;
+    FleetMap map = FleetMap.of(cluster);
+    Function<String, WatchLink> from =
+        home -> new WatchLink(cluster, link.dashboard(), home, map.refugesInALink(home));
+    if (site != null) {
+      List<SiteSpec> machines = cluster.edgesCalled(site);
+      return (ticket, _) ->
+          from.apply(machines.get(Math.floorMod(ticket.hashCode(), machines.size())).id())
+              .with(ticket);
+    }
+    Map<String, String> ids =
+        cluster.sites().stream().collect(Collectors.toMap(cluster::viewerUrl, SiteSpec::id));
+    return (ticket, urls) -> {
+      String home =
+          urls.stream()
+              .flatMap(url -> Stream.ofNullable(ids.get(url)))
+              .findFirst()
+              .orElse(link.home());
+      return from.apply(home).routed(ticket);
+    };
   }
 }

@@ -36,18 +36,27 @@ public record WatchLink(ClusterFile cluster, URI dashboard, String home, List<St
 
   /** Names other sites too, so that the viewer can begin while home or its region is down. */
   public String with(String ticket) {
+    return link(ticket, "");
+  }
+
+  /** One whose player first asks those sites where it should play, wherever it is opened. */
+  public String routed(String ticket) {
+    return link(ticket, "&route=1");
+  }
+
+  private String link(String ticket, String routing) {
     return page()
         + "#ticket="
         + ticket
         + fields("site", List.of(home))
+        + routing
         + fields("site", cluster.site(home).neighbors())
         + fields("refuge", refuges);
   }
 
   private String fields(String name, List<String> sites) {
-    String scheme = cluster.settings().tls() ? "wss://" : "ws://";
     return sites.stream()
-        .map(id -> URLEncoder.encode(scheme + cluster.site(id).viewerAddress(), UTF_8))
+        .map(id -> URLEncoder.encode(cluster.viewerUrl(cluster.site(id)), UTF_8))
         .map(address -> "&" + name + "=" + address)
         .collect(joining());
   }
@@ -76,7 +85,7 @@ public record WatchLink(ClusterFile cluster, URI dashboard, String home, List<St
         return "To watch in a browser, publish a show and run 'lumen ticket --link'.";
       }
       String newest = shows.getFirst().show().id();
-      return "Watch: " + with(origins.tickets(newest, List.of(GUEST), null).getFirst());
+      return "Watch: " + routed(origins.tickets(newest, List.of(GUEST), null).getFirst());
     } catch (IOException e) {
       // No reason to stop a cluster.
       return "There is no link to watch in a browser: " + e.getMessage();

@@ -7,6 +7,7 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.AddressRanges;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.ops.Table;
@@ -46,6 +47,7 @@ public final class ValidateCommand implements Callable<Integer> {
     // A draft is not what the nodes run on, so it leaves no last good copy.
     ClusterFile cluster = ClusterFile.read(clusterFile.path());
     check(() -> FirstRegistrars.check(cluster));
+    check(() -> AddressRanges.of(cluster));
     for (Member member : cluster.members()) {
       check(() -> StartChecks.checkFromAfar(cluster, member));
     }

@@ -39,6 +39,8 @@ import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.door.FrontDoor;
+import com.lumendome.node.fleet.HeldShows;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
@@ -107,7 +109,8 @@ public final class EdgeServer {
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     new PeerRoutes(cache).addTo(node.routes());
     NodeAccess access = NodeAccess.install(node);
-    tickets = node.own(new NodeTickets(node, access));
+    FrontDoor door = new FrontDoor(node);
+    tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
     new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))
@@ -144,7 +147,14 @@ public final class EdgeServer {
           priority.follow(driver.site().hasCpuOnlyForBase());
         });
     node.start();
-    node.loop().start(driver, LinkBudget.TICK_US);
+    node.loop()
+        .start(
+            door.gossip()
+                .beside(
+                    driver,
+                    driver.site()::load,
+                    nowUs -> HeldShows.of(cache.heldShares(), driver.site().watchedShows(nowUs))),
+            LinkBudget.TICK_US);
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(

@@ -5,6 +5,8 @@ import static com.lumendome.node.MachineLoop.nowUs;
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
 import com.lumendome.node.Node;
+import com.lumendome.node.door.FrontDoor;
+import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessRoutes;
@@ -13,8 +15,10 @@ import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.TicketJudge;
 import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +45,7 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
 
   private final Node node;
   private final NodeAccess access;
+  private final FrontDoor door;
   private final long startedUs = nowUs();
 
   /** How many connections each revocation's serial, and each show's id, has lately ended. */
@@ -52,7 +57,8 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   private final Thread reviewer =
       Thread.ofPlatform().name("tickets").daemon().unstarted(this::keepReviewing);
 
-  NodeTickets(Node node, NodeAccess access) {
+  NodeTickets(Node node, NodeAccess access, FrontDoor door) {
+    this.door = door;
     this.node = node;
     this.access = access;
     access.routes().endConnectionsWith(this::endConnections);
@@ -72,7 +78,16 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
           watch.tellStart(access.judge(), this::startUs);
           watches.add(watch);
           return () -> watches.remove(watch);
-        });
+        },
+        ViewerPlace.parse(admitted.ticket().extras().near()));
+  }
+
+  @Override
+  public Optional<SiteMessage.Directions> direct(Holder holder, InetAddress from) {
+    FrontDoor.SiteUrls to =
+        door.direct(
+            holder.viewer(), door.placeOf(holder.place(), Optional.of(from)), holder.show());
+    return Optional.of(new SiteMessage.Directions(to.sites(), to.refuges(), to.far(), to.close()));
   }
 
   /** Whether it has just started, and cannot judge yet. Later that is a warning in its status. */

@@ -104,6 +104,6 @@ record SitePlan(ClusterFile cluster, String id) {
   }
 
   private String url(SiteSpec site) {
-    return (cluster.settings().tls() ? "wss://" : "ws://") + site.viewerAddress();
+    return cluster.viewerUrl(site);
   }
 }

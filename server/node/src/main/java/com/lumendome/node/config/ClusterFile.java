@@ -114,6 +114,11 @@ public record ClusterFile(
     return machines.isEmpty() || find(id).isPresent() ? List.of(site(id)) : machines;
   }
 
+  /** Where a player dials the site. */
+  public String viewerUrl(SiteSpec site) {
+    return (settings.tls() ? "wss://" : "ws://") + site.viewerAddress();
+  }
+
   public List<List<String>> registrarIds() {
     return ids(registrarGroups);
   }

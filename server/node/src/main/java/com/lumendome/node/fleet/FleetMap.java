@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class FleetMap {
   /** A link names so many, since each may be down too. A longer link is likelier to be cut. */
-  private static final int REFUGES_IN_A_LINK = 4;
+  static final int REFUGES_IN_A_LINK = 4;
 
   /** So far adds about 40 ms to a round trip, and halves a refuge's share of the viewers. */
   private static final double HALF_AS_CLOSE_KM = 3_000;
@@ -108,7 +108,7 @@ public final class FleetMap {
         home, _ -> refugesOf(home).stream().limit(REFUGES_IN_A_LINK).map(Refuge::id).toList());
   }
 
-  private Set<String> beside(String site) {
+  Set<String> beside(String site) {
     return beside.getOrDefault(site, Set.of());
   }
 

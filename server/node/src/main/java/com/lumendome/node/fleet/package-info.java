@@ -1,4 +1,4 @@
-/** Where the sites lie, and which of them stand in for which. It follows from the cluster file. */
+/** Where the sites lie, which of them stand in for which, and which one a viewer should use. */
 @NullMarked
 package com.lumendome.node.fleet;
 

@@ -34,7 +34,7 @@ public final class Tickets {
   static final String CLUSTER_CLAIM = "log";
   static final String EXACT_NAME_CLAIM = "exact";
   static final String NEAR_CLAIM = "near";
-  static final String SHOWING_CLAIM = "showing";
+  public static final String SHOWING_CLAIM = "showing";
   static final String START_CLAIM = "start_ms";
   public static final String TWIN_CLAIM = "twin";
 

@@ -23,7 +23,7 @@ import java.util.Optional;
  * @param ticket not checked yet
  */
 record Pass(SignedJWT jwt, String ticket) {
-  /** The longest ticket makes one of 2,700. A site takes a request line of 4,096. */
+  /** The longest ticket makes one of 2,800. A site takes a request line of 4,096. */
   static final int MAX_LENGTH = 3_000;
 
   private static final String TICKET_CLAIM = "ticket";
@@ -31,6 +31,7 @@ record Pass(SignedJWT jwt, String ticket) {
   private static final String PREFIX = HEADER.toBase64URL() + ".";
 
   static String seal(String signedTicket, Ticket ticket, String secret) {
+    String showing = ticket.extras().showing();
     SignedJWT jwt =
         new SignedJWT(
             HEADER,
@@ -40,6 +41,7 @@ record Pass(SignedJWT jwt, String ticket) {
                 .expirationTime(Date.from(ticket.ends()))
                 .claim(
                     Tickets.TWIN_CLAIM, ticket.extras().twin().map(Digest::toString).orElse(null))
+                .claim(Tickets.SHOWING_CLAIM, showing.isEmpty() ? null : showing)
                 .claim(TICKET_CLAIM, signedTicket)
                 .build());
     try {

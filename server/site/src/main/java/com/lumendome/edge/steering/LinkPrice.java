@@ -1,5 +1,6 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.node.fleet.Router;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,8 +15,7 @@ import java.util.List;
  * @param lines the first is exact for the present viewers
  */
 record LinkPrice(List<Line> lines) {
-  /** At this price a viewer gets 48 Mbps of the reference show, and more would hardly show. */
-  static final double AMPLE = 1.0 / 40;
+  static final double AMPLE = Router.AMPLE_PRICE;
 
   /** Each pass finds the viewers that the last price left with enough. It settles in about four. */
   private static final int MAX_PASSES = 8;

@@ -5,6 +5,7 @@ import com.lumendome.edge.steering.Route.Choice;
 import com.lumendome.edge.steering.SteeringMessage.Details;
 import com.lumendome.edge.steering.SteeringMessage.Terms;
 import com.lumendome.node.config.SteeringMode;
+import com.lumendome.node.fleet.Router;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,8 +21,6 @@ import java.util.function.ToIntFunction;
  * price, with its detour, any surcharge and its own margin, is lowest, if that is lower than here.
  */
 final class MovePlan {
-  /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
-  private static final double FACTOR_A_DETOUR_MS = 1.004;
 
   /** A neighbor's neighbor is taken to be this much farther, until its guests have measured it. */
   private static final int FAR_DETOUR_MS = 20;
@@ -241,6 +240,6 @@ final class MovePlan {
   }
 
   private static double detourFactor(int ms) {
-    return Math.pow(FACTOR_A_DETOUR_MS, ms);
+    return Math.pow(Router.FACTOR_A_DETOUR_MS, ms);
   }
 }

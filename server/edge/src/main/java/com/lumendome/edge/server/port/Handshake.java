@@ -36,6 +36,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -119,12 +122,11 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
       }
       Goodbye goodbye = TicketWatch.goodbye(denial);
-      if (denial.kind() == Denial.Kind.EARLY && abilities(target).contains(Ability.STANDBY)) {
-        // A page that counts down asks now and then whether its ticket still holds. Nothing is
+      if (denial.kind() == Denial.Kind.EARLY
+          && !Collections.disjoint(abilities(target), Set.of(Ability.STANDBY, Ability.SHOWING))) {
+        // A player that counts down asks now and then whether its ticket still holds. Nothing is
         // refused, so nothing is counted.
-        List<SiteMessage> last = List.of(goodbye);
-        channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
-        link.end();
+        endWith(goodbye, channel, link);
         return;
       }
       denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
@@ -144,6 +146,13 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           Goodbye.of(Reason.BAD_MESSAGE, String.valueOf(e.getMessage())));
       return;
     }
+    if (hello.can(Ability.ROUTE)) {
+      InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+      port.tickets
+          .direct(holder, from)
+          .ifPresentOrElse(to -> endWith(to, channel, link), link::end);
+      return;
+    }
     if (!port.doorway.pass(channel)) {
       refuse(
           link, holder, Cut.TOO_MANY_CONNECTIONS, Goodbye.of(Reason.FULL, "too many connections"));
@@ -158,6 +167,12 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .register(channel)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .addListener(_ -> enter(channel, link, holder, hello)));
+  }
+
+  private static void endWith(SiteMessage message, Channel channel, SocketLink link) {
+    List<SiteMessage> last = List.of(message);
+    channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
+    link.end();
   }
 
   private void refuse(SocketLink link, Holder holder, Cut cut, Goodbye goodbye) {

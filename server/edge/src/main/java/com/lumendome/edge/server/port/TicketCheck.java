@@ -1,9 +1,11 @@
 package com.lumendome.edge.server.port;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +18,8 @@ public interface TicketCheck {
    *
    * @param toBegin for how long a ticket may still begin a viewing; empty for a pass
    */
-  record Holder(String viewer, Digest show, Optional<Duration> toBegin, Watcher watcher) {}
+  record Holder(
+      String viewer, Digest show, Optional<Duration> toBegin, Watcher watcher, ViewerPlace place) {}
 
   /** Follows one connection's ticket. */
   interface Watcher {
@@ -34,6 +37,11 @@ public interface TicketCheck {
    * @param prefersTwin whether the viewer would rather have the ticket's show in AV1
    */
   Holder check(String ticket, boolean prefersTwin);
+
+  /** Where the holder should play, if this site can say. */
+  default Optional<SiteMessage.Directions> direct(Holder holder, InetAddress from) {
+    return Optional.empty();
+  }
 
   /** Where to send a viewer whose ticket this site cannot judge. */
   default List<Neighbor> neighbors() {

@@ -51,7 +51,8 @@ public final class TicketWatch {
           // The one refusal after which every client tries another site.
           case SITE -> Reason.FULL;
         };
-    return Goodbye.of(reason, String.valueOf(denial.getMessage()));
+    long untilOpenMs = denial.kind() == Denial.Kind.EARLY ? denial.untilOpen().toMillis() + 1 : 0;
+    return new Goodbye(reason, untilOpenMs, String.valueOf(denial.getMessage()));
   }
 
   /** Tells the viewer of a showing when that starts, on the site's clock, if this is news. */

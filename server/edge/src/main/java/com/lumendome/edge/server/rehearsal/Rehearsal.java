@@ -28,6 +28,7 @@ import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.ViewerCodec;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -93,7 +94,7 @@ final class Rehearsal {
     @Override
     public Holder check(String ticket, boolean prefersTwin) {
       ticketCheck.run();
-      return new Holder(ticket, show, Optional.empty(), (_, _) -> () -> {});
+      return new Holder(ticket, show, Optional.empty(), (_, _) -> () -> {}, ViewerPlace.UNKNOWN);
     }
   }
 

@@ -13,6 +13,7 @@ import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -512,7 +513,8 @@ class ViewerPortTest {
           (_, ended) -> {
             enders.add(ended);
             return () -> enders.remove(ended);
-          });
+          },
+          ViewerPlace.UNKNOWN);
     }
   }
 }

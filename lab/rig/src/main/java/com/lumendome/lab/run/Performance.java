@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario's viewers and faults on a cluster that is ready. */
-final class Showing {
+final class Performance {
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** Time for every crowd to hear when to start, and to start its threads. */
@@ -45,7 +45,7 @@ final class Showing {
   private long zeroNs;
 
   /** It measures, and applies the faults of, those nodes that the rig has. */
-  Showing(Scenario scenario, Rig rig, RunListener listener, List<CrowdProcess> crowds) {
+  Performance(Scenario scenario, Rig rig, RunListener listener, List<CrowdProcess> crowds) {
     this.scenario = scenario;
     this.rig = rig;
     this.listener = listener;

@@ -1,0 +1,135 @@
+package com.lumendome.cli.access;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.door.FrontDoor;
+import com.lumendome.node.fleet.SiteChoice;
+import com.lumendome.node.fleet.ViewerPlace;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.ops.Table;
+import com.lumendome.origin.OriginClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "route", description = "Says which site a viewer would be sent to now, and why.")
+public final class RouteCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  @Mixin private ClusterArgument clusterFile;
+  @Mixin private PlaceOptions place;
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "SHOW",
+      description = "A show's id, or its title; by default, one that no site holds.")
+  private @Nullable String show;
+
+  @Option(names = "--near", paramLabel = "SITE", description = "The viewer's nearest site.")
+  private @Nullable String near;
+
+  @Option(
+      names = "--ask",
+      paramLabel = "NODE",
+      description = "The origin or site to ask; by default, any.")
+  private @Nullable String ask;
+
+  @Spec private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    if (near != null && place.location().isPresent()) {
+      throw new BadInputException("give --near or --location, not both");
+    }
+    String stated =
+        near != null
+            ? cluster.edgesCalled(near).getFirst().id()
+            : place.location().map(ViewerPlace::text).orElse("");
+    String query =
+        "?near="
+            + OperatorClient.escape(stated)
+            + place.address().map(it -> "&address=" + OperatorClient.escape(it)).orElse("");
+    try (OperatorClient client = new OperatorClient(cluster, Privilege.TICKETS, TIMEOUT)) {
+      String path =
+          FrontDoor.EXPLAIN_PATH + query + "&show=" + showId(new OriginClient(cluster, client));
+      NodePoll.Question<Boolean> answers =
+          id -> !client.get(id, path, FrontDoor.Explanation.class).sites().isEmpty();
+      String door =
+          ask != null
+              ? cluster.member(ask).id()
+              : NodePoll.first(cluster.origins(), answers)
+                  .or(
+                      () ->
+                          NodePoll.first(
+                              cluster.sites().stream().map(SiteSpec::member).toList(), answers))
+                  .orElseThrow(
+                      () ->
+                          new IOException(
+                              "no origin or site answers with a site; see 'lumen status'"))
+                  .id();
+      print(door, client.get(door, path, FrontDoor.Explanation.class));
+    }
+    return ExitStatus.OK;
+  }
+
+  private String showId(OriginClient origins) throws IOException {
+    String named = show;
+    return named == null
+        ? Digest.ZERO.toString()
+        : origins.holdings().versions().stream()
+            .filter(it -> it.id().equals(named) || it.title().equals(named))
+            .findFirst()
+            .orElseThrow(() -> OriginClient.unknown(named))
+            .id();
+  }
+
+  private void print(String door, FrontDoor.Explanation why) {
+    Table table =
+        new Table(
+            "SITE", "STATE", "VIEWERS", "ON THEIR WAY", "PRICE", "DETOUR MS", "HOLDS SHOW", "COST");
+    for (SiteChoice site : why.sites()) {
+      table.row(
+          site.site(),
+          site.state().name().toLowerCase(Locale.ROOT),
+          String.valueOf(site.viewers()),
+          String.valueOf(site.onTheirWay()),
+          Table.cell("%.3f", site.price()),
+          Table.cell("%.0f", site.detourMs()),
+          Table.percent(site.holds()),
+          Table.cell("%.4f", site.cost()));
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    why.sites().stream()
+        .limit(1)
+        .forEach(
+            best ->
+                out.printf(
+                    "%s would send a viewer %s to %s: %s.%n",
+                    door,
+                    why.place().isEmpty() ? "of no known place" : "near " + why.place(),
+                    best.site(),
+                    best.state() == SiteChoice.State.OPEN
+                        ? "of the open sites, it has the lowest cost"
+                        : "no site is open"));
+    out.print(table.text());
+    out.println(
+        "A site's cost is its price, raised for the detour and for what it lacks of the show.");
+  }
+}

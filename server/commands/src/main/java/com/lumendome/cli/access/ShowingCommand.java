@@ -1,0 +1,145 @@
+package com.lumendome.cli.access;
+
+import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.Table;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.ShowingOffice;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "showing",
+    description = "Schedules shows for a time, at which all their viewers play in step.",
+    subcommands = {
+      ShowingCommand.Schedule.class,
+      ShowingCommand.Listing.class,
+      ShowingCommand.Cancel.class
+    })
+public final class ShowingCommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private ShowingCommand() {}
+
+  /** Asks the origins, and prints the showings that they answer with. */
+  abstract static class Action implements Callable<Integer> {
+    @Mixin private ClusterArgument clusterFile;
+    @Spec private CommandSpec spec;
+
+    abstract String ask(OriginClient origins, OperatorClient client) throws IOException;
+
+    @Override
+    public Integer call() throws IOException {
+      ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+      try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
+        spec.commandLine().getOut().println(ask(new OriginClient(cluster, client), client).strip());
+      } catch (HttpError refusal) {
+        throw refusal.status() == 400 ? new BadInputException(Causes.describe(refusal)) : refusal;
+      }
+      return ExitStatus.OK;
+    }
+  }
+
+  @Command(name = "schedule", description = "Schedules a showing. Sites fetch its show beforehand.")
+  static final class Schedule extends Action {
+    @Parameters(index = "1", paramLabel = "SHOW", description = "A show's id, or its title.")
+    private String show;
+
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        description = "When it starts, such as 2027-03-01T19:30:00+01:00.")
+    private @Nullable OffsetDateTime at;
+
+    @Option(names = "--in-s", description = "In how many seconds it starts.")
+    private @Nullable Integer inS;
+
+    @Option(
+        names = "--name",
+        description = "By which its tickets are sold; by default, a random one.")
+    private @Nullable String name;
+
+    @Option(
+        names = "--lobby-s",
+        description = "How long before the start viewers are let in; 600 by default.")
+    private @Nullable Integer lobbyS;
+
+    @Option(
+        names = "--private",
+        description = "It is not listed, and sites do not fetch its show beforehand.")
+    private boolean unlisted;
+
+    @Override
+    String ask(OriginClient origins, OperatorClient client) throws IOException {
+      if ((at == null) == (inS == null)) {
+        throw new BadInputException("give either --at or --in-s");
+      }
+      // Named here, so that a second origin cannot schedule it a second time.
+      String named = Objects.requireNonNullElseGet(name, () -> UUID.randomUUID().toString());
+      ShowingOffice.Plan plan =
+          new ShowingOffice.Plan(show, named, at == null ? null : at.toInstant(), inS, lobbyS);
+      String path = unlisted ? ShowingOffice.PRIVATE_PATH : ShowingOffice.PATH;
+      return table(
+          List.of(
+              origins.<Showing>fromAny(
+                  "schedule the showing",
+                  OriginClient.unknown(show),
+                  id -> client.post(id, path, plan, Showing.class))));
+    }
+  }
+
+  @Command(name = "list", description = "Lists the showings that are not private.")
+  static final class Listing extends Action {
+    @Override
+    String ask(OriginClient origins, OperatorClient client) throws IOException {
+      BadInputException tooOld = new BadInputException("the origins are too old to have showings");
+      Showing[] all =
+          origins.fromAny(
+              "list the showings",
+              tooOld,
+              id -> client.get(id, ShowingOffice.PATH, Showing[].class));
+      return table(List.of(all));
+    }
+  }
+
+  @Command(name = "cancel", description = "Cancels a showing, which ends its tickets and viewings.")
+  static final class Cancel extends Action {
+    @Parameters(index = "1", paramLabel = "NAME", description = "The showing's name.")
+    private String name;
+
+    @Override
+    String ask(OriginClient origins, OperatorClient client) throws IOException {
+      Showing.checkName(name);
+      origins.fromAny(
+          "cancel the showing",
+          OriginClient.unknownShowing(name),
+          id -> client.call(id, "DELETE", ShowingOffice.PATH + "/" + name, new byte[0]));
+      return name + " is cancelled.";
+    }
+  }
+
+  private static String table(List<Showing> showings) {
+    Table table = new Table("SHOWING", "STARTS", "LOBBY", "SHOW");
+    showings.forEach(
+        it -> table.row(it.name(), it.start().toString(), it.lobbyS() + " s", it.show()));
+    return table.listing();
+  }
+}

@@ -1,0 +1,83 @@
+package com.lumendome.node.fleet;
+
+import com.lumendome.media.Digest;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How far a site is at home with each show: half by the share of it on its disk, and half by
+ * whether anybody watches it there. Each is one int, of 28 bits of the id and 4 for the figure.
+ */
+public final class HeldShows {
+  public static final HeldShows NONE = new HeldShows(new int[0]);
+
+  /** A site with more tells of those that it holds most of. */
+  static final int MAX = 2_048;
+
+  private static final int WHOLE = 15;
+
+  private final int[] rising;
+  private final int fingerprint;
+
+  private HeldShows(int[] entries) {
+    rising = entries;
+    Arrays.sort(rising);
+    fingerprint = Arrays.hashCode(rising);
+  }
+
+  /** Takes the share of each show that is on disk. */
+  public static HeldShows of(Map<Digest, Double> onDisk, Set<Digest> watched) {
+    Map<Digest, Double> sums = new HashMap<>(onDisk);
+    watched.forEach(show -> sums.merge(show, 1.0, Double::sum));
+    return new HeldShows(
+        sums.entrySet().stream()
+            .sorted(Map.Entry.<Digest, Double>comparingByValue().reversed())
+            .limit(MAX)
+            .mapToInt(
+                it ->
+                    key(it.getKey()) | Math.clamp(Math.round(it.getValue() / 2 * WHOLE), 0, WHOLE))
+            .filter(entry -> (entry & WHOLE) > 0)
+            .toArray());
+  }
+
+  static int key(Digest show) {
+    return show.write(ByteBuffer.allocate(Digest.BYTES)).getInt(0) & ~WHOLE;
+  }
+
+  /** From 0 to 1, for a show's {@link #key}. */
+  double share(int key) {
+    int at = -Arrays.binarySearch(rising, key) - 1;
+    return at >= 0 && at < rising.length && (rising[at] & ~WHOLE) == key
+        ? (double) (rising[at] & WHOLE) / WHOLE
+        : 0;
+  }
+
+  int count() {
+    return rising.length;
+  }
+
+  int fingerprint() {
+    return fingerprint;
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeChar(rising.length);
+    for (int entry : rising) {
+      out.writeInt(entry);
+    }
+  }
+
+  static HeldShows read(DataInput in) throws IOException {
+    int[] entries = new int[in.readChar()];
+    for (int i = 0; i < entries.length; i++) {
+      entries[i] = in.readInt();
+    }
+    return new HeldShows(entries);
+  }
+}

@@ -1,0 +1,204 @@
+package com.lumendome.node.fleet;
+
+import com.lumendome.media.Digest;
+import com.lumendome.node.fleet.SiteChoice.State;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses a viewer's site: the open one whose price is lowest, once that is raised for its distance
+ * and for what it lacks of the show. Steering weighs the same things later, and so finds little to
+ * move. It holds no promise, since a site admits by its own rules and a player tries others. Any
+ * thread may use it. journal/front-door.md has the figures behind each constant.
+ */
+public final class Router {
+  /** At this price a viewer gets 48 Mbps of the reference show, and more would hardly show. */
+  public static final double AMPLE_PRICE = 1.0 / 40;
+
+  /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
+  public static final double FACTOR_A_DETOUR_MS = 1.004;
+
+  /** That of a site at its capacity, from which each viewer's part follows. */
+  private static final double FULL_PRICE = 0.26;
+
+  /** A site that is farther than this beyond the nearest open one is no choice at any price. */
+  private static final double MAX_DETOUR_MS = 60;
+
+  /** A site that lacks the show counts as dearer by this share. */
+  private static final double LACKS_SHOW = 0.25;
+
+  /**
+   * And by up to this much more if it has other shows, by a draw that is the same at every node. So
+   * nodes that have not heard of each other's choices still open a show at the same few sites.
+   */
+  private static final double NOT_ITS_SHOW = 0.5;
+
+  /** From a choice until the site's news counts the viewer. */
+  private static final long ARRIVAL_US = 250_000;
+
+  /** Likewise until its list of shows has the viewer's, in the largest fleet. */
+  private static final long LISTING_US = 20_000_000;
+
+  /** So many are named in each list, which is as many as the viewer protocol carries. */
+  private static final int LISTED = 8;
+
+  /**
+   * Site ids.
+   *
+   * @param sites the viewer's home, and then that site's neighbors
+   */
+  public record Routing(List<String> sites, List<String> refuges) {}
+
+  private final FleetMap map;
+  private final FleetGossip gossip;
+  private final List<FleetMap.Entry> sites;
+  private final SiteDistances distances;
+  private final List<SentViewers> sent;
+  private final Map<String, List<Refuge>> refuges = new HashMap<>();
+
+  public Router(FleetMap map, FleetGossip gossip) {
+    this.map = map;
+    this.gossip = gossip;
+    sites = map.entries();
+    distances = new SiteDistances(map);
+    sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
+  }
+
+  /** Whether the place says which sites are near, as a location does not where no site has one. */
+  public boolean canUse(ViewerPlace place) {
+    return distances.from(place).isPresent();
+  }
+
+  /** Chooses, and counts the viewer as on its way. */
+  public synchronized Routing route(ViewerPlace place, Digest show, long nowUs) {
+    List<SiteChoice> all = weigh(place, show, nowUs);
+    if (all.isEmpty()) {
+      return new Routing(List.of(), List.of());
+    }
+    String home = Collections.min(all, SiteChoice.BEST_FIRST).site();
+    int number = distances.numberOf(home);
+    sent.get(number).add(HeldShows.key(show), nowUs);
+    Function<String, SiteChoice> choice = id -> all.get(distances.numberOf(id));
+    Stream<String> neighbors =
+        sites.get(number).neighbors().stream()
+            .sorted(Comparator.comparing(choice, SiteChoice.BEST_FIRST));
+    List<Refuge> ranked = refuges.computeIfAbsent(home, map::refugesOf);
+    Stream<Refuge> open = ranked.stream().filter(it -> choice.apply(it.id()).state() == State.OPEN);
+    return new Routing(
+        Stream.concat(Stream.of(home), neighbors).limit(LISTED).toList(),
+        Stream.concat(open, ranked.stream())
+            .map(Refuge::id)
+            .distinct()
+            .limit(FleetMap.REFUGES_IN_A_LINK)
+            .toList());
+  }
+
+  /** Every site, the best first. It counts nobody. */
+  public synchronized List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
+    return weigh(place, show, nowUs).stream().sorted(SiteChoice.BEST_FIRST).toList();
+  }
+
+  /**
+   * Sites by which a player can tell where it is. They lie as far from this one and from each other
+   * as can be, but for one that is drawn, so that not all players try the same.
+   *
+   * @param share they are taken from this share of the fleet, the nearest to the site
+   */
+  public List<String> landmarks(String site, double share, int draw, long nowUs) {
+    double[] gapsMs = distances.fromSite(distances.numberOf(site)).clone();
+    List<Integer> left =
+        new ArrayList<>(
+            IntStream.range(0, sites.size())
+                .filter(i -> gapsMs[i] > 0 && gossip.of(sites.get(i).id(), nowUs) != null)
+                .boxed()
+                .sorted(Comparator.comparingDouble(i -> gapsMs[i]))
+                .limit(Math.max(LISTED, (long) (share * sites.size())))
+                .toList());
+    List<String> chosen = new ArrayList<>();
+    while (chosen.size() < LISTED && !left.isEmpty()) {
+      Integer next =
+          chosen.isEmpty()
+              ? left.get(Math.floorMod(draw, left.size()))
+              : Collections.max(left, Comparator.comparingDouble(i -> gapsMs[i]));
+      left.removeIf(next::equals);
+      chosen.add(sites.get(next).id());
+      double[] fromNext = distances.fromSite(next);
+      Arrays.setAll(gapsMs, i -> Math.min(gapsMs[i], fromNext[i]));
+    }
+    return chosen;
+  }
+
+  /** In the order of the cluster file, which settles a tie. */
+  private List<SiteChoice> weigh(ViewerPlace place, Digest show, long nowUs) {
+    double[] ms = distances.from(place).orElseGet(() -> new double[sites.size()]);
+    int key = HeldShows.key(show);
+    List<SiteChoice> all = new ArrayList<>(sites.size());
+    int nearest = 0;
+    int nearestOpen = 0;
+    for (int i = 0; i < ms.length; i++) {
+      nearest = ms[i] < ms[nearest] ? i : nearest;
+    }
+    for (int i = 0; i < ms.length; i++) {
+      all.add(withNoDetour(i, key, sites.get(nearest).realSize(), nowUs));
+      int order = all.get(i).state().compareTo(all.get(nearestOpen).state());
+      nearestOpen = order < 0 || (order == 0 && ms[i] < ms[nearestOpen]) ? i : nearestOpen;
+    }
+    for (int i = 0; i < ms.length; i++) {
+      SiteChoice it = all.get(i);
+      double detourMs = Math.max(0, ms[i] - ms[nearestOpen]);
+      // Past the limit, a millisecond outweighs any price.
+      double cost =
+          detourMs > MAX_DETOUR_MS ? detourMs : it.cost() * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
+      all.set(
+          i,
+          new SiteChoice(
+              it.site(),
+              it.state(),
+              it.viewers(),
+              it.onTheirWay(),
+              detourMs,
+              it.price(),
+              it.holds(),
+              cost));
+    }
+    return all;
+  }
+
+  private SiteChoice withNoDetour(int number, int show, boolean realSize, long nowUs) {
+    FleetMap.Entry site = sites.get(number);
+    FleetGossip.News news = gossip.of(site.id(), nowUs);
+    int coming =
+        sent.get(number).since(news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US);
+    SiteLoad load = news == null ? new SiteLoad(false, 0, 0) : news.load();
+    HeldShows shows = news == null ? HeldShows.NONE : news.shows();
+    double capacity = (double) site.capacity() / site.place().machinesWith(site.id()).count();
+    boolean open = load.open() && load.viewers() + coming < capacity && site.realSize() == realSize;
+    State state = news == null ? State.SILENT : open ? State.OPEN : State.CLOSED;
+    double price = Math.max(AMPLE_PRICE, load.price() + FULL_PRICE * coming / capacity);
+    double holds =
+        Math.max(shows.share(show), sent.get(number).anyOf(show, nowUs - LISTING_US) ? 0.5 : 0);
+    double draw =
+        shows.count() + coming == 0
+            ? 0
+            : new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show).nextDouble();
+    double lacks = (1 - holds) * (1 - holds);
+    return new SiteChoice(
+        site.id(),
+        state,
+        load.viewers(),
+        coming,
+        0,
+        price,
+        holds,
+        price * (1 + lacks * (LACKS_SHOW + NOT_ITS_SHOW * draw)));
+  }
+}
