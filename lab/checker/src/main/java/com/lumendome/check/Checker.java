@@ -46,6 +46,13 @@ public final class Checker {
                   Findings::new,
                   (found, log) -> log.judgeLoad(run.byteScale(), found),
                   Findings::add));
+      for (Run.Machines site : run.shared()) {
+        SharedLinkLoad sum = new SharedLinkLoad();
+        evidence.logs().stream()
+            .filter(log -> site.edges().contains(log.incarnation().site()))
+            .forEach(log -> log.addTo(sum));
+        sum.judge(site, run.byteScale(), findings);
+      }
       return findings.verdict();
     }
   }

@@ -46,7 +46,7 @@ final class ClockTie {
     return arrivedUs + (siteUs - stampUs) + driftUs(siteUs - stampUs);
   }
 
-  private static long driftUs(long elapsedUs) {
+  static long driftUs(long elapsedUs) {
     return (long) Math.ceil(Math.abs(elapsedUs) * (DRIFT / (1 - DRIFT)));
   }
 }

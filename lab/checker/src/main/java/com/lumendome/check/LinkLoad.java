@@ -25,13 +25,35 @@ final class LinkLoad {
     stepsMbps.merge(untilUs, -mbps, Double::sum);
   }
 
-  /** Judges each stretch of time in which the sum is constant. */
-  void judge(Incarnation site, double byteScale, Findings findings) {
-    double capacityMbps = site.site().linkMbps() * byteScale * PAYLOAD_SHARE;
+  static double capacityMbps(Run.Site site, double byteScale) {
+    return site.linkMbps() * byteScale * PAYLOAD_SHARE;
+  }
+
+  static boolean exceeds(double mbps, double capacityMbps) {
+    return mbps > capacityMbps * (1 + TOLERANCE);
+  }
+
+  static boolean isInUse(double mbps, double capacityMbps) {
+    return mbps > capacityMbps * TOLERANCE;
+  }
+
+  /** The sum, from each time at which it changes. */
+  TreeMap<Long, Double> ratesMbps() {
+    TreeMap<Long, Double> rates = new TreeMap<>();
     double mbps = 0;
     for (Map.Entry<Long, Double> step : stepsMbps.entrySet()) {
       mbps += step.getValue();
-      if (mbps > capacityMbps * (1 + TOLERANCE)) {
+      rates.put(step.getKey(), mbps);
+    }
+    return rates;
+  }
+
+  /** Judges each stretch of time in which the sum is constant. */
+  void judge(Incarnation site, double byteScale, Findings findings) {
+    double capacityMbps = capacityMbps(site.site(), byteScale);
+    for (Map.Entry<Long, Double> step : ratesMbps().entrySet()) {
+      double mbps = step.getValue();
+      if (exceeds(mbps, capacityMbps)) {
         findings.broken(
             LINK_CAPACITY,
             String.format(
@@ -41,7 +63,7 @@ final class LinkLoad {
                 mbps,
                 step.getKey(),
                 capacityMbps));
-      } else if (mbps > capacityMbps * TOLERANCE) {
+      } else if (isInUse(mbps, capacityMbps)) {
         findings.kept(LINK_CAPACITY);
       }
     }

@@ -22,11 +22,13 @@ final class RecordedGrants {
   private final @Nullable MappedRecord file;
   private final long firstLine;
 
+  private final RunClock clock = new RunClock();
   private long[] markNumbers = {};
 
   /** For each mark: the offset of its line, and the start and end of its tick. */
   private long[] marks = {};
 
+  private boolean ticked;
   private long lastNumber = Long.MIN_VALUE;
 
   /** What is wrong with a log that is short or missing, unless a kill explains it. */
@@ -105,8 +107,22 @@ final class RecordedGrants {
     }
   }
 
-  /** Sums the base allotment and every grant that the log or a holder knows of. */
   void judgeLoad(double byteScale, Findings findings) {
+    load().judge(incarnation, byteScale, findings);
+  }
+
+  /** For one of several machines. What a killed one never logged cannot be placed in time. */
+  void addTo(SharedLinkLoad sum) {
+    if (clock.isTied()) {
+      sum.add(load(), clock);
+    } else if (ticked) {
+      throw new BadRecordException(
+          incarnation + " shares its link, so its log needs 'clock' lines");
+    }
+  }
+
+  /** Sums the allotments and every grant that the log or a holder knows of. */
+  private LinkLoad load() {
     LinkLoad load = new LinkLoad();
     strays.forEach(grant -> load.add(grant.fromUs(), grant.untilUs(), grant.bytes()));
     if (file != null) {
@@ -115,7 +131,7 @@ final class RecordedGrants {
       Word word = nextWord(in);
       while (word == Word.TICK) {
         lines.tick();
-        long tickBytes = lines.baseBytes;
+        long tickBytes = lines.allottedBytes;
         for (word = nextWord(in); word == Word.GRANT; word = nextWord(in)) {
           Grant grant = lines.grant(in.number());
           if (grant.untilUs() == lines.untilUs) {
@@ -127,7 +143,7 @@ final class RecordedGrants {
         load.add(lines.fromUs, lines.untilUs, tickBytes);
       }
     }
-    load.judge(incarnation, byteScale, findings);
+    return load;
   }
 
   /** Returns whether the log has its last line. */
@@ -140,7 +156,11 @@ final class RecordedGrants {
     while (!in.atEndOfFile()) {
       long offset = in.offset();
       switch (in.word()) {
-        case TICK -> lines.tick();
+        case CLOCK -> clock.read(in);
+        case TICK -> {
+          lines.tick();
+          ticked = true;
+        }
         case GRANT -> {
           long number = in.number();
           if (number <= lastNumber) {
@@ -156,7 +176,7 @@ final class RecordedGrants {
           in.endLastLine();
           complete = true;
         }
-        default -> throw in.error("expected 'tick', 'grant' or 'end'");
+        default -> throw in.error("expected 'clock', 'tick', 'grant' or 'end'");
       }
     }
     markNumbers = numbers.build().toArray();
@@ -173,7 +193,7 @@ final class RecordedGrants {
     Cursor in = file.at(marks[3 * mark]);
     SiteLines lines = new SiteLines(in, marks[3 * mark + 1], marks[3 * mark + 2]);
     while (true) {
-      if (in.word() == Word.TICK) {
+      if (nextWord(in) == Word.TICK) {
         lines.tick();
         continue;
       }
@@ -186,6 +206,13 @@ final class RecordedGrants {
   }
 
   private static Word nextWord(Cursor in) {
-    return in.atEndOfFile() ? Word.END : in.word();
+    while (!in.atEndOfFile()) {
+      Word word = in.word();
+      if (word != Word.CLOCK) {
+        return word;
+      }
+      in.skipLine();
+    }
+    return Word.END;
   }
 }

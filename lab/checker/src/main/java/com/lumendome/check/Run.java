@@ -18,6 +18,7 @@ record Run(
     Path shows,
     int players,
     Map<String, Site> sites,
+    List<Machines> shared,
     Set<String> realSize,
     List<String> origins,
     List<List<String>> storeGroups,
@@ -28,6 +29,9 @@ record Run(
 
   record Site(String name, double linkMbps) {}
 
+  /** The edges that are one site, behind one link. */
+  record Machines(String site, List<Site> edges) {}
+
   /** Reads the file, which lies in the {@code record} folder of {@code dir}. */
   static Run read(MappedRecord file, Path dir) {
     boolean simulated = false;
@@ -35,6 +39,7 @@ record Run(
     Path shows = dir;
     int players = 0;
     Map<String, Site> sites = new HashMap<>();
+    List<Machines> shared = new ArrayList<>();
     Set<String> realSize = new HashSet<>();
     List<String> origins = new ArrayList<>();
     List<List<String>> storeGroups = new ArrayList<>();
@@ -55,6 +60,7 @@ record Run(
             throw in.error("site " + site.name + " is listed twice");
           }
         }
+        case "machines" -> shared.add(machines(in, sites, shared));
         case "real_size" -> realSize.addAll(names(in));
         case "origins" -> origins.addAll(names(in));
         case "stores" -> storeGroups.add(names(in));
@@ -73,7 +79,16 @@ record Run(
     }
     in.endLastLine();
     return new Run(
-        simulated, byteScale, shows, players, sites, realSize, origins, storeGroups, faults);
+        simulated,
+        byteScale,
+        shows,
+        players,
+        sites,
+        shared,
+        realSize,
+        origins,
+        storeGroups,
+        faults);
   }
 
   /** When every origin was down, paused or cut off. */
@@ -92,12 +107,32 @@ record Run(
 
   /** Reads a site's name. */
   Site site(Cursor in) {
+    return site(in, sites);
+  }
+
+  private static Site site(Cursor in, Map<String, Site> sites) {
     String name = in.name();
     Site site = sites.get(name);
     if (site == null) {
       throw in.error("run.txt lists no site " + name);
     }
     return site;
+  }
+
+  private static Machines machines(Cursor in, Map<String, Site> sites, List<Machines> earlier) {
+    String name = in.name();
+    List<Site> edges = new ArrayList<>();
+    do {
+      Site edge = site(in, sites);
+      if (edges.contains(edge) || earlier.stream().anyMatch(it -> it.edges.contains(edge))) {
+        throw in.error(edge.name + " is listed twice as a machine");
+      }
+      edges.add(edge);
+      if (edge.linkMbps != edges.getFirst().linkMbps) {
+        throw in.error("the machines of " + name + " differ in their link");
+      }
+    } while (!in.atEndOfLine());
+    return new Machines(name, edges);
   }
 
   private static boolean isSimulated(Cursor in) {

@@ -7,7 +7,9 @@ final class SiteLines {
   // The last tick read.
   long fromUs;
   long untilUs;
-  long baseBytes;
+
+  /** For the base layer, and for other sites. */
+  long allottedBytes;
 
   SiteLines(Cursor in, long fromUs, long untilUs) {
     this.in = in;
@@ -23,8 +25,10 @@ final class SiteLines {
     }
     fromUs = nextFromUs;
     untilUs = in.number();
-    baseBytes = in.number();
-    if (untilUs <= fromUs || baseBytes < 0) {
+    long baseBytes = in.number();
+    long peerBytes = in.atEndOfLine() ? 0 : in.number();
+    allottedBytes = baseBytes + peerBytes;
+    if (untilUs <= fromUs || baseBytes < 0 || peerBytes < 0 || allottedBytes < 0) {
       throw in.error("a tick ends after it begins, and allots no fewer than 0 bytes");
     }
     in.endLine();

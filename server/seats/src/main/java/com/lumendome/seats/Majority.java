@@ -47,6 +47,10 @@ final class Majority {
     return fromUs >= sinceUs && toUs <= untilUs;
   }
 
+  long untilUs() {
+    return untilUs;
+  }
+
   boolean lapsed(long nowUs) {
     return untilUs < nowUs;
   }

@@ -74,6 +74,13 @@ public final class Seat {
         && firstGroup.confirmsMap(fromUs, untilUs);
   }
 
+  /** The length of the longest span from now that it {@link #covers}. */
+  public long leftUs(long nowUs) {
+    return covers(nowUs, nowUs)
+        ? Math.min(yeses.untilUs(), firstGroup.confirmsMapUntilUs()) - nowUs
+        : 0;
+  }
+
   /**
    * The counter of the viewer's newer connection, or -1 if none is known. If that connection is to
    * another site and ends, this claim wins the seat back and the answer returns to -1. A newer

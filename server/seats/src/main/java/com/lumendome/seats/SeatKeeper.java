@@ -54,7 +54,10 @@ public final class SeatKeeper implements PeerMachine {
    */
   public Seat claim(String viewer, long counter, long nonce, long nowUs) {
     long key = SeatMap.keyOf(viewer);
-    int index = map.groupOf(key);
+    return claim(key, map.groupOf(key), counter, nonce, nowUs);
+  }
+
+  private Seat claim(long key, int index, long counter, long nonce, long nowUs) {
     GroupClient group = groups.get(index);
     Seat earlier = group.seatOf(key);
     Majority yeses = new Majority(map.groups().get(index).size());
@@ -69,6 +72,14 @@ public final class SeatKeeper implements PeerMachine {
     }
     group.add(seat, nowUs);
     return seat;
+  }
+
+  /**
+   * Claims the right to divide a site's link among its machines. It is in the first group, which
+   * every grant needs anyway. No viewer's name has a control character.
+   */
+  public Seat claimLink(String ofSite, long counter, long nowUs) {
+    return claim(SeatMap.keyOf("\nlink of " + ofSite), 0, counter, 0, nowUs);
   }
 
   private static void end(Seat loser, Seat winner) {
@@ -125,6 +136,11 @@ public final class SeatKeeper implements PeerMachine {
   /** Seats that are claimed, or dropped but not yet lapsed. */
   public int size() {
     return groups.stream().mapToInt(GroupClient::size).sum();
+  }
+
+  /** Whether a majority of the first group has answered within the last lease. */
+  public boolean firstGroupAnswers(long nowUs) {
+    return groups.getFirst().confirmsMap(nowUs, nowUs);
   }
 
   /** Whether no viewer at all can be seated. */

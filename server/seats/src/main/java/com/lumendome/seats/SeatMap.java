@@ -92,7 +92,12 @@ public record SeatMap(List<List<String>> groups, long leaseUs) {
 
   /** How long a site relies on a yes, from when it sent the request. */
   long trustUs() {
-    return (long) (leaseUs * (1 - DRIFT_MARGIN));
+    return trusted(leaseUs);
+  }
+
+  /** The part of a span on another node's clock that has surely not ended on this one. */
+  public static long trusted(long spanUs) {
+    return (long) (spanUs * (1 - DRIFT_MARGIN));
   }
 
   long renewalUs() {

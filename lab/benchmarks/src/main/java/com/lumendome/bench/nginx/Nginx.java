@@ -20,6 +20,7 @@ import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
@@ -211,7 +212,7 @@ public final class Nginx implements Callable<Integer> {
     Cores own = all.slice(shared, all.count());
     all.slice(0, shared).confine(ProcessHandle.current());
     Map<String, Long> link = Map.of(SITE, (long) (viewers * MBPS_A_VIEWER * 1e6));
-    NearLinks near = new NearLinks(link, _ -> Scenario.Site.USUAL_QUEUE_US, 1);
+    NearLinks near = new NearLinks(link, _ -> Scenario.Site.USUAL_QUEUE_US, 1, SiteMachines::alone);
     ViewerLinks links =
         kind == Network.FAR ? PacketPaths.batched(scenario, near, Map.of(SITE, own)) : near;
     try (Children children = new Children();

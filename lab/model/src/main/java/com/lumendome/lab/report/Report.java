@@ -2,6 +2,7 @@ package com.lumendome.lab.report;
 
 import com.lumendome.check.Tally;
 import com.lumendome.check.Verdict;
+import com.lumendome.lab.scenario.MachineSpread;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Lens;
 import java.io.IOException;
@@ -68,9 +69,14 @@ public record Report(
   public static Report of(RunFacts facts, Scores scores, @Nullable Verdict verdict) {
     Scenario scenario = facts.scenario();
     Map<String, Site> sites = new LinkedHashMap<>();
-    for (Scenario.Site site : scenario.sites()) {
-      RunFacts.Site own = facts.sites().getOrDefault(site.id(), RunFacts.Site.UNKNOWN);
-      sites.put(site.id(), site(own, scores.site(site.id())));
+    for (Scenario.Site site : MachineSpread.wholeSites(scenario)) {
+      RunFacts.Site own = RunFacts.Site.UNKNOWN;
+      SiteTally viewers = new SiteTally();
+      for (String machine : site.machines().ids()) {
+        own = own.beside(facts.sites().getOrDefault(machine, RunFacts.Site.UNKNOWN));
+        viewers.add(scores.site(machine));
+      }
+      sites.put(site.id(), site(own, viewers));
     }
     SiteTally all = scores.allSites();
     return new Report(

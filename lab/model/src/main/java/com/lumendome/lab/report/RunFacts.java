@@ -2,8 +2,10 @@ package com.lumendome.lab.report;
 
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.Decimals;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,5 +46,24 @@ public record RunFacts(
       @Nullable Long overload,
       @Nullable WireLoad wire) {
     static final Site UNKNOWN = new Site(null, null, null, null, null, null, null, null, null);
+
+    /** With another machine of the site: amounts add up, and of two times the longer counts. */
+    Site beside(Site other) {
+      return new Site(
+          both(peakViewers, other.peakViewers, Integer::sum),
+          both(sentGbps, other.sentGbps, (a, b) -> Decimals.rounded(a + b, 6)),
+          both(fillGbps, other.fillGbps, (a, b) -> Decimals.rounded(a + b, 6)),
+          both(cpuCores, other.cpuCores, (a, b) -> Decimals.rounded(a + b, 2)),
+          both(peakRssMb, other.peakRssMb, Double::sum),
+          both(clearingMs, other.clearingMs, Percentiles::orLonger),
+          both(regrantInSiteMs, other.regrantInSiteMs, Percentiles::orLonger),
+          both(overload, other.overload, Long::sum),
+          both(wire, other.wire, (shared, _) -> shared));
+    }
+
+    private static <T> @Nullable T both(
+        @Nullable T one, @Nullable T other, BinaryOperator<T> merge) {
+      return one == null ? other : other == null ? one : merge.apply(one, other);
+    }
   }
 }

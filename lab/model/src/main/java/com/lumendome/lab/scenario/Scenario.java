@@ -423,6 +423,17 @@ public record Scenario(
     }
   }
 
+  /** For a {@code mode} that cannot put several edges behind one shaper. */
+  public void refuseEdges(String mode) {
+    for (Site site : sites) {
+      if (site.machines().count() > 1) {
+        throw new BadInputException(
+            "%s has 'edges', whose shared link %s cannot produce"
+                .formatted(site.machines().site(), mode));
+      }
+    }
+  }
+
   public boolean isSite(String node) {
     return sites.stream().anyMatch(site -> site.id().equals(node));
   }

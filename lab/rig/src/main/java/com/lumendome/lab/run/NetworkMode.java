@@ -11,12 +11,14 @@ import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.SiteMachines;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The networks that {@code --network} chooses from. */
 public enum NetworkMode {
@@ -80,11 +82,13 @@ public enum NetworkMode {
       double mbps = scenario.scaledMbps(site) * plan.linkScale() * site.networkShare();
       linkBitsPerS.put(site.id(), Math.max(1_000, Math.round(mbps * 1e6)));
     }
+    Function<String, SiteMachines> machinesWith = edge -> scenario.site(edge).machines();
     if (this == LOOPBACK) {
-      return new LoopbackNetwork(scenario.nodes(), linkBitsPerS);
+      return new LoopbackNetwork(scenario.nodes(), linkBitsPerS, machinesWith);
     }
     NearLinks near =
-        new NearLinks(linkBitsPerS, site -> scenario.site(site).queueUs(), plan.slowdown());
+        new NearLinks(
+            linkBitsPerS, site -> scenario.site(site).queueUs(), plan.slowdown(), machinesWith);
     ViewerLinks links =
         switch (this) {
           case FAR -> PacketPaths.batched(scenario, near, cores.bySite());

@@ -4,6 +4,7 @@ import static com.lumendome.media.Decimals.plain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.scenario.MachineSpread;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import java.io.Closeable;
@@ -50,6 +51,11 @@ public final class RunRecord {
           double exemption = scenario.byteScaleOf(site) / scenario.byteScale();
           String link = plain(site.linkMbps() * linkScale * exemption);
           out.write("site " + site.id() + " " + link + names(site.neighbors()) + "\n");
+        }
+        for (Scenario.Site site : MachineSpread.wholeSites(scenario)) {
+          if (site.machines().count() > 1) {
+            out.write("machines " + site.id() + names(site.machines().ids()) + "\n");
+          }
         }
         List<String> realSize =
             scenario.sites().stream()

@@ -83,6 +83,7 @@ public final class Staging {
 
   private static Scenario checked(RunPlan plan) {
     Scenario scenario = plan.checkedScenario();
+    scenario.refuseEdges("a run on separate machines");
     scenario.refuseCores("a run on separate machines");
     scenario.refuseLinkConditions("a run on separate machines");
     scenario.refuseQueues("a run on separate machines");

@@ -7,6 +7,8 @@ import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.lease.LinkLease;
+import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.WirePlan;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.steering.Reach;
@@ -50,6 +52,7 @@ final class SiteProgram implements Program, SiteLog {
   private final double linkMbps;
   private final SharedLink link;
   final FillLink fill;
+  private final boolean countsLink;
   private final WirePlan plan;
   private final List<GrantTimes> starts = new ArrayList<>();
   private final PhantomDisk disk;
@@ -65,14 +68,20 @@ final class SiteProgram implements Program, SiteLog {
   private long overload;
   private double cpuUs;
 
-  SiteProgram(World world, Scenario.Site spec, @Nullable Path runFolder) {
+  /** Takes the first machine of its site, whose link it shares, or null if it is the first. */
+  SiteProgram(
+      World world, Scenario.Site spec, @Nullable SiteProgram first, @Nullable Path runFolder) {
     this.world = world;
     this.spec = spec;
     fill = new FillLink(world.scenario(), spec);
     disk = new PhantomDisk(world);
     this.runFolder = runFolder;
     linkMbps = world.scenario().scaledMbps(spec) * world.settings().linkScale();
-    link = new SharedLink(linkMbps * spec.networkShare() * 1e6, spec.queueUs());
+    countsLink = first == null;
+    link =
+        first != null
+            ? first.link
+            : new SharedLink(linkMbps * spec.networkShare() * 1e6, spec.queueUs());
     plan = new WirePlan(linkMbps * 1e6 / 8);
   }
 
@@ -130,6 +139,9 @@ final class SiteProgram implements Program, SiteLog {
             world.seatMap(),
             scenario.backend().traceStores());
     log = runFolder == null ? null : openLog(runFolder, config);
+    if (log != null && spec.machines().count() > 1) {
+      log.tieClocks(host::clockUs, host.lane()::nowUs);
+    }
     if (scenario.backend().cache().warm() && starts.isEmpty()) {
       scenario.viewers().stream()
           .filter(viewer -> viewer.site().equals(spec.id()))
@@ -145,6 +157,11 @@ final class SiteProgram implements Program, SiteLog {
             config,
             new Site.Ports(cache.machine(), host, this, world.settings().policy().allocator()),
             host.clockUs());
+    LinkTerms terms = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
+    site.useLink(
+        new LinkLease(
+            spec.id(), config.incarnation(), terms, config.seats(), host, host.clockUs()));
+    site.siblings(spec.machines().without(spec.id()));
     Map<String, Reach.Entry> entries = new HashMap<>();
     scenario
         .sites()
@@ -204,6 +221,7 @@ final class SiteProgram implements Program, SiteLog {
           driven.wireBehind(plan.backlogUs(host.lane().nowUs()));
           cores.site.run(cores.costs.viewerTickUs() * driven.viewers(), () -> {});
           driven.tick(nowUs);
+          plan.resize(driven.linkShare().pace());
           portRule = driven.portRule();
           cores.handshaking.hold(portRule.holds());
         }
@@ -295,7 +313,7 @@ final class SiteProgram implements Program, SiteLog {
   /** Stops the site. Virtual time has no figure for memory or the length of a clearing. */
   RunFacts.Site finish() {
     stop();
-    double gbps = link.wireBytes() * 8 / 1e3 / world.scenario().durationUs();
+    double gbps = (countsLink ? link.wireBytes() : 0) * 8 / 1e3 / world.scenario().durationUs();
     return new RunFacts.Site(
         peakViewers,
         Decimals.rounded(gbps, 6),

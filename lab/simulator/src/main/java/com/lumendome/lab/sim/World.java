@@ -165,8 +165,12 @@ final class World {
 
   private void addNodes(long startUs, @Nullable Path runFolder) {
     for (Scenario.Site site : scenario.sites()) {
-      edges.put(site.id(), new SiteProgram(this, site, runFolder));
-      add(site.id(), edge(site.id()), -WARM_UP_US);
+      // The machines of a site share a lane, since they share a link.
+      String firstId = site.machines().ids().getFirst();
+      SiteProgram first = edges.get(firstId);
+      edges.put(site.id(), new SiteProgram(this, site, first, runFolder));
+      Lane lane = first == null ? engine.newLane() : host(firstId).lane();
+      add(site.id(), edge(site.id()), lane, -WARM_UP_US);
     }
     SeatMap seats = seatMap();
     for (List<String> group : scenario.backend().registrars()) {
@@ -188,8 +192,12 @@ final class World {
   }
 
   private void add(String name, Program program, long bootUs) {
+    add(name, program, engine.newLane(), bootUs);
+  }
+
+  private void add(String name, Program program, Lane lane, long bootUs) {
     List<Fault> own = faults.getOrDefault(name, List.of());
-    Host host = new Host(name, engine.newLane(), cluster, program, own, random.split());
+    Host host = new Host(name, lane, cluster, program, own, random.split());
     cluster.add(host);
     host.bootAt(bootUs);
   }

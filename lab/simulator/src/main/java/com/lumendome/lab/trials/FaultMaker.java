@@ -9,8 +9,11 @@ import com.lumendome.lab.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Draws one trial's faults, as episodes: something befalls a node, and later it is well again. */
 final class FaultMaker {
@@ -24,22 +27,33 @@ final class FaultMaker {
   private static final long LONGEST_US = 12_000_000;
 
   private final RandomGenerator random;
+
+  /** Each machine of a site is in it by itself. */
   private final List<String> sites;
+
+  private final Map<String, List<String>> machinesOfSite = new TreeMap<>();
   private final Scenario.Backend backend;
   private final List<Fault> faults = new ArrayList<>();
 
-  FaultMaker(RandomGenerator random, List<String> sites, Scenario.Backend backend) {
+  FaultMaker(RandomGenerator random, List<Scenario.Site> edges, Scenario.Backend backend) {
     this.random = random;
-    this.sites = sites;
+    sites = edges.stream().map(Scenario.Site::id).toList();
+    for (Scenario.Site edge : edges) {
+      edge.place().edges().ifPresent(it -> machinesOfSite.put(it.site(), it.ids()));
+    }
     this.backend = backend;
   }
 
   /**
-   * One site at a time, one origin at a time and one store of a group at a time, with time to
-   * recover in between. Registrars may all fail at once, since the base layer does not need them.
+   * One site or machine at a time, one origin at a time and one store of a group at a time, with
+   * time to recover in between. Registrars may all fail at once, since the base layer does not need
+   * them.
    */
   List<Fault> tame() {
-    episodes(sites, RECOVERY_US, 4_000_000);
+    episodes(
+        Stream.concat(sites.stream(), machinesOfSite.keySet().stream()).toList(),
+        RECOVERY_US,
+        4_000_000);
     return withTameBackend();
   }
 
@@ -82,10 +96,7 @@ final class FaultMaker {
       int first = sitesInARegion * random.nextInt(sites.size() / sitesInARegion);
       long seed = random.nextLong();
       long forUs = random.nextLong(2_000_000, LONGEST_US);
-      long endUs = atUs;
-      for (String site : sites.subList(first, first + sitesInARegion)) {
-        endUs = episode(site, atUs, forUs, new SplittableRandom(seed));
-      }
+      long endUs = together(sites.subList(first, first + sitesInARegion), atUs, forUs, seed);
       atUs = endUs + RECOVERY_US + random.nextLong(1, 4_000_000);
     }
   }
@@ -142,7 +153,18 @@ final class FaultMaker {
   /** Returns when it ends. Lengths are spread evenly over their logarithm. */
   private long episode(String node, long atUs) {
     long forUs = (long) Math.exp(random.nextDouble(Math.log(SHORTEST_US), Math.log(LONGEST_US)));
-    return episode(node, atUs, forUs, random);
+    List<String> machines = machinesOfSite.get(node);
+    return machines == null
+        ? episode(node, atUs, forUs, random)
+        : together(machines, atUs, forUs, random.nextLong());
+  }
+
+  private long together(List<String> nodes, long atUs, long forUs, long seed) {
+    long endUs = atUs;
+    for (String node : nodes) {
+      endUs = episode(node, atUs, forUs, new SplittableRandom(seed));
+    }
+    return endUs;
   }
 
   private long episode(String node, long atUs, long forUs, RandomGenerator kinds) {

@@ -9,6 +9,7 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.link.WifiModel;
 import com.lumendome.lab.scenario.LinkConditions;
+import com.lumendome.lab.scenario.MachineSpread;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.SimulatedConditions;
 import com.lumendome.lab.sim.ViewerAction;
@@ -21,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Draws one trial's cluster and crowd. They are small, so that thousands of trials are cheap. */
 final class TrialMaker {
@@ -76,6 +78,9 @@ final class TrialMaker {
   /** Whether the ring has three to five regions, whose sites fail together. */
   private final boolean regional;
 
+  /** Draws how many machines each site has; null if each has one. */
+  private final @Nullable SplittableRandom edges;
+
   TrialMaker(long seed) {
     this.seed = seed;
     wild = (seed & 1) == 1;
@@ -88,6 +93,8 @@ final class TrialMaker {
     // Tests and the journal name the first seeds too, and those from 71 to 75 million.
     boolean named = formerLimits || seed < 1_000 || (seed >= 71_000_000 && seed < 75_000_000);
     regional = !named && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
+    SplittableRandom machines = new SplittableRandom(seed * 131 + 3);
+    edges = !named && !regional && machines.nextInt(5) < 2 ? machines : null;
     crowded = strained(4);
     lopsided =
         !asReleased
@@ -99,12 +106,14 @@ final class TrialMaker {
 
   Trial make() {
     boolean oneCore = strained(3);
-    List<Scenario.Site> sites = sites(oneCore);
-    List<Scenario.Viewer> viewers = viewers(sites);
+    List<Scenario.Site> wholeSites = sites(oneCore);
+    MachineSpread spread = new MachineSpread(wholeSites);
+    List<Scenario.Site> sites = spread.machines();
+    List<Scenario.Viewer> viewers = viewers(wholeSites);
+    viewers.replaceAll(spread::atMachine);
     Scenario.Backend backend =
         new Scenario.Backend(oneIn(4) ? 2 : 1, oneIn(4) ? 2 : 1, Scenario.Cache.DEFAULT);
-    FaultMaker faults =
-        new FaultMaker(random, sites.stream().map(Scenario.Site::id).toList(), backend);
+    FaultMaker faults = new FaultMaker(random, sites, backend);
     for (int n = wild ? random.nextInt(6) : 0; n > 0; n--) {
       Scenario.Viewer first = pick(viewers);
       Scenario.Viewer twin = viewer(first.id(), pick(sites).id(), first.show());
@@ -195,7 +204,10 @@ final class TrialMaker {
               "s" + (i + 1),
               5 * capacity,
               neighbors,
-              statesRegions ? SitePlace.in("r" + (i / REGION_SITES + 1)) : SitePlace.UNSTATED,
+              MachineSpread.withEdges(
+                  statesRegions ? SitePlace.in("r" + (i / REGION_SITES + 1)) : SitePlace.UNSTATED,
+                  "s" + (i + 1),
+                  edges == null || (stormy && i == count - 1) ? 1 : edges.nextInt(1, 5)),
               false,
               oneCore ? OptionalInt.of(1) : OptionalInt.empty(),
               Scenario.Site.USUAL_QUEUE_US,

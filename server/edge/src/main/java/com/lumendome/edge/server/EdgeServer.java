@@ -28,6 +28,8 @@ import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.site.lease.LinkLease;
+import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.viewings.ViewingDesk;
 import com.lumendome.edge.viewings.Viewings;
@@ -46,6 +48,8 @@ import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,6 +62,7 @@ public final class EdgeServer {
   private final Cache cache;
   private final StoreSources stores;
   private final SiteDriver driver;
+  private final LinkLease link;
   private final Drain drain;
   private final ViewerMeters meters;
   private final long grantsFromUs;
@@ -74,6 +79,7 @@ public final class EdgeServer {
     this.node = node;
     FirstRegistrars.checkAtSite(node.cluster(), node.id());
     SitePlan plan = new SitePlan(node.cluster(), node.id());
+    LinkTerms terms = plan.linkTerms();
     SiteConfig config = plan.config();
     WriteDispatcher outbox = new WriteDispatcher(config.wireBytesPerSecond());
     cache =
@@ -86,11 +92,7 @@ public final class EdgeServer {
                 new CacheHealth(node.parts())));
     stores = node.own(new StoreSources());
     useSources(node.cluster());
-    SiteLog record =
-        recordFolder == null
-            ? new SiteLog() {}
-            : node.own(
-                SiteRecordWriter.inBackground(recordFolder, node.id(), config.incarnation()));
+    SiteLog record = recordFolder == null ? new SiteLog() {} : record(recordFolder, config);
     long startUs = MachineLoop.nowUs();
     grantsFromUs = startUs + node.cluster().settings().leaseUs();
     driver =
@@ -100,6 +102,10 @@ public final class EdgeServer {
             outbox,
             record,
             node.metrics());
+    link =
+        new LinkLease(
+            node.id(), config.incarnation(), terms, config.seats(), node.peers(), startUs);
+    driver.site().useLink(link);
     plan.surroundings().accept(driver.site());
     meters = new ViewerMeters(node.metrics());
     cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
@@ -163,7 +169,9 @@ public final class EdgeServer {
 
   /** Refuses the settings with which this site would not start. */
   public static void check(ClusterFile cluster, String site) {
-    new SitePlan(cluster, site).config();
+    SitePlan plan = new SitePlan(cluster, site);
+    plan.linkTerms();
+    plan.config();
   }
 
   /** Blocks while it warms the JVM up, if this is a large site. It serves viewers meanwhile. */
@@ -179,10 +187,23 @@ public final class EdgeServer {
     NodeLauncher.exitWithLauncher();
   }
 
+  private SiteLog record(Path folder, SiteConfig config) throws IOException {
+    SiteRecordWriter record =
+        node.own(SiteRecordWriter.inBackground(folder, node.id(), config.incarnation()));
+    if (node.cluster().site(node.id()).place().edges().isPresent()) {
+      record.tieClocks(
+          MachineLoop::nowUs, () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+    return record;
+  }
+
   private void follow(ClusterFile cluster) {
     useSources(cluster);
-    Consumer<Site> surroundings = new SitePlan(cluster, node.id()).surroundings();
+    SitePlan plan = new SitePlan(cluster, node.id());
+    Consumer<Site> surroundings = plan.surroundings();
     node.loop().execute(_ -> surroundings.accept(driver.site()));
+    LinkTerms terms = plan.linkTerms();
+    node.loop().execute(_ -> link.follow(terms));
   }
 
   private void useSources(ClusterFile cluster) {
@@ -205,6 +226,9 @@ public final class EdgeServer {
     }
     if (MachineLoop.nowUs() < grantsFromUs) {
       return Optional.of("it grants nothing for one seat length after it starts");
+    }
+    if (!await(node.loop().call(_ -> link.hasFloor()))) {
+      return Optional.of("the other machines of its site have yet to give it a part of the link");
     }
     if (tickets.isCatchingUp()) {
       return Optional.of("it is catching up with the control log");

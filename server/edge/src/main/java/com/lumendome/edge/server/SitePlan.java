@@ -4,6 +4,7 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
+import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.EdgeMemory;
@@ -47,6 +48,10 @@ record SitePlan(ClusterFile cluster, String id) {
         cluster.traceIds());
   }
 
+  LinkTerms linkTerms() {
+    return new LinkTerms(spec().machines(), linkBytesPerSecond(), spec().viewers());
+  }
+
   CacheLimits cacheLimits() {
     EdgeMemory memory = EdgeMemory.ofThisProcess(cluster, id);
     return new CacheLimits(
@@ -83,7 +88,9 @@ record SitePlan(ClusterFile cluster, String id) {
     Map<String, String> neighbors = neighborUrls();
     List<Refuge> refuges = FleetMap.of(cluster).refugesOf(id);
     SteeringConfig steering = steering();
+    List<String> siblings = spec().siblings();
     return site -> {
+      site.siblings(siblings);
       site.neighbors(neighbors);
       site.refuges(refuges, other -> Objects.requireNonNull(urls.get(other)));
       site.steer(steering);

@@ -241,6 +241,11 @@ public final class Site implements PeerMachine {
     siteLists.changeNeighbors(addresses);
   }
 
+  /** Says which of the neighbors are machines of this same site. Viewers turn to them first. */
+  public void siblings(List<String> ids) {
+    siteLists.changeSiblings(ids);
+  }
+
   /** Replaces the other sites that viewers may turn to; the best first. A site begins with none. */
   public void refuges(List<Refuge> ranked, UnaryOperator<String> addressOf) {
     siteLists.changeRefuges(ranked, addressOf);

@@ -1,6 +1,5 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bitrates;
 import com.lumendome.seats.SeatMap;
 import java.util.List;
@@ -23,16 +22,4 @@ public record SiteConfig(
     int capacity,
     Map<String, String> neighbors,
     SeatMap seats,
-    List<List<String>> traceGroups) {
-  /** A segment's head, which takes 446 bytes or more, must fit in one tick. */
-  private static final double MIN_WIRE_BYTES_PER_SECOND = 20_000;
-
-  public SiteConfig {
-    if (wireBytesPerSecond < MIN_WIRE_BYTES_PER_SECOND) {
-      throw new BadInputException(
-          "site "
-              + id
-              + ": link_mbps times byte_scale must be at least 0.16, or no viewer could be served");
-    }
-  }
-}
+    List<List<String>> traceGroups) {}

@@ -3,6 +3,7 @@ package com.lumendome.lab.run.net;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.node.config.Address;
+import com.lumendome.node.config.SiteMachines;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Nodes on addresses 127.1.x.y, with a {@link Shaper} in front of each site. It needs no rights.
@@ -35,13 +37,20 @@ public final class LoopbackNetwork implements RunNetwork {
    *
    * @param linkBitsPerS of each site's viewer link
    */
-  public LoopbackNetwork(List<String> nodes, Map<String, Long> linkBitsPerS) throws IOException {
+  public LoopbackNetwork(
+      List<String> nodes,
+      Map<String, Long> linkBitsPerS,
+      Function<String, SiteMachines> machinesWith)
+      throws IOException {
+    Map<String, Shaper.Link> links = new HashMap<>();
     for (String node : nodes) {
       String host = NodeLocation.host("127.1", places.size());
       Address edge = new Address(host, viewerPort.getLocalPort());
       Long bitsPerS = linkBitsPerS.get(node);
       if (bitsPerS != null) {
-        shapers.put(node, new Shaper(edge.resolve(), shaperPort.getLocalPort(), bitsPerS, loops));
+        Shaper.Link link =
+            links.computeIfAbsent(machinesWith.apply(node).site(), _ -> new Shaper.Link(bitsPerS));
+        shapers.put(node, new Shaper(edge.resolve(), shaperPort.getLocalPort(), link, loops));
       }
       Address viewers = bitsPerS == null ? edge : new Address(host, shaper(node).port());
       places.put(

@@ -138,13 +138,19 @@ public final class PacketPaths implements ViewerLinks {
 
   /** Makes the two ends of a site's link, as devices of these names. */
   private void connect(String site, long bitsPerS, String siteDevice, String viewersDevice) {
-    SharedLink shared = new SharedLink((double) bitsPerS, scenario.site(site).queueUs());
+    SharedLink shared =
+        sharedLinks.computeIfAbsent(
+            near.ownerOfLink(site),
+            _ -> new SharedLink((double) bitsPerS, scenario.site(site).queueUs()));
     TunDevice siteEnd = new TunDevice(siteDevice, kind);
     TunDevice viewersEnd = new TunDevice(viewersDevice, kind);
     SitePaths paths = new SitePaths(site, shared);
     long bitsAWriter = kind == TunDevice.Kind.IP ? BITS_A_WRITER : BATCHED_BITS_A_WRITER;
-    int writers = Math.clamp(Math.ceilDiv(bitsPerS, bitsAWriter), 1, MAX_WRITERS);
-    sharedLinks.put(site, shared);
+    int writers =
+        Math.clamp(
+            Math.ceilDiv(bitsPerS, bitsAWriter * scenario.site(site).machines().count()),
+            1,
+            MAX_WRITERS);
     devices.addAll(List.of(siteEnd, viewersEnd));
     Cores own = siteCores.get(site);
     pumps.add(new PacketPump(siteEnd, viewersEnd, paths, writers, null));

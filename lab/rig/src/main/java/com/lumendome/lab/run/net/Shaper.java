@@ -34,18 +34,24 @@ final class Shaper {
   private static final long CUT_POLL_MS = 10;
 
   private final InetSocketAddress edge;
-  private final long bitsPerS;
+  private final Link link;
   private final Channel listener;
-  private final AtomicLong idleAtNs = new AtomicLong(System.nanoTime());
   private final AtomicInteger inboundCuts = new AtomicInteger();
   private final AtomicInteger outboundCuts = new AtomicInteger();
   private final LongAdder wireBytes = new LongAdder();
   private final LongAdder packets = new LongAdder();
 
+  /** The queue, which the shapers of one site's machines share. */
+  record Link(long bitsPerS, AtomicLong idleAtNs) {
+    Link(long bitsPerS) {
+      this(bitsPerS, new AtomicLong(System.nanoTime()));
+    }
+  }
+
   /** Listens on this port of the edge's address, or on any if it is 0. */
-  Shaper(InetSocketAddress edge, int port, long bitsPerS, EventLoopGroup loops) {
+  Shaper(InetSocketAddress edge, int port, Link link, EventLoopGroup loops) {
     this.edge = edge;
-    this.bitsPerS = bitsPerS;
+    this.link = link;
     listener =
         new ServerBootstrap()
             .group(loops)
@@ -112,8 +118,8 @@ final class Shaper {
     packets.add(segments);
     wireBytes.add(onWire);
     long nowNs = System.nanoTime();
-    long takesNs = onWire * 8_000_000_000L / bitsPerS;
-    return idleAtNs.updateAndGet(idle -> Math.max(idle, nowNs - BURST_NS) + takesNs) - nowNs;
+    long takesNs = onWire * 8_000_000_000L / link.bitsPerS;
+    return link.idleAtNs.updateAndGet(idle -> Math.max(idle, nowNs - BURST_NS) + takesNs) - nowNs;
   }
 
   /** One direction of one connection. It reads again once its last read has been written. */

@@ -3,6 +3,7 @@ package com.lumendome.lab.run.net;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.config.Address;
+import com.lumendome.node.config.SiteMachines;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -16,7 +17,8 @@ class LoopbackNetworkTest {
   @Test
   void everyPortThatARunListensOnIsReserved() throws IOException {
     try (LoopbackNetwork network =
-        new LoopbackNetwork(List.of("s1", "s2"), Map.of("s1", 1_000_000L, "s2", 1_000_000L))) {
+        new LoopbackNetwork(
+            List.of("s1", "s2"), Map.of("s1", 1_000_000L, "s2", 1_000_000L), SiteMachines::alone)) {
       for (NodeLocation site : List.of(network.place("s1"), network.place("s2"))) {
         for (Address address : List.of(site.cluster(), site.viewers(), site.viewersListen())) {
           assertThatThrownBy(

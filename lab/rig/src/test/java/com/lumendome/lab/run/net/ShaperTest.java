@@ -26,7 +26,11 @@ class ShaperTest {
       new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
   private final ServerSocket edge = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
   private final Shaper shaper =
-      new Shaper((InetSocketAddress) edge.getLocalSocketAddress(), 0, MEGABYTE_A_SECOND, loops);
+      new Shaper(
+          (InetSocketAddress) edge.getLocalSocketAddress(),
+          0,
+          new Shaper.Link(MEGABYTE_A_SECOND),
+          loops);
 
   ShaperTest() throws IOException {}
 

@@ -10,11 +10,14 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +33,14 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   /** A minute of ticks. */
   private static final int MAX_QUEUED_TICKS = 2_400;
 
+  /** The record says that two readings in a {@code clock} line are no farther apart. */
+  private static final long TIE_US = 100;
+
   private final Writer out;
   private final @Nullable ExecutorService writer;
   private final StringBuilder text = new StringBuilder(); // the writer only
   private List<Grant> grants = new ArrayList<>(); // the site's thread only
+  private Supplier<String> clockLine = () -> ""; // the site's thread only
   private volatile boolean broken;
 
   private record Grant(String viewer, long number, long untilUs, int bytes) {}
@@ -70,6 +77,23 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
     return new SiteRecordWriter(folder, site, incarnation, false);
   }
 
+  /**
+   * Has each tick dated on the run clock too, so that it can be added to those of the site's other
+   * machines. Call it before the first tick.
+   */
+  public void tieClocks(LongSupplier siteClockUs, LongSupplier runClockUs) {
+    clockLine =
+        () -> {
+          while (true) {
+            long siteUs = siteClockUs.getAsLong();
+            long runUs = runClockUs.getAsLong();
+            if (siteClockUs.getAsLong() - siteUs <= TIE_US) {
+              return "clock " + siteUs + " " + runUs + "\n";
+            }
+          }
+        };
+  }
+
   @Override
   public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
     grants.add(new Grant(viewer, number, untilUs, bytes));
@@ -79,19 +103,29 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     List<Grant> granted = grants;
     grants = new ArrayList<>(granted.size());
-    if (baseBytes == 0 && granted.isEmpty()) {
+    String clock = clockLine.get();
+    if (baseBytes == 0 && peerBytes == 0 && granted.isEmpty() && clock.isEmpty()) {
       return;
     }
+    String head =
+        clock
+            + "tick "
+            + fromUs
+            + " "
+            + untilUs
+            + " "
+            + baseBytes
+            + (peerBytes == 0 ? "" : " " + peerBytes);
     if (writer == null) {
-      write(fromUs, untilUs, baseBytes, granted);
+      write(head, untilUs, granted);
     } else {
-      writer.execute(() -> write(fromUs, untilUs, baseBytes, granted));
+      writer.execute(() -> write(head, untilUs, granted));
     }
   }
 
-  private void write(long fromUs, long untilUs, long baseBytes, List<Grant> granted) {
-    text.append("tick ").append(fromUs).append(' ').append(untilUs);
-    text.append(' ').append(baseBytes).append('\n');
+  private void write(String head, long untilUs, List<Grant> granted) {
+    text.append(head).append('\n');
+    granted.sort(Comparator.comparingLong(Grant::number));
     for (Grant grant : granted) {
       text.append("grant ").append(grant.number).append(' ');
       text.append(URLEncoder.encode(grant.viewer, UTF_8)).append(' ').append(grant.bytes);

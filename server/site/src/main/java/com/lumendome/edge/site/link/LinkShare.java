@@ -16,4 +16,9 @@ public record LinkShare(
   public static LinkShare whole(double link, int capacity) {
     return new LinkShare(link, true, link, capacity, 1, LinkDemand.NONE);
   }
+
+  /** The rate at which to write. Beats and refusals must leave even while the slice is 0. */
+  public double pace() {
+    return slice > 0 ? Math.max(slice, link / machines / 10) : Math.max(link, 1e6);
+  }
 }

@@ -32,7 +32,7 @@ public final class WirePlan {
   /** In slow start, a window leaves within this part of a round trip. */
   private static final double ROUND_SHARE = 0.7;
 
-  private final double slotBytes;
+  private double slotBytes;
 
   /** How much more each coming slot carries than the one before it. */
   private final double[] steps = new double[SLOTS];
@@ -44,6 +44,11 @@ public final class WirePlan {
   private double excessBytes;
 
   public WirePlan(double wireBytesPerSecond) {
+    resize(wireBytesPerSecond);
+  }
+
+  /** Follows a change of the link, or of this machine's slice of it. */
+  public void resize(double wireBytesPerSecond) {
     slotBytes = LINK_SHARE * wireBytesPerSecond * SLOT_US / 1e6;
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -26,6 +27,7 @@ public final class SiteLists {
 
   private final NeighborWatch watch;
   private Map<String, String> neighborAddresses = Map.of();
+  private List<String> siblings = List.of();
   private List<Refuge> ranking = List.of();
   private UnaryOperator<String> addressOf = UnaryOperator.identity();
   private Neighbors neighbors = new Neighbors(List.of());
@@ -44,6 +46,10 @@ public final class SiteLists {
     watch.change(latest.keySet());
   }
 
+  public void changeSiblings(List<String> latest) {
+    siblings = latest;
+  }
+
   /** Takes all other sites but the neighbors, the best first. */
   public void changeRefuges(List<Refuge> ranked, UnaryOperator<String> addresses) {
     ranking = ranked;
@@ -53,7 +59,7 @@ public final class SiteLists {
   }
 
   public List<SiteMessage> messagesFor(Hello hello) {
-    return hello.can(Ability.REFUGES) && !ranking.isEmpty()
+    return hello.can(Ability.REFUGES) && !(ranking.isEmpty() && siblings.isEmpty())
         ? List.of(neighbors, refuges)
         : List.of(both);
   }
@@ -65,12 +71,16 @@ public final class SiteLists {
 
   /** Takes whether the site cannot reach its registrars. */
   public void update(boolean cutOff) {
-    List<Neighbor> near =
-        neighborAddresses.entrySet().stream()
+    // The viewers of a machine that has siblings are to stay in the site, so to them its neighbor
+    // sites are the first of the refuges.
+    Predicate<String> isNear = id -> siblings.isEmpty() || siblings.contains(id);
+    List<Neighbor> near = neighborsThat(isNear, cutOff).limit(Neighbors.MAX).toList();
+    List<Neighbor> far =
+        Stream.concat(
+                neighborsThat(isNear.negate(), cutOff).limit(Neighbors.MAX - OPEN_REFUGES),
+                chooseRefuges(cutOff).stream())
             .limit(Neighbors.MAX)
-            .map(site -> new Neighbor(site.getValue(), watch.placesAt(site.getKey(), cutOff)))
             .toList();
-    List<Neighbor> far = chooseRefuges(cutOff);
     if (differ(near, neighbors.sites()) || differ(far, refuges.sites())) {
       neighbors = new Neighbors(near);
       refuges = new Refuges(far);
@@ -80,6 +90,12 @@ public final class SiteLists {
       both = new Neighbors(Stream.concat(near.stream(), last).limit(Neighbors.MAX).toList());
       version++;
     }
+  }
+
+  private Stream<Neighbor> neighborsThat(Predicate<String> test, boolean cutOff) {
+    return neighborAddresses.entrySet().stream()
+        .filter(site -> test.test(site.getKey()))
+        .map(site -> new Neighbor(site.getValue(), watch.placesAt(site.getKey(), cutOff)));
   }
 
   /** The next in rank makes up for each that is down or full. */

@@ -1,0 +1,40 @@
+package com.lumendome.check;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Places the times of one incarnation on the run clock, by the {@code clock} lines of its log. */
+final class RunClock {
+  /** The two readings of a line are at most this far apart. */
+  private static final long READING_ERROR_US = 100;
+
+  private final TreeMap<Long, Long> runUsBySiteUs = new TreeMap<>();
+
+  /** Reads the rest of a {@code clock} line. */
+  void read(Cursor in) {
+    runUsBySiteUs.put(in.number(), in.number());
+    in.endLine();
+  }
+
+  boolean isTied() {
+    return !runUsBySiteUs.isEmpty();
+  }
+
+  long earliestUs(long siteUs) {
+    return place(siteUs, -1);
+  }
+
+  long latestUs(long siteUs) {
+    return place(siteUs, 1);
+  }
+
+  private long place(long siteUs, int side) {
+    Map.Entry<Long, Long> before =
+        runUsBySiteUs.floorEntry(Math.max(siteUs, runUsBySiteUs.firstKey()));
+    Map.Entry<Long, Long> after =
+        runUsBySiteUs.ceilingEntry(Math.min(siteUs, runUsBySiteUs.lastKey()));
+    Map.Entry<Long, Long> tie = siteUs - before.getKey() < after.getKey() - siteUs ? before : after;
+    long sinceUs = siteUs - tie.getKey();
+    return tie.getValue() + sinceUs + side * (READING_ERROR_US + ClockTie.driftUs(sinceUs));
+  }
+}

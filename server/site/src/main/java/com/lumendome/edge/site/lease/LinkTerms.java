@@ -1,0 +1,40 @@
+package com.lumendome.edge.site.lease;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.SiteMachines;
+
+/**
+ * What one machine's cluster file says of its site.
+ *
+ * @param link bytes a second on the wire, like every rate in this package
+ */
+public record LinkTerms(SiteMachines machines, double link, int capacity) {
+  /** A segment's head, which takes 446 bytes or more, must fit in one tick. */
+  public static final double LEAST_RATE = 20_000;
+
+  /** The base layer of a full site and its failover reserve, with a tenth to spare. */
+  private static final double BASE_SHARE = 0.36;
+
+  public LinkTerms {
+    double leastLink = LEAST_RATE / floorShare(machines);
+    if (link < leastLink) {
+      throw new BadInputException(
+          "site %s: link_mbps times byte_scale must be at least %s, or no viewer could be served"
+              .formatted(machines.site(), Math.ceil(leastLink * 8 / 1e4) / 100));
+    }
+  }
+
+  boolean alone() {
+    return machines.count() == 1;
+  }
+
+  /** What each machine keeps when it has no lease. */
+  double floor() {
+    return link * floorShare(machines);
+  }
+
+  /** All machines but one can carry the site's base layer on their floors. */
+  private static double floorShare(SiteMachines machines) {
+    return machines.count() == 1 ? 1 : BASE_SHARE / (machines.count() - 1);
+  }
+}

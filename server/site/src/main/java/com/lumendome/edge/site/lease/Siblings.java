@@ -1,0 +1,109 @@
+package com.lumendome.edge.site.lease;
+
+import com.lumendome.edge.site.lease.SliceMessage.Report;
+import com.lumendome.edge.site.link.LinkBudget;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The last report of each other machine of the site, and what follows from them. */
+final class Siblings {
+  /** Twelve reports are missing. */
+  private static final long SILENT_US = 300_000;
+
+  private record Heard(Report report, long atUs) {}
+
+  private final String self;
+  private final Map<String, Heard> last = new TreeMap<>();
+  private LinkTerms terms;
+  private long editedAtUs;
+  private long tickedAtUs;
+
+  /** The time for which this machine has run. One that was held up blames nobody for it. */
+  private long awakeUs;
+
+  Siblings(String self, LinkTerms terms, long nowUs) {
+    this.self = self;
+    this.terms = terms;
+    tickedAtUs = nowUs;
+  }
+
+  void follow(LinkTerms edited) {
+    editedAtUs = edited.link() == terms.link() ? editedAtUs : awakeUs;
+    terms = edited;
+    last.keySet().retainAll(terms.machines().ids());
+  }
+
+  void tick(long nowUs) {
+    awakeUs += Math.min(nowUs - tickedAtUs, 2 * LinkBudget.TICK_US);
+    tickedAtUs = nowUs;
+  }
+
+  /** False for one that was overtaken, or that is from no machine of this site. */
+  boolean take(String from, Report report) {
+    Heard before = last.get(from);
+    boolean overtaken =
+        before != null
+            && before.report.incarnation() == report.incarnation()
+            && before.report.sentUs() >= report.sentUs();
+    if (overtaken || !terms.machines().ids().contains(from)) {
+      return false;
+    }
+    last.put(from, new Heard(report, awakeUs));
+    return true;
+  }
+
+  /** The reports of those that are in touch, by id. */
+  Map<String, Report> heard() {
+    Map<String, Report> heard = new TreeMap<>();
+    last.forEach(
+        (id, it) -> {
+          if (!isSilent(it)) {
+            heard.put(id, it.report);
+          }
+        });
+    return heard;
+  }
+
+  /**
+   * The lowest link of any machine's file, since nothing tells which file is the newer. A silent
+   * machine's counts until the link is edited here.
+   */
+  double link() {
+    double link = terms.link();
+    for (Heard it : last.values()) {
+      if (!isSilent(it) || it.atUs > editedAtUs) {
+        link = Math.min(link, it.report.link());
+      }
+    }
+    return link;
+  }
+
+  /** The floor that a lease from this machine gives. */
+  double floor() {
+    return terms.floor() * (link() / terms.link());
+  }
+
+  /**
+   * What a keeper must set aside for each machine, which may have its floor from another file. For
+   * one that it does not hear or list, it takes the others' word too.
+   */
+  Map<String, Double> floors(double own) {
+    Map<String, Double> floors = new TreeMap<>();
+    last.values()
+        .forEach(it -> it.report.floors().forEach((id, rate) -> floors.merge(id, rate, Math::max)));
+    last.forEach(
+        (id, it) ->
+            floors.merge(
+                id,
+                it.report.holding().floor(),
+                (hearsay, said) -> isSilent(it) ? Math.max(hearsay, said) : said));
+    floors.put(self, own);
+    double usual = floor();
+    terms.machines().ids().forEach(id -> floors.merge(id, usual, Math::max));
+    return floors;
+  }
+
+  private boolean isSilent(Heard it) {
+    return awakeUs - it.atUs > SILENT_US;
+  }
+}
