@@ -12,6 +12,8 @@ STORES = ["traces1", "traces2", "traces3"]
 
 @dataclass(frozen=True)
 class Site:
+    """One edge. Its neighbors are edges too, those of its own site first."""
+
     url: str
     link_mbps: float
     neighbors: list[str]
@@ -25,6 +27,7 @@ class Cluster:
     origins: list[str]
     stores: list[str]
     sites: dict[str, Site]
+    machines: dict[str, list[str]]
     keep_traces_days: float | None
 
 
@@ -33,7 +36,11 @@ def read(path: Path) -> Cluster:
         file = json.loads(path.read_text(encoding="utf-8"))
         stores = [node for group in file["trace_groups"] for node in group["members"]]
         registrars = [node for group in file["registrar_groups"] for node in group["members"]]
-        nodes = file["origins"] + registrars + stores + file["sites"]
+        edges = [(site, edge) for site in file["sites"] for edge in site.get("edges", [site])]
+        machines: dict[str, list[str]] = {}
+        for site, edge in edges:
+            machines.setdefault(site["id"], []).append(edge["id"])
+        nodes = file["origins"] + registrars + stores + [edge for _, edge in edges]
         return Cluster(
             keys=path.parent / file.get("keys", "keys"),
             byte_scale=file.get("byte_scale", 1),
@@ -41,11 +48,13 @@ def read(path: Path) -> Cluster:
             origins=[node["id"] for node in file["origins"]],
             stores=[node["id"] for node in stores],
             sites={
-                site["id"]: Site(
-                    "wss://" + site["viewer_address"], site["link_mbps"], site.get("neighbors", [])
-                )
-                for site in file["sites"]
+                edge["id"]: Site("wss://" + edge["viewer_address"], site["link_mbps"], [
+                    other for near in [site["id"], *site.get("neighbors", [])]
+                    for other in machines[near] if other != edge["id"]
+                ])
+                for site, edge in edges
             },
+            machines=machines,
             keep_traces_days=file.get("keep_traces_days"),
         )
     except (ValueError, KeyError) as error:
@@ -53,26 +62,34 @@ def read(path: Path) -> Cluster:
 
 
 def describe(
-    sites: list[str], address_for: Callable[[str], str], link_mbps: float, byte_scale: float
+    sites: list[str], address_for: Callable[[str], str], link_mbps: float, byte_scale: float,
+    one_link: bool = False,
 ) -> str:
-    """A cluster whose sites are all neighbors. `address_for` gives a node an unused address."""
+    """A cluster whose sites are all neighbors. `address_for` gives a node an unused address.
+
+    With `one_link` they are the machines of one site, which has the sum of their links.
+    """
 
     def node(name: str) -> dict[str, object]:
         return {"id": name, "address": address_for(name)}
 
-    def site(name: str) -> dict[str, object]:
+    def edge(name: str) -> dict[str, object]:
         return node(name) | {
             "viewer_address": address_for(name),
-            "link_mbps": link_mbps,
-            "neighbors": [other for other in sites if other != name],
             "cache_memory_mb": max(64, int(2048 * byte_scale)),
         }
+
+    def site(name: str) -> dict[str, object]:
+        others = [other for other in sites if other != name]
+        return edge(name) | {"link_mbps": link_mbps, "neighbors": others}
 
     file = {
         "byte_scale": byte_scale,
         "origins": [node(name) for name in ORIGINS],
         "registrar_groups": [{"members": [node(name) for name in REGISTRARS]}],
         "trace_groups": [{"members": [node(name) for name in STORES]}],
-        "sites": [site(name) for name in sites],
+        "sites": [site(name) for name in sites] if not one_link else [
+            {"id": "site", "link_mbps": link_mbps * len(sites), "edges": list(map(edge, sites))}
+        ],
     }
     return json.dumps(file, indent=1) + "\n"

@@ -29,6 +29,7 @@ class Deployment:
         self.file = folder / "cluster.yaml"
         self.brief_titles = [f"brief{number}" for number in range(plan.unpublished)]
         self._lumen = lumen
+        self._one_link = plan.one_link
         self._show_s = int(plan.seconds) + 45
         self._supervisors: dict[str, subprocess.Popen[bytes]] = {}
         self._processes: dict[tuple[str, int], set[int]] = defaultdict(set)
@@ -39,9 +40,11 @@ class Deployment:
         ports = itertools.count(7100)
         link_mbps = round(viewers / len(SITES) / BOOKED * MBPS_A_VIEWER)
         file = json.loads(cluster.describe(
-            SITES, lambda node: f"{self.network.address(node)}:{next(ports)}", link_mbps, BYTE_SCALE
+            SITES, lambda node: f"{self.network.address(node)}:{next(ports)}", link_mbps,
+            BYTE_SCALE, self._one_link,
         ))
-        for node in file["origins"] + file["trace_groups"][0]["members"] + file["sites"]:
+        edges = [edge for site in file["sites"] for edge in site.get("edges", [site])]
+        for node in file["origins"] + file["trace_groups"][0]["members"] + edges:
             node["data"] = str(self.machines[node["id"]].disk.folder / "data")
         self.file.write_text(json.dumps(file, indent=1))
         self.lumen("keys", "issue", str(self.file))

@@ -65,6 +65,7 @@ class Plan:
     revoked: int = 0
     unpublished: int = 0
     crowded: bool = False
+    one_link: bool = False
 
     def __post_init__(self) -> None:
         if unknown := set(self.clock_rates) - set(NODES):

@@ -14,7 +14,7 @@ from conformance.machines import isolation
 PLANS = Path(__file__).parent.parent / "plans"
 ALL = [
     "control", "sites", "flapping", "backend", "clocks", "upkeep", "deletes", "withdrawals",
-    "steering", "random-1",
+    "steering", "machines", "random-1",
 ]
 OUTCOMES = {0: "passed", 1: "FAILED", isolation.RUN_FAILED: "DID NOT FINISH"}
 

@@ -1,8 +1,12 @@
 """Promise 2, first half: grants fit the link, and sharp bytes fit their grants."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator
+from itertools import groupby
+from math import inf
 
 from conformance.judge.case import Case
+from conformance.judge.clocks import Bounds, site_clocks
 from conformance.judge.verdict import Verdict
 from conformance.record import SECOND, BasePiece, Beat, Granted, TilePiece, Welcomed
 
@@ -16,28 +20,29 @@ Incarnation = tuple[str, int]
 def link_capacity(case: Case) -> Verdict:
     """On each site's clock: the rates of all grants at every instant, and all media each second.
 
-    A viewer cannot see the base allotment, so the second sum stands in for it.
+    A viewer cannot see the base allotment, so the second sum stands in for it. Where several
+    machines share a link, their sums are also added up on the viewers' clock.
     """
     rate_steps: dict[Incarnation, dict[int, float]] = defaultdict(lambda: defaultdict(float))
-    sent: dict[Incarnation, Counter[int]] = defaultdict(Counter)
+    bursts: dict[Incarnation, Counter[int]] = defaultdict(Counter)
     for visit in case.visits:
         sites: dict[int, Incarnation] = {}
-        seconds: dict[int, int] = {}
+        stamps: dict[int, int] = {}
         for event in visit.events:
             if isinstance(event, Welcomed):
                 sites[event.link] = (event.site, event.incarnation)
             elif isinstance(event, Beat):
-                seconds[event.link] = event.site_us // SECOND
+                stamps[event.link] = event.site_us
             elif isinstance(event, Granted):
                 rate = event.size * SECOND / max(1, event.until_us - event.from_us)
                 rate_steps[sites[event.link]][event.from_us] += rate
                 rate_steps[sites[event.link]][event.until_us] -= rate
-            elif isinstance(event, (BasePiece, TilePiece)) and event.link in seconds:
-                sent[sites[event.link]][seconds[event.link]] += event.size
+            elif isinstance(event, (BasePiece, TilePiece)) and event.link in stamps:
+                bursts[sites[event.link]][stamps[event.link]] += event.size
 
     verdict = Verdict()
 
-    def weigh(site: str, at_us: int, what: str, rate: float) -> None:
+    def weigh(site: str, at_us: float, what: str, rate: float) -> None:
         share = rate / case.link_rates[site]
         verdict.expect(share <= PAYLOAD_SHARE, site, f"{what} took {share:.1%} of the link", at_us)
         figure = f"peak_{what}_share"
@@ -48,11 +53,58 @@ def link_capacity(case: Case) -> Verdict:
         for at_us in sorted(steps):
             rate += steps[at_us]
             weigh(site, at_us, "grants", rate)
-    for (site, _), sizes in sent.items():
-        for second, size in sizes.items():
+    for (site, _), sizes in bursts.items():
+        sent: Counter[int] = Counter()
+        for site_us, size in sizes.items():
+            sent[site_us // SECOND] += size
+        for second, size in sent.items():
             # The second's last burst is paid for by a tick that runs on past it.
             weigh(site, second * SECOND, "media", size * SECOND / (SECOND + LONGEST_GRANT))
+
+    bounds = site_clocks(case) if case.shared_links else lambda _, at: (-inf, inf)
+    for site, machines in case.shared_links.items():
+        lives = {life: steps for (edge, life), steps in rate_steps.items() if edge in machines}
+        for at, least, most in _sums_across_clocks(lives, bounds):
+            if least <= PAYLOAD_SHARE * case.link_rates[site] < most:
+                verdict.cannot_tell(site, "its machines' grants perhaps exceed the link at", at)
+            else:
+                weigh(site, at, "grants", least)
+        surely_sent: Counter[int] = Counter()
+        for (edge, life), sizes in bursts.items():
+            for site_us, size in sizes.items() if edge in machines else ():
+                earliest, latest = bounds(life, site_us)
+                if earliest // SECOND == latest // SECOND:
+                    surely_sent[int(latest // SECOND)] += size
+        for second, size in surely_sent.items():
+            weigh(site, second * SECOND, "media", size * SECOND / (SECOND + LONGEST_GRANT))
     return verdict
+
+
+def _sums_across_clocks(
+    lives: dict[int, dict[int, float]], bounds: Bounds
+) -> Iterator[tuple[float, float, float]]:
+    """The least and the greatest sum of the rates, from each time on the viewers' clock.
+
+    Between the earliest and the latest time of a step, a machine may have either rate.
+    """
+    changes: list[tuple[float, int, float | None]] = []
+    for life, steps in lives.items():
+        rate, earliest = 0.0, -inf
+        for at_us in sorted(steps):
+            rate += steps[at_us]
+            low, high = bounds(life, at_us)
+            earliest = max(earliest, low)
+            changes += [(earliest, life, rate), (max(earliest, high), life, None)]
+    changes.sort(key=lambda change: change[0])
+    possible = {life: deque([0.0]) for life in lives}
+    for at, together in groupby(changes, key=lambda change: change[0]):
+        for _, life, begun in together:
+            if begun is None:
+                possible[life].popleft()
+            else:
+                possible[life].append(begun)
+        each = possible.values()
+        yield at, sum(min(rates) for rates in each), sum(max(rates) for rates in each)
 
 
 def grant_terms(case: Case) -> Verdict:

@@ -2,7 +2,7 @@
 
 import gc
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
@@ -55,12 +55,16 @@ class Visit:
 
 @dataclass(frozen=True)
 class Case:
-    """`link_rates` gives each site's rate on the wire, in bytes a second after the byte scale."""
+    """`link_rates` gives each site's rate on the wire, in bytes a second after the byte scale.
+
+    `shared_links` gives the machines of each site that has several. Each has its site's rate too.
+    """
 
     record: Record
     origin: Origin
     link_rates: dict[str, float]
     keep_traces: int | None = None
+    shared_links: dict[str, list[str]] = field(default_factory=dict)
 
     @cached_property
     def visits(self) -> list[Visit]:
@@ -83,5 +87,7 @@ def read(cluster_file: Path, folder: Path, shows: Path) -> Case:
     target = cluster.read(cluster_file)
     scale = 125_000 * target.byte_scale
     rates = {name: site.link_mbps * scale for name, site in target.sites.items()}
+    shared = {site: machines for site, machines in target.machines.items() if len(machines) > 1}
+    rates |= {site: rates[machines[0]] for site, machines in shared.items()}
     keep = round(target.keep_traces_days * DAY) if target.keep_traces_days else None
-    return Case(record.read(folder), Origin(shows), rates, keep)
+    return Case(record.read(folder), Origin(shows), rates, keep, shared)

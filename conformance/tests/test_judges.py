@@ -101,10 +101,11 @@ class JudgesTest(unittest.TestCase):
         (self.folder / SHOW / "manifest").write_bytes(struct.pack(">BI", 1, 3))
         self.record = good_record()
         self.keep_traces: int | None = None
+        self.shared_links: dict[str, list[str]] = {}
 
     def case(self) -> Case:
-        rates: dict[str, float] = {"s1": LINK_RATE, "s2": LINK_RATE}
-        return Case(self.record, Origin(self.folder), rates, self.keep_traces)
+        rates: dict[str, float] = {"s1": LINK_RATE, "s2": LINK_RATE, "both": LINK_RATE}
+        return Case(self.record, Origin(self.folder), rates, self.keep_traces, self.shared_links)
 
     def verdict(self, judge: Callable[[Case], Verdict]) -> Verdict:
         return judge(self.case())
@@ -129,6 +130,37 @@ class JudgesTest(unittest.TestCase):
     def test_the_good_record_passes_every_judge(self) -> None:
         for judge in JUDGES:
             self.passes(judge)
+
+    def share_the_link(self, first: int, second: int, from_ms: int, round_trip_ms: int = 4) -> None:
+        """Two machines each grant so many bytes a tick for 200 ms; the first from 4 s on."""
+        self.shared_links = {"both": ["s1", "s2"]}
+        for name, link, size, start in ("bob", 1, first, 4000), ("eve", 2, second, from_ms):
+            ticks = [burst(start + 25 * tick, link, round_trip_ms, size) for tick in range(8)]
+            self.join(name, name, arrival(3000, link, 0) + sum(ticks, []))
+
+    def test_machines_may_fill_their_link_together_or_in_turn(self) -> None:
+        self.share_the_link(FULL_GRANT // 2, FULL_GRANT // 2, 4010)
+        self.passes(link_capacity)
+        self.share_the_link(FULL_GRANT, FULL_GRANT, 4210)
+        self.passes(link_capacity)
+
+    def test_machines_that_overbook_their_link_only_together_are_rejected(self) -> None:
+        self.share_the_link(FULL_GRANT // 2, FULL_GRANT // 2 + 10, 4010)
+        self.rejects(link_capacity, "both: grants took 94.0%")
+        self.share_the_link(FULL_GRANT, FULL_GRANT, 4190)
+        self.rejects(link_capacity, "both: grants took 188.0%")
+        self.shared_links = {}
+        self.passes(link_capacity)
+
+    def test_a_change_of_slices_within_a_round_trip_is_undecided(self) -> None:
+        self.share_the_link(FULL_GRANT, FULL_GRANT, 4210, round_trip_ms=20)
+        self.rejects(link_capacity, "perhaps exceed the link")
+
+    def test_the_base_layers_of_machines_count_together(self) -> None:
+        self.share_the_link(1, 1, 4010)
+        for name, link in ("bob", 1), ("eve", 2):
+            self.record[name].insert(-1, BasePiece(4300 * MS, link, LINK_RATE // 2))
+        self.rejects(link_capacity, "both: media took")
 
     def test_a_record_in_which_nothing_happened_passes_none(self) -> None:
         self.record = {}

@@ -20,6 +20,14 @@ class LinkCapacityTest extends GoodRecord {
   }
 
   @Test
+  void countsBytesForOtherSites() {
+    change("s1.site", "7500", "7500 881");
+    assertHeld("link_capacity", 0);
+    change("s1.site", "881", "882");
+    assertBroken("link_capacity", "s1/a1 had promised");
+  }
+
+  @Test
   void scalesTheLink() {
     change("run.txt", "byte_scale 1", "byte_scale 0.5");
     assertBroken("link_capacity", "carries 4.701");

@@ -55,7 +55,7 @@ class RollOutTest {
         OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(30))) {
       RestartCommand.addRoute(site, file);
       site.start();
-      setLink("0.1");
+      set("link_mbps", "0.1");
 
       assertThat(InProcess.lumen(file, 2, "validate")).contains("at least 0.16");
       assertThatThrownBy(() -> client.call("s1", "POST", "/v1/restart", new byte[0]))
@@ -108,7 +108,7 @@ class RollOutTest {
         nodes.getLast().start();
       }
       InProcess.lumen(file, 0, "status");
-      setLink("77");
+      set("cache_disk_mb", "77");
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(
@@ -121,8 +121,8 @@ class RollOutTest {
     }
   }
 
-  private void setLink(String mbps) throws IOException {
-    String edited = Files.readString(file).replaceFirst("link_mbps: \\S+", "link_mbps: " + mbps);
+  private void set(String key, String value) throws IOException {
+    String edited = Files.readString(file).replaceFirst(key + ": \\S+", key + ": " + value);
     AtomicFiles.write(file, edited.getBytes(UTF_8));
   }
 }

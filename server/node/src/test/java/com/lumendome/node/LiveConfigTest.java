@@ -105,16 +105,18 @@ class LiveConfigTest {
   @Test
   void aRemovedNodeIsAStrangerWhileOtherEditsWait() throws IOException {
     edit("link_mbps: 10000", "link_mbps: 400");
+    edit("cache_disk_mb: 20000", "cache_disk_mb: 400");
     edit("s2", "s9");
     edit("registrar3", "registrar9");
     Membership known = config.membership();
     assertThat(known.find("s2")).isEmpty();
     assertThat(known.find("registrar3")).isEmpty();
     assertThat(known.cluster().site("s1").neighbors()).containsExactly("s9");
-    assertThat(known.cluster().site("s1").linkMbps()).isEqualTo(10_000);
+    assertThat(known.cluster().site("s1").linkMbps()).isEqualTo(400);
+    assertThat(known.cluster().site("s1").cacheDiskMb()).isEqualTo(20_000);
     assertThat(known.cluster().registrarIds()).isEqualTo(cluster.file.registrarIds());
     assertThat(config.ignoredEdit())
-        .contains("a change of registrar_groups, link_mbps needs a restart of s1");
+        .contains("a change of registrar_groups, cache_disk_mb needs a restart of s1");
 
     cluster.save(cluster.file);
     config.refresh();

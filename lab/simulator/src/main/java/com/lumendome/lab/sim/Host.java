@@ -151,6 +151,12 @@ final class Host implements Peers {
     cluster.send(this, node, message, random);
   }
 
+  /** For a part whose messages leave the delays and losses of the node's others as they were. */
+  Peers withOwnLuck(long seed) {
+    SplittableRandom own = new SplittableRandom(seed);
+    return (node, message) -> cluster.send(this, node, message, own);
+  }
+
   /** From other nodes, since the scenario began. */
   long messages() {
     return messages;

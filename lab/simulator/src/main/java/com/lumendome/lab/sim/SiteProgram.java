@@ -160,7 +160,12 @@ final class SiteProgram implements Program, SiteLog {
     LinkTerms terms = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
     site.useLink(
         new LinkLease(
-            spec.id(), config.incarnation(), terms, config.seats(), host, host.clockUs()));
+            spec.id(),
+            config.incarnation(),
+            terms,
+            config.seats(),
+            host.withOwnLuck(config.incarnation()),
+            host.clockUs()));
     site.siblings(spec.machines().without(spec.id()));
     Map<String, Reach.Entry> entries = new HashMap<>();
     scenario
