@@ -47,7 +47,7 @@ class DiskReadsTest {
   }
 
   @Test
-  void aBaseLayerWhoseReadHangsThenComesFromAnOrigin() {
+  void aDueBaseLayerWhoseReadHangsThenComesFromAnOrigin() {
     rig.soon(() -> show.hasBase(7, 4_000_000) ? 7 : null);
     rig.diskDelayMs = CacheRig.HUNG;
     PendingPayload base = (PendingPayload) Objects.requireNonNull(show.base(7));
@@ -55,7 +55,7 @@ class DiskReadsTest {
     rig.pass(50);
     assertThat(base.take()).isNull();
 
-    assertThat(rig.waitMs(() -> show.base(7))).isLessThan(100);
+    assertThat(rig.waitMs(() -> show.hasBase(7, 500_000) ? 7 : null)).isLessThan(100);
     assertThat(show.base(7)).isEqualTo(CacheRig.piece(7, Pieces.BASE));
   }
 

@@ -63,7 +63,10 @@ public final class CachedSegment {
   /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
   private volatile @Nullable StoredSegment onDisk;
 
-  // A read for a burst has failed, so these pieces now come by fetches, which can try other
+  /** A burst has had to leave without its base layer. */
+ public volatile boolean baseWasLate;
+
+ // A read for a burst has failed, so these pieces now come by fetches, which can try other
   // sources.
   private volatile boolean doubtsBase;
   private volatile boolean doubtsSharp;

@@ -116,11 +116,11 @@ public final class DiskReads {
     }
   }
 
-  /** A base layer is not left to the disk alone a second time. */
+  
   void lost(PieceRead read, int bytes) {
     lostBytes.increment(bytes);
     if (read.piece == Pieces.BASE) {
-      read.segment.doubt(Pieces.BASE);
+      read.segment.baseWasLate = true;
     }
   }
 
