@@ -8,8 +8,6 @@ import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +16,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Slabs outside the heap, so that a cache which turns over costs the collector nothing. */
 final class OffHeapSlabs implements SlabPort {
-  /** Slots for indexes are made 1.8 MB at a time. */
-  private static final int SLOTS_A_BLOCK = 64;
+  private static final int SLOTS_A_BLOCK = HugePages.BYTES / TREES_BYTES;
+
+  private final ReadBuffers readBuffers = new ReadBuffers();
 
   private final List<ByteBuffer> slotBlocks = new ArrayList<>();
   private final AtomicReferenceArray<ByteBuffer> buffers = new AtomicReferenceArray<>(MAX_SLABS);
@@ -31,7 +30,7 @@ final class OffHeapSlabs implements SlabPort {
 
   @Override
   public void allocate(int slab, int bytes) {
-    buffers.set(slab, ByteBuffer.allocateDirect(bytes));
+    buffers.set(slab, HugePages.allocate(bytes));
   }
 
   @Override
@@ -64,7 +63,7 @@ final class OffHeapSlabs implements SlabPort {
   @Override
   public SegmentIndex lodge(SegmentIndex index, int slot) {
     while (slotBlocks.size() <= slot / SLOTS_A_BLOCK) {
-      slotBlocks.add(ByteBuffer.allocateDirect(SLOTS_A_BLOCK * TREES_BYTES));
+      slotBlocks.add(HugePages.allocate(HugePages.BYTES));
     }
     ByteBuffer block = slotBlocks.get(slot / SLOTS_A_BLOCK);
     return index.withTreesIn(block.slice(slot % SLOTS_A_BLOCK * TREES_BYTES, TREES_BYTES));
@@ -72,25 +71,11 @@ final class OffHeapSlabs implements SlabPort {
 
   @Override
   public ReadBuffer bufferFor(SegmentIndex index, int piece) {
-    int length = Pieces.size(index, piece);
-    ByteBuf pooled = ByteBufAllocator.DEFAULT.directBuffer(length, length);
-    return new Pooled(pooled, pooled.nioBuffer(0, length));
+    return readBuffers.take(Pieces.size(index, piece));
   }
 
   @Override
   public void afterReaders(Runnable task) {
     afterReaders.execute(task);
-  }
-
-  private record Pooled(ByteBuf pooled, ByteBuffer bytes) implements ReadBuffer {
-    @Override
-    public Bytes payload() {
-      return new Bytes(bytes);
-    }
-
-    @Override
-    public void free() {
-      pooled.release();
-    }
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache;
 
+import static com.lumendome.edge.cache.Libc.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -110,12 +111,6 @@ final class RandomReader implements Closeable {
     return code == ENOENT || code == ENOTDIR
         ? new NoSuchFileException(path.toString())
         : new IOException("cannot read " + path + ": errno " + code);
-  }
-
-  @SuppressWarnings("restricted")
-  private static MethodHandle link(String name, FunctionDescriptor type, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
 
   @Override

@@ -64,9 +64,9 @@ public final class CachedSegment {
   private volatile @Nullable StoredSegment onDisk;
 
   /** A burst has had to leave without its base layer. */
- public volatile boolean baseWasLate;
+  public volatile boolean baseWasLate;
 
- // A read for a burst has failed, so these pieces now come by fetches, which can try other
+  // A read for a burst has failed, so these pieces now come by fetches, which can try other
   // sources.
   private volatile boolean doubtsBase;
   private volatile boolean doubtsSharp;

@@ -116,7 +116,6 @@ public final class DiskReads {
     }
   }
 
-  
   void lost(PieceRead read, int bytes) {
     lostBytes.increment(bytes);
     if (read.piece == Pieces.BASE) {

@@ -3,11 +3,14 @@ package com.lumendome.edge.cache.machine.show;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.media.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -45,6 +48,7 @@ public final class BaseBackfill {
 
   private final Queue<Stretch> plan = new PriorityQueue<>(Comparator.comparingInt(Stretch::lead));
   private final Supplier<Collection<ShowLoader>> shows;
+  private final Map<Digest, BitSet> storedAtPlan = new HashMap<>();
   private final ShowLoader.Tools tools;
   private final double roomBytes;
   private long planAtMs;
@@ -90,6 +94,7 @@ public final class BaseBackfill {
       longestLead = longestLead * 3 / 4;
     }
     plan.clear();
+    storedAtPlan.clear();
     stretches.forEach(this::offer);
   }
 
@@ -104,7 +109,7 @@ public final class BaseBackfill {
   }
 
   private void offer(Stretch stretch) {
-    BitSet stored = tools.disk().basesOf(stretch.loader.id);
+    BitSet stored = storedAtPlan.computeIfAbsent(stretch.loader.id, tools.disk()::basesOf);
     int next = stored.nextClearBit(stretch.next);
     while (stretch.loader.isFetching(next)) {
       next = stored.nextClearBit(next + 1);

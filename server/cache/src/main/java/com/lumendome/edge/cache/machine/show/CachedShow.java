@@ -40,7 +40,10 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   /** An index is not kept for a viewer who comes to it any later, such as one who has paused. */
   private static final long MOST_SLACK_MS = 15_000;
 
-  /** A base layer with less slack waits for no room at a busy disk, and is fetched if it was late once. */
+  /**
+   * A base layer with less slack waits for no room at a busy disk, and is fetched if it was late
+   * once.
+   */
   private static final long LEAST_DISK_SLACK_US = 3_000_000;
 
   /** Segments whose index the site has missed and still waits for. */
@@ -115,10 +118,14 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
     }
     boolean here = cached != null && cached.has(Pieces.BASE);
     if (!here && cached != null && cached.isReadable(Pieces.BASE)) {
-      if (slackUs > LEAST_DISK_SLACK_US) { return reads.hasRoom(cached); }
-      if (!cached.baseWasLate) { return true; }
+      if (slackUs > LEAST_DISK_SLACK_US) {
+        return reads.hasRoom(cached);
+      }
+      if (!cached.baseWasLate) {
+        return true;
+      }
 
-cached.doubt(Pieces.BASE);
+      cached.doubt(Pieces.BASE);
     }
     if (!here && has(segment) && slackUs != Long.MAX_VALUE) {
       relay.awaitBase(segment, time.tickedAtMs() + slackUs / 1_000);
