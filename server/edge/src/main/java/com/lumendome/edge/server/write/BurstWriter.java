@@ -2,6 +2,7 @@ package com.lumendome.edge.server.write;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.Piece;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -29,6 +30,8 @@ final class BurstWriter {
 
   /** TLS adds 22 bytes to each 16 KiB, and wants room for one more record. */
   private static final int SEALED_BYTES = MAX_BYTES + 32_768;
+
+  private static final int RECORD_BYTES = 16_384;
 
   private record Buffers(ByteBuffer plain, ByteBuffer sealed) {}
 
@@ -68,11 +71,7 @@ final class BurstWriter {
       meters.sentBytes.increment(frames.readableBytes());
       return channel.writeAndFlush(frames);
     }
-    Buffers buffers = BUFFERS.get();
-    ByteBuffer frames = buffers.plain.clear();
-    Bursts.put(burst, frames);
-    meters.sentBytes.increment(frames.flip().remaining());
-    ByteBuffer bytes = tls == null ? frames : seal(tls, frames, buffers.sealed.clear());
+    ByteBuffer bytes = layOut(burst, BUFFERS.get());
     ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
     if (queued != null && queued.isEmpty()) {
       bytes.position(socket.send(bytes, 0, bytes.limit()));
@@ -84,7 +83,37 @@ final class BurstWriter {
     return channel.pipeline().firstContext().writeAndFlush(rest); // below TLS
   }
 
-  private static ByteBuffer seal(SSLEngine tls, ByteBuffer frames, ByteBuffer records)
+  /** A record that lies wholly within a payload is encrypted from there, without a copy. */
+  private ByteBuffer layOut(List<SiteMessage> burst, Buffers buffers) throws SSLException {
+    ByteBuffer frames = buffers.plain.clear();
+    ByteBuffer records = buffers.sealed.clear();
+    int sealedBytes = 0;
+    for (SiteMessage message : burst) {
+      Bursts.putHead(message, frames);
+      if (message instanceof Piece piece) {
+        ByteBuffer payload = Bursts.bytesOf(piece);
+        int end = payload.limit();
+        int fill = Math.floorMod(-frames.position(), RECORD_BYTES);
+        int inPlace = (payload.remaining() - fill) / RECORD_BYTES * RECORD_BYTES;
+        if (tls != null && inPlace > 0) {
+          frames.put(payload.limit(payload.position() + fill));
+          sealedBytes += frames.position() + inPlace;
+          seal(tls, frames.flip(), records);
+          seal(tls, payload.limit(payload.position() + inPlace), records);
+          frames.clear();
+        }
+        frames.put(payload.limit(end));
+      }
+    }
+    meters.sentBytes.increment(sealedBytes + frames.flip().remaining());
+    if (tls == null) {
+      return frames;
+    }
+    seal(tls, frames, records);
+    return records.flip();
+  }
+
+  private static void seal(SSLEngine tls, ByteBuffer frames, ByteBuffer records)
       throws SSLException {
     while (frames.hasRemaining()) {
       SSLEngineResult result = tls.wrap(frames, records);
@@ -92,6 +121,5 @@ final class BurstWriter {
         throw new SSLException("TLS takes no more: " + result);
       }
     }
-    return records.flip();
   }
 }

@@ -57,13 +57,22 @@ public final class Bursts {
     }
   }
 
-  static void put(List<SiteMessage> burst, ByteBuffer out) {
+  private static void put(List<SiteMessage> burst, ByteBuffer out) {
     for (SiteMessage message : burst) {
-      putFrame(message, out);
+      putHead(message, out);
+      if (message instanceof Piece piece) {
+        out.put(bytesOf(piece));
+      }
     }
   }
 
-  private static void putFrame(SiteMessage message, ByteBuffer out) {
+  /** For the caller to consume. */
+  static ByteBuffer bytesOf(Piece piece) {
+    return ((Bytes) piece.payload()).buffer().duplicate();
+  }
+
+  /** All of a message's frame but a piece's payload. */
+  static void putHead(SiteMessage message, ByteBuffer out) {
     int length = SiteCodec.size(message);
     out.put(FINAL_BINARY);
     if (length < SHORT_LENGTH) {
@@ -74,10 +83,5 @@ public final class Bursts {
       out.put((byte) LONG_LENGTH).putLong(length);
     }
     SiteCodec.encodeHead(message, out);
-    if (message instanceof Piece piece) {
-      ByteBuffer bytes = ((Bytes) piece.payload()).buffer();
-      out.put(out.position(), bytes, bytes.position(), bytes.remaining());
-      out.position(out.position() + bytes.remaining());
-    }
   }
 }
