@@ -62,16 +62,21 @@ final class SourceOrder {
         || (!fetch.need.hasDeadline() && fetch.waiters.isEmpty() && !remotes.areNarrow());
   }
 
-  /** As what a source would be asked now. */
+  /** As what a source would be asked now: the highest office that it has on the way. */
   OwnerRank rankOf(Remote source) {
+    OwnerRank rank = source.isSite() ? OwnerRank.LAST_RESORT : OwnerRank.NONE;
     for (Owners.Hop hop : route()) {
-      if (hop.site() == source && hop.rank().isAbove(fetch.need.rank())) {
-        return remotes.isCutOff() && fetch.need.hasLastResort()
-            ? OwnerRank.LAST_RESORT
-            : hop.rank();
+      // A machine must know that it is asked from within its site.
+      if (hop.site() == source && hop.rank().isAbove(fetch.need.rank()) && rank != OwnerRank.SITE) {
+        rank = hop.rank();
       }
     }
-    return source.isSite() ? OwnerRank.LAST_RESORT : OwnerRank.NONE;
+    return source.isSite()
+            && rank != OwnerRank.SITE
+            && fetch.need.hasLastResort()
+            && remotes.isCutOff()
+        ? OwnerRank.LAST_RESORT
+        : rank;
   }
 
   static boolean isSwamped(Remote source) {

@@ -217,7 +217,8 @@ public final class SourceRace {
     long nowMs = time.nowMs();
     if (source.isSite()) {
       return remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
-          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs();
+          && nowMs - askedAtMs
+              < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + remotes.backlogMs();
     }
     return (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
             || shared.requests().isCrowded())

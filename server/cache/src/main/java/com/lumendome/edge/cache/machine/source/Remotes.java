@@ -117,6 +117,11 @@ public final class Remotes {
     return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS);
   }
 
+  /** The longest that a holder says it has. */
+  public long backlogMs() {
+    return holders.stream().mapToLong(it -> it.delay.load().backlogMs()).max().orElse(0);
+  }
+
   /** Whether a holder has shown a queue since then. */
   public boolean wereNarrowSince(long atMs) {
     return holders.stream()
