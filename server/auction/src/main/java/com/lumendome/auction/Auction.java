@@ -1,7 +1,6 @@
 package com.lumendome.auction;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -19,24 +18,15 @@ public final class Auction implements Allocator {
   /** A curve may be half a second old, and this keeps the price within about its depth. */
   private static final double FLOOR_STEPS_PER_SECOND = 6.0 * Price.STEPS_PER_OCTAVE;
 
-  private final IdentityHashMap<Bidder, Book> bookOf = new IdentityHashMap<>();
-  private final List<Book> books = new ArrayList<>();
-
-  /** The books of bidders that do not tell of their bids, such as a policy's own wrappers. */
-  private final List<Book> polled = new ArrayList<>();
-
+  private final List<AuctionShard> shards = new ArrayList<>();
+  private final List<WorstViewWeight> hardships = new ArrayList<>();
   private final Credit credit = new Credit();
-  private final WorstViewWeight hardship;
-  private final DemandTable table = new DemandTable();
-  private final Appraiser appraiser;
-  private final Book.Desk desk;
-  private final Seller seller;
+  private final PriceSearch search = new PriceSearch();
   private final BaseReadAhead reservoir = new BaseReadAhead();
-  private final Lineup lineup = new Lineup();
+  private final double hardshipStrength;
   private long sinceRoundUs;
+  private long tickUs;
   private double floor;
-  private int price;
-  private double spare;
 
   public Auction() {
     this(WorstViewWeight.USUAL_STRENGTH);
@@ -48,10 +38,8 @@ public final class Auction implements Allocator {
   }
 
   private Auction(double hardshipStrength, Ladders ladders) {
-    hardship = new WorstViewWeight(hardshipStrength);
-    appraiser = new Appraiser(table, lineup, hardship);
-    desk = new Book.Desk(ladders, appraiser);
-    seller = new Seller(appraiser);
+    this.hardshipStrength = hardshipStrength;
+    addShard(ladders);
   }
 
   /** Makes auctions for one thread, which share what they work out about each segment. */
@@ -61,51 +49,51 @@ public final class Auction implements Allocator {
   }
 
   @Override
-  public void join(Bidder bidder) {
-    Book book = new Book(bidder, credit.open(bidder.viewer()));
-    bookOf.put(bidder, book);
-    books.add(book);
-    if (!bidder.listen(nowUs -> book.review(desk, nowUs))) {
-      polled.add(book);
+  public List<Allocator> shards(int most) {
+    while (shards.size() < most) {
+      addShard(new Ladders());
     }
+    return List.copyOf(shards);
+  }
+
+  @Override
+  public void join(Bidder bidder) {
+    shards.getFirst().join(bidder);
   }
 
   @Override
   public void leave(Bidder bidder) {
-    Book book = bookOf.remove(bidder);
-    if (book != null) {
-      book.left = true;
-      polled.remove(book);
-      book.withdraw(appraiser);
-    }
+    shards.getFirst().leave(bidder);
   }
 
   @Override
   public void clear(Market market) {
-    sinceRoundUs += market.tickUs();
+    long readAheadBytes = market.readAhead(open(market));
+    shards.getFirst().clear(market);
+    close(readAheadBytes);
+  }
+
+  @Override
+  public long open(Market market) {
+    tickUs = market.tickUs();
+    sinceRoundUs += tickUs;
     if (sinceRoundUs >= ROUND_US) {
       sinceRoundUs -= ROUND_US;
-      books.removeIf(book -> book.left);
-      credit.settle(books, price);
+      settleRound();
     }
-    long nowUs = market.nowUs();
-    for (int i = 0; i < polled.size(); i++) {
-      polled.get(i).review(desk, nowUs);
-    }
-    reservoir.open(market, hardship.habitSteps());
-    price = table.clear(nowUs, (int) floor, reservoir);
+    shards.forEach(shard -> shard.poll(market.nowUs()));
+    reservoir.open(market, hardships.getFirst().habitSteps());
+    int price = search.run(market.nowUs(), (int) floor, reservoir);
     floor =
-        Math.max(
-            0,
-            Math.max(price - CURVE_DEPTH, floor - FLOOR_STEPS_PER_SECOND * market.tickUs() / 1e6));
-    reservoir.draw(market, price);
-    lineup.sort(nowUs, price);
-    for (int i = 0; i < lineup.size() && market.bytesLeft() > 0; i++) {
-      Lot lot = lineup.get(i);
-      lot.book.offered(seller.sell(lot, priceFor(), nowUs), table, nowUs);
-    }
-    hardship.endTick(market.tickUs());
-    appraiser.quote(price, Math.max(0, (int) floor - Price.STEPS_PER_OCTAVE));
+        Math.max(0, Math.max(price - CURVE_DEPTH, floor - FLOOR_STEPS_PER_SECOND * tickUs / 1e6));
+    return reservoir.wantedBytes(market, price);
+  }
+
+  @Override
+  public void close(long readAheadBytes) {
+    reservoir.sent(readAheadBytes);
+    WorstViewWeight.endTick(hardships, tickUs);
+    shards.forEach(shard -> shard.quote(Math.max(0, (int) floor - Price.STEPS_PER_OCTAVE)));
   }
 
   @Override
@@ -120,14 +108,20 @@ public final class Auction implements Allocator {
 
   @Override
   public double price() {
-    return price == 0 ? 0 : Price.perByte(price) * 1e6;
+    return search.price() == 0 ? 0 : Price.perByte(search.price()) * 1e6;
   }
 
-  /** The true price lies between two steps, so a share of the lots buys at the lower one. */
-  private int priceFor() {
-    spare += table.spareShare();
-    int discount = (int) spare;
-    spare -= discount;
-    return price - discount;
+  private void addShard(Ladders ladders) {
+    shards.add(new AuctionShard(credit, search, hardshipStrength, ladders));
+    hardships.add(shards.getLast().hardship);
+  }
+
+  private void settleRound() {
+    List<Book> books = new ArrayList<>();
+    for (AuctionShard shard : shards) {
+      shard.books.removeIf(book -> book.left);
+      books.addAll(shard.books);
+    }
+    credit.settle(books, search.price());
   }
 }

@@ -4,7 +4,7 @@ package com.lumendome.auction;
  * Uses the viewers' base buffers as a store of link time: it reads ahead while sharp tiles are
  * cheap, and leaves the base layer's quarter of the link to them while they are dear.
  */
-final class BaseReadAhead implements DemandTable.Supply {
+final class BaseReadAhead implements PriceSearch.Supply {
   // The pace rises by so much for an octave below the usual price, and for an empty store.
   private static final double PER_OCTAVE = 3;
   private static final double PER_FILL = 2;
@@ -67,15 +67,19 @@ final class BaseReadAhead implements DemandTable.Supply {
     return Math.clamp(pace, slowest, fastest);
   }
 
-  /** Sends this tick's part of the read-ahead. */
-  void draw(Market market, int price) {
+  /** This tick's part of the read-ahead. */
+  long wantedBytes(Market market, int price) {
     double seconds = market.tickUs() / 1e6;
     // If a dip's price became usual, the seconds after it would look cheap, and go to the store.
     if (!dip.observe(market) && price > 0) {
       follow(price + offset, seconds);
     }
     owedBytes += pace(price) * baseRate * seconds - market.baseBytes();
-    owedBytes -= market.readAhead((long) owedBytes);
+    return (long) owedBytes;
+  }
+
+  void sent(long bytes) {
+    owedBytes -= (double) bytes;
     owedBytes = Math.clamp(owedBytes, -baseRate / 4 - 1, baseRate / 10 + 1);
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class Credit {
   /** Accounts outlive their connections, so that reconnecting sheds no debt. */
-  private static final int MAX_ACCOUNTS = 50_000;
+  private static final int MAX_ACCOUNTS = 100_000;
 
   /** An honest viewer that turns with a firework or two stays within this. */
   private static final double FREE_DEBT = 3;
@@ -56,7 +56,9 @@ final class Credit {
     void bids() {
       if (!bidding) {
         bidding = true;
-        active.add(this);
+        synchronized (active) { // shards share it
+          active.add(this);
+        }
       }
     }
 

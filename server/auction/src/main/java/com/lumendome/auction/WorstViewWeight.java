@@ -1,6 +1,7 @@
 package com.lumendome.auction;
 
 import com.lumendome.media.Grid;
+import java.util.List;
 
 /**
  * Raises the value of a lot that would look worse than usual, and lowers that of one that would
@@ -67,11 +68,20 @@ final class WorstViewWeight {
     return stepsPerLog * usualLogMse;
   }
 
-  void endTick(long tickUs) {
+  /** What is usual is the same in all the shards of a site. */
+  static void endTick(List<WorstViewWeight> shards, long tickUs) {
+    double logMseSum = 0;
+    int lots = 0;
+    for (WorstViewWeight shard : shards) {
+      logMseSum += (double) shard.logMseSum;
+      lots += shard.lots;
+      shard.logMseSum = 0;
+      shard.lots = 0;
+    }
     if (lots > 0) {
-      usualLogMse += ((double) logMseSum / lots - usualLogMse) * tickUs / 1e6 / MEMORY_S;
-      logMseSum = 0;
-      lots = 0;
+      for (WorstViewWeight shard : shards) {
+        shard.usualLogMse += (logMseSum / lots - shard.usualLogMse) * tickUs / 1e6 / MEMORY_S;
+      }
     }
   }
 

@@ -51,7 +51,7 @@ class BaseReadAheadTest {
     market.sentBytes = 0;
     for (int tick = 0; tick < ticks; tick++) {
       reservoir.open(market, offset);
-      reservoir.draw(market, price);
+      reservoir.sent(market.readAhead(reservoir.wantedBytes(market, price)));
     }
     return market.sentBytes / (BASE_BYTES_PER_SECOND * ticks * market.tickUs() / 1e6);
   }

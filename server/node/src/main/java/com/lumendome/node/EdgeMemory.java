@@ -27,8 +27,11 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   /** So generous that the heap has all its room long before a crowd has finished joining. */
   private static final int HEAP_MB_A_CONNECTION = 2;
 
-  /** The heap beyond the indexes. */
-  private static final int SESSIONS_MB = 512;
+  /** The heap beyond the indexes, at least. */
+  private static final int LEAST_SESSIONS_MB = 512;
+
+  /** Most of it is room for their garbage. */
+  private static final int VIEWERS_A_MB = 5;
 
   /** What the JVM itself and the sockets of a full site take. */
   private static final int OUTSIDE_MB = 512;
@@ -50,10 +53,11 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   }
 
   public static EdgeMemory within(long availableMb, ClusterFile cluster, String id) {
-    long roomMb = Math.max(availableMb - SESSIONS_MB - OUTSIDE_MB, availableMb / 4);
+    long roomMb = Math.max(availableMb - sessionsMb(cluster, id) - OUTSIDE_MB, availableMb / 4);
     int cacheMb = Math.clamp(roomMb, 1, cluster.site(id).cacheMemoryMb());
     int indexMb = (int) (cacheMb * indexShare(cluster.bitratesAt(id)));
-    return new EdgeMemory(cacheMb, indexMb, indexMb + (int) Math.min(SESSIONS_MB, availableMb / 3));
+    return new EdgeMemory(
+        cacheMb, indexMb, indexMb + (int) Math.min(sessionsMb(cluster, id), availableMb / 3));
   }
 
   /** Also keeps within the limits of this JVM, which may have been started with other options. */
@@ -62,7 +66,7 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
     long heapMb = Runtime.getRuntime().maxMemory() >> 20;
     long directMb = PlatformDependent.maxDirectMemory() >> 20;
     // The second bounds are for small limits. The eighth is for a collector's own reserve.
-    long indexRoomMb = Math.max(heapMb + heapMb / 8 - SESSIONS_MB, heapMb / 2);
+    long indexRoomMb = Math.max(heapMb + heapMb / 8 - sessionsMb(cluster, id), heapMb / 2);
     long tileRoomMb = Math.max(directMb - OUTSIDE_MB, directMb / 2);
     int indexMb = (int) Math.min(planned.indexMb, indexRoomMb);
     int tileMb = (int) Math.min(planned.cacheMb - planned.indexMb, tileRoomMb);
@@ -96,8 +100,12 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
         .filter(_ -> cacheMb < askedMb);
   }
 
+  private static int sessionsMb(ClusterFile cluster, String id) {
+    return Math.max(LEAST_SESSIONS_MB, cluster.site(id).viewers() / VIEWERS_A_MB);
+  }
+
   private static long wantedMb(ClusterFile cluster, String id) {
-    return (long) cluster.site(id).cacheMemoryMb() + SESSIONS_MB + OUTSIDE_MB;
+    return (long) cluster.site(id).cacheMemoryMb() + sessionsMb(cluster, id) + OUTSIDE_MB;
   }
 
   /**

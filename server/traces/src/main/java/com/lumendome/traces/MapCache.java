@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A site's copies of the crowd maps that its viewers are near. */
 final class MapCache {
-  /** Two windows for each of 2,400 viewers who all watch something different. */
-  private static final int MAX_WINDOWS = 4_800;
+  /** For viewers who all watch something different. */
+  private static final int WINDOWS_A_VIEWER = 2;
 
   private static final long ANSWER_US = 1_000_000;
 
@@ -27,11 +27,13 @@ final class MapCache {
 
   private final StoreGroups groups;
   private final Peers peers;
+  private final long maxWindows;
   private final StoreChooser chooser = new StoreChooser();
   private final LinkedHashMap<MapWindow, Copy> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
 
-  MapCache(StoreGroups groups, Peers peers) {
+  MapCache(StoreGroups groups, Peers peers, int viewers) {
+    maxWindows = (long) WINDOWS_A_VIEWER * viewers;
     this.groups = groups;
     this.peers = peers;
   }
@@ -70,7 +72,7 @@ final class MapCache {
 
   private Copy refresh(MapWindow window, long nowUs) {
     Copy copy = leastRecentFirst.computeIfAbsent(window, _ -> new Copy());
-    if (leastRecentFirst.size() > MAX_WINDOWS) {
+    if (leastRecentFirst.size() > maxWindows) {
       leastRecentFirst.pollFirstEntry();
     }
     if (copy.askedStore != null && nowUs - copy.askedUs >= ANSWER_US) {

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * until they are saved.
  */
 public final class TraceRelay implements PeerMachine {
+  private static final int USUAL_VIEWERS = 2_400;
+
   /** Ten seconds of a full site's chunks, and 17 MB at most. Past it, uploads hear RETRY. */
   static final int MAX_WAITING = 4_096;
 
@@ -72,10 +74,15 @@ public final class TraceRelay implements PeerMachine {
   private long badMessages;
 
   public TraceRelay(List<List<String>> groups, Peers peers) {
+    this(groups, peers, 0);
+  }
+
+  /** Keeps the crowd maps of so many viewers, or of a usual site in a failover if that is more. */
+  public TraceRelay(List<List<String>> groups, Peers peers, int viewers) {
     this.groups = new StoreGroups(groups);
     this.stores = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
     this.peers = peers;
-    this.maps = new MapCache(this.groups, peers);
+    this.maps = new MapCache(this.groups, peers, Math.max(viewers, USUAL_VIEWERS));
   }
 
   /** Whether the node's messages belong to this relay. */

@@ -81,6 +81,12 @@ final class SimulateCommand implements Callable<Integer> {
   double cpuSlowdown = 1;
 
   @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Each edge has N shards, and not as many as its viewers and cores call for.")
+  int shards;
+
+  @Option(
       names = "--no-check",
       description = "Keeps no record, so the promises are not judged. Faster.")
   boolean noCheck;
@@ -116,6 +122,7 @@ final class SimulateCommand implements Callable<Integer> {
           "--link-scale",
           "--cpu-share",
           "--cpu-slowdown",
+          "--shards",
           "--no-check",
           "--packets",
           "--threads",
@@ -131,7 +138,10 @@ final class SimulateCommand implements Callable<Integer> {
                   policy,
                   linkScale,
                   threads,
-                  SimulatedConditions.CALM.withCpuShare(cpuShare).withCpuSlowdown(cpuSlowdown),
+                  SimulatedConditions.CALM
+                      .withCpuShare(cpuShare)
+                      .withCpuSlowdown(cpuSlowdown)
+                      .withShards(shards),
                   List.of())
               .withPackets(packets);
       return play(variations.read(scenarioFile), settings);

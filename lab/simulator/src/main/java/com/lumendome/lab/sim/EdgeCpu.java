@@ -92,11 +92,11 @@ final class EdgeCpu {
     }
   }
 
-  EdgeCpu(Host host, int cores, CpuCosts costs) {
+  EdgeCpu(Host host, int cores, int shards, CpuCosts costs) {
     this.host = host;
     this.cores = cores;
     this.costs = costs;
-    site = new Threads(1);
+    site = new Threads(shards);
     serving = new Threads(cores);
     handshaking = new Threads(cores);
     compiler = new Threads(1);

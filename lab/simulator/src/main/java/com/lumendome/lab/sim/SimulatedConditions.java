@@ -13,6 +13,7 @@ import java.util.List;
  * @param cpuShare the share of its link that an edge has the CPU to write; may be infinite
  * @param cpuSlowdown multiplies what everything costs a site that has {@code cores}, so that a few
  *     viewers load it as a crowd would
+ * @param shards how many each edge has, or 0 for as many as its viewers and cores call for
  */
 public record SimulatedConditions(
     double maxDrift,
@@ -21,7 +22,8 @@ public record SimulatedConditions(
     double stragglers,
     double cpuShare,
     double cpuSlowdown,
-    List<OwnerFault> ownerFaults) {
+    List<OwnerFault> ownerFaults,
+    int shards) {
   /** Longer than a seat. */
   static final long STRAGGLER_US = 3_000_000;
 
@@ -30,12 +32,12 @@ public record SimulatedConditions(
 
   /** With CPU to spare. */
   public SimulatedConditions(double maxDrift, long jitterUs, double loss, double stragglers) {
-    this(maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1, List.of());
+    this(maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1, List.of(), 0);
   }
 
   public SimulatedConditions withOwnerFaults(List<OwnerFault> faults) {
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, faults);
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, faults, shards);
   }
 
   public SimulatedConditions withCpuShare(double share) {
@@ -43,7 +45,7 @@ public record SimulatedConditions(
       throw new BadInputException("--cpu-share: a share is at least 0.01, not " + share);
     }
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown, ownerFaults);
+        maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown, ownerFaults, shards);
   }
 
   public SimulatedConditions withCpuSlowdown(double factor) {
@@ -51,6 +53,14 @@ public record SimulatedConditions(
       throw new BadInputException("--cpu-slowdown: a factor is 0.01 to 1,000, not " + factor);
     }
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, cpuShare, factor, ownerFaults);
+        maxDrift, jitterUs, loss, stragglers, cpuShare, factor, ownerFaults, shards);
+  }
+
+  public SimulatedConditions withShards(int count) {
+    if (count < 0 || count > 64) {
+      throw new BadInputException("--shards: an edge has 1 to 64 shards, not " + count);
+    }
+    return new SimulatedConditions(
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, ownerFaults, count);
   }
 }

@@ -4,6 +4,8 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
+import com.lumendome.edge.site.ShardRunner;
+import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
@@ -155,7 +157,12 @@ final class SiteProgram implements Program, SiteLog {
     site =
         new Site(
             config,
-            new Site.Ports(cache.machine(), host, this, world.settings().policy().allocator()),
+            new Site.Ports(
+                cache.machine(),
+                host,
+                this,
+                world.settings().policy().allocator(),
+                ShardRunner.inTurn(shards())),
             host.clockUs());
     LinkTerms terms = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
     site.useLink(
@@ -179,6 +186,7 @@ final class SiteProgram implements Program, SiteLog {
         new EdgeCpu(
             host,
             spec.cores().orElse(1),
+            site.shardCount(),
             spec.cores().isPresent()
                 ? CpuCosts.MEASURED.times(conditions.cpuSlowdown())
                 : CpuCosts.writing(linkMbps * conditions.cpuShare()));
@@ -206,6 +214,13 @@ final class SiteProgram implements Program, SiteLog {
         to.refuges().stream().map(World::addressOf).toList(),
         List.of(),
         List.of());
+  }
+
+  private int shards() {
+    int chosen = world.settings().weather().shards();
+    return chosen > 0
+        ? chosen
+        : Shards.countFor(spec.capacity(), spec.cores().orElse(Integer.MAX_VALUE));
   }
 
   /**

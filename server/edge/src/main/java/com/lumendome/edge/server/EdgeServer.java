@@ -19,6 +19,7 @@ import com.lumendome.edge.server.shows.UnpublishedShows;
 import com.lumendome.edge.server.shows.WarmedShows;
 import com.lumendome.edge.server.shows.Warmer;
 import com.lumendome.edge.server.tick.EdgeStatus;
+import com.lumendome.edge.server.tick.ShardThreads;
 import com.lumendome.edge.server.tick.SiteDriver;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.server.tick.TappedInbox;
@@ -27,7 +28,6 @@ import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.SiteStatus;
 import com.lumendome.edge.site.lease.LinkLease;
 import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -95,9 +95,12 @@ public final class EdgeServer {
     SiteLog record = recordFolder == null ? new SiteLog() {} : record(recordFolder, config);
     long startUs = MachineLoop.nowUs();
     grantsFromUs = startUs + node.cluster().settings().leaseUs();
+    ShardThreads shards = node.own(new ShardThreads(plan.shards(), outbox));
     driver =
         new SiteDriver(
-            log -> new Site(config, new Site.Ports(cache, node.peers(), log, allocator), startUs),
+            log ->
+                new Site(
+                    config, new Site.Ports(cache, node.peers(), log, allocator, shards), startUs),
             node.loop(),
             outbox,
             record,
@@ -138,13 +141,14 @@ public final class EdgeServer {
                 plan.threads(),
                 new TappedInbox(driver.inbox(), viewings),
                 tickets,
-                ViewerLimits.standard(config.usualShow()),
+                ViewerLimits.standard(config.usualShow(), config.capacity()),
                 meters));
     TickPriority priority =
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),
             nice -> {
               ThreadPriority.set(nice);
+              shards.onHelpers(() -> ThreadPriority.set(nice));
               port.onServingThreads(() -> ThreadPriority.set(nice));
             });
     driver.direct(
@@ -233,10 +237,7 @@ public final class EdgeServer {
     if (tickets.isCatchingUp()) {
       return Optional.of("it is catching up with the control log");
     }
-    return siteStatus().draining() ? Optional.of("it is draining") : Optional.empty();
-  }
-
-  private SiteStatus siteStatus() {
-    return await(node.loop().call(_ -> driver.site().status()));
+    boolean draining = await(node.loop().call(_ -> driver.site().isDraining()));
+    return draining ? Optional.of("it is draining") : Optional.empty();
   }
 }

@@ -2,6 +2,7 @@ package com.lumendome.edge.server;
 
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.lease.LinkTerms;
@@ -66,7 +67,11 @@ record SitePlan(ClusterFile cluster, String id) {
   int threads() {
     double forBytes = cluster.linkMbpsAt(id) / MBPS_A_THREAD;
     double wanted = Math.ceil(Math.max(forBytes, spec().viewers() / VIEWERS_A_THREAD));
-    return Math.clamp((long) wanted, 1, Math.min(16, Runtime.getRuntime().availableProcessors()));
+    return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  int shards() {
+    return Shards.countFor(spec().viewers(), Runtime.getRuntime().availableProcessors());
   }
 
   /** Where viewers reach each neighbor, by site id. */

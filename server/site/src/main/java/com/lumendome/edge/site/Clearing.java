@@ -4,12 +4,22 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.auction.Market;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.PeerShare;
+import com.lumendome.edge.site.link.Portions;
 import com.lumendome.edge.site.load.Capacity;
-import com.lumendome.edge.site.session.BaseDemand;
 import com.lumendome.edge.site.session.BaseSchedule;
 import com.lumendome.edge.site.session.MediaSession;
+import com.lumendome.edge.site.session.Session;
 import com.lumendome.media.Grid;
+import com.lumendome.protocol.SiteCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 
 /** Spends one tick: base layer that is due, tiles under way, the allocator's, then read-ahead. */
 final class Clearing implements Market {
@@ -19,10 +29,14 @@ final class Clearing implements Market {
    */
   private static final double LEAST_BASE_PACE = 1.25;
 
+  /** Each shard is taken to need this much of its base layer's rate besides what has been bid. */
+  private static final double UNBID_SHARE = 0.05;
+
   private final LinkBudget budget;
   private final Allocator allocator;
   private final BaseSchedule base;
-  private final BaseDemand demand;
+  private final Shards shards;
+  private final Map<Shard, SliceSale> sales = new LinkedHashMap<>();
   private final Capacity capacity;
   private final PeerShare peers;
   private long withheldBytes;
@@ -34,25 +48,20 @@ final class Clearing implements Market {
       LinkBudget budget,
       Allocator allocator,
       Capacity capacity,
-      BaseDemand demand,
+      BaseSchedule base,
+      Shards shards,
       PeerShare peers) {
     this.peers = peers;
-    this.demand = demand;
+    this.shards = shards;
     this.capacity = capacity;
     this.budget = budget;
     this.allocator = allocator;
-    this.base = new BaseSchedule(budget, demand);
+    this.base = base;
+    shards.all().forEach(shard -> sales.put(shard, new SliceSale(shard, this)));
   }
 
-  /**
-   * Sends the base layer that is urgent, and more only as far as the CPU and the network allow.
-   *
-   * @param streams those that the tick has visited for their news or their deadlines
-   */
-  void run(List<MediaSession> streams, boolean failoverUnderWay, long tickNowUs) {
-    if (failoverUnderWay) {
-      base.failoverUnderWay(tickNowUs);
-    }
+  /** Sends the base layer that is urgent, and more only as far as the CPU and the network allow. */
+  void run(long tickNowUs) {
     // Ticks that were skipped have sent no base layer.
     long sinceUs = Math.clamp(tickNowUs - nowUs, tickUs(), Grid.SEGMENT_US);
     nowUs = tickNowUs;
@@ -67,17 +76,91 @@ final class Clearing implements Market {
     // More at once than the CPU can write would only hold up everybody's beats.
     long dueBytes = (long) (LEAST_BASE_PACE * playedBytes);
     long keptBytes = Math.clamp(budget.left() - dueBytes, 0, withheldBytes);
-    base.sendDue(streams, keptBytes, capacity.limit() == Capacity.Limit.CPU, nowUs);
+    base.sendDue(
+        gather(shard -> shard.dueBase),
+        baseBytesPerSecond(),
+        keptBytes,
+        capacity.limit() == Capacity.Limit.CPU,
+        nowUs);
     budget.spendOnPeers(peers.takeBeforeSale(budget.left()));
-    // If the tick runs out among the tiles under way, the next one starts with other viewers.
+    continueTiles(gather(shard -> shard.midTile));
+    sell();
+    if (bytesLeft() > 0) {
+      inSlices(Portions.of(sellableBytes(), emptiness()), sale -> sale.readAhead(Long.MAX_VALUE));
+    }
+    budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
+    capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
+  }
+
+  /** If the tick runs out among the tiles under way, the next one starts with other viewers. */
+  private void continueTiles(List<MediaSession> streams) {
     rotation = streams.isEmpty() ? 0 : (rotation + streams.size() / 3 + 1) % streams.size();
     for (int i = 0; i < streams.size(); i++) {
       droppedTiles += streams.get((rotation + i) % streams.size()).continueTile() ? 0 : 1;
     }
-    allocator.clear(this);
-    base.readAhead(bytesLeft(), nowUs);
-    budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
-    capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
+  }
+
+  /** A shard that has fallen behind its deadlines needs a higher rate, and so catches up. */
+  private void sell() {
+    long wantedBytes = Math.clamp(allocator.open(this), 0, sellableBytes());
+    long[] readAhead = Portions.of(wantedBytes, emptiness());
+    long[] parts = Portions.of(sellableBytes() - wantedBytes, weigh(Clearing::need));
+    int index = 0;
+    for (SliceSale sale : sales.values()) {
+      sale.readAheadBytes = readAhead[index];
+      parts[index++] += sale.readAheadBytes;
+    }
+    inSlices(parts, SliceSale::run);
+    long readAheadBytes = 0;
+    for (SliceSale sale : sales.values()) {
+      readAheadBytes += sale.readAheadBytes;
+      if (sale.soldOut && bytesLeft() > 0) { // it may have what the others have left
+        sale.withheldBytes = withheldBytes;
+        sale.sell();
+      }
+    }
+    allocator.close(readAheadBytes);
+  }
+
+  /** Has all shards spend at once, each so many of the {@link #sellableBytes}. */
+  private void inSlices(long[] parts, Consumer<SliceSale> spend) {
+    long[] withheld =
+        Portions.of(
+            budget.left() - sellableBytes(), Arrays.stream(parts).asDoubleStream().toArray());
+    int index = 0;
+    for (SliceSale sale : sales.values()) {
+      sale.withheldBytes = withheld[index];
+      parts[index++] += sale.withheldBytes;
+    }
+    budget.divide(parts);
+    shards.step(shard -> spend.accept(Objects.requireNonNull(sales.get(shard))));
+    budget.reunite();
+  }
+
+  private static double need(Session.Shared shard) {
+    return shard.allocator().neededBytesPerSecond()
+        + UNBID_SHARE * shard.baseDemand().bytesPerSecond();
+  }
+
+  /** A paused viewer's buffer is not counted, so every shard has some. */
+  private double[] emptiness() {
+    return weigh(shard -> 1.0 + shard.baseDemand().space() - shard.baseDemand().filled());
+  }
+
+  private double[] weigh(ToDoubleFunction<Session.Shared> weight) {
+    return sales.size() == 1
+        ? new double[] {1}
+        : shards.all().stream().map(shard -> shard.shared).mapToDouble(weight).toArray();
+  }
+
+  private List<MediaSession> gather(Function<Shard, List<MediaSession>> found) {
+    List<MediaSession> all = new ArrayList<>();
+    shards.all().forEach(shard -> all.addAll(found.apply(shard)));
+    return all;
+  }
+
+  private long sellableBytes() {
+    return Math.max(0, budget.left() - withheldBytes);
   }
 
   long droppedTiles() {
@@ -101,7 +184,7 @@ final class Clearing implements Market {
 
   @Override
   public double baseBytesPerSecond() {
-    return demand.bytesPerSecond();
+    return (double) shards.sum(shard -> shard.baseDemand().bytesPerSecond());
   }
 
   @Override
@@ -111,16 +194,21 @@ final class Clearing implements Market {
 
   @Override
   public long bytesLeft() {
-    return budget.startsTiles() ? Math.max(0, budget.left() - withheldBytes) : 0;
+    return budget.isLeased() && budget.left() > SiteCodec.tileHeadBytes(0) ? sellableBytes() : 0;
   }
 
   @Override
   public long readAhead(long maxBytes) {
-    return base.readAhead(Math.min(maxBytes, bytesLeft()), nowUs);
+    long sentBytes = 0;
+    for (Shard shard : shards.all()) {
+      sentBytes += shard.filler.readAhead(Math.min(maxBytes - sentBytes, bytesLeft()), nowUs);
+    }
+    return sentBytes;
   }
 
   @Override
   public double readAheadFill() {
-    return demand.fill();
+    long space = shards.sum(shard -> shard.baseDemand().space());
+    return space == 0 ? 1 : (double) shards.sum(shard -> shard.baseDemand().filled()) / space;
   }
 }

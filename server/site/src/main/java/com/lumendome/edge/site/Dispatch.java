@@ -1,31 +1,23 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.link.BurstBuilder;
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.Session;
-import com.lumendome.protocol.SiteMessage.Grant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Ends a tick: logs its grants, and only then sends its bursts. */
+/** Sends one shard's bursts, at the end of a tick. */
 final class Dispatch {
-  private final LinkBudget budget;
-  private final SiteLog log;
   private final SiteLists siteLists;
   private final TraceDesk traces;
   private final Paces paces;
   private final List<MediaSession> prompted = new ArrayList<>();
   private final List<MediaSession> others = new ArrayList<>();
 
-  private long loggedGrants;
-
-  Dispatch(LinkBudget budget, SiteLog log, SiteLists siteLists, TraceDesk traces, Paces paces) {
+  Dispatch(SiteLists siteLists, TraceDesk traces, Paces paces) {
     this.paces = paces;
-    this.budget = budget;
-    this.log = log;
     this.siteLists = siteLists;
     this.traces = traces;
   }
@@ -36,29 +28,14 @@ final class Dispatch {
    * @param onTime whether the writers keep up
    */
   void run(List<Session> visited, boolean onTime, long nowUs) {
-    Session[] holders = new Session[(int) (budget.grants() - loggedGrants)];
     for (Session session : visited) {
       BurstBuilder outbox = session.outbox;
       if (session.open()
           && session.stream() != null
           && outbox.due(onTime && session.awaitsRegrant(nowUs), nowUs)) {
         (outbox.prompted() ? prompted : others).add(session.stream());
-        if (outbox.granted()) {
-          holders[(int) (outbox.grantNumber() - loggedGrants - 1)] = session;
-        }
       }
     }
-    for (Session holder : holders) {
-      Grant grant = holder.outbox.grant();
-      log.grant(holder.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
-    }
-    loggedGrants = budget.grants();
-    log.tick(
-        budget.fromUs(),
-        budget.untilUs(),
-        budget.baseBytes(),
-        budget.grantedBytes(),
-        budget.peerBytes());
     // The link needs the whole tick to carry the bursts, so turning heads go first.
     flush(prompted, nowUs);
     flush(others, nowUs);

@@ -19,6 +19,7 @@ import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.Agenda;
 import com.lumendome.edge.site.session.BaseDemand;
+import com.lumendome.edge.site.session.BaseSchedule;
 import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.ReportNotices;
@@ -34,6 +35,7 @@ import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.fleet.Refuge;
 import com.lumendome.node.fleet.SiteLoad;
 import com.lumendome.protocol.Ability;
@@ -49,6 +51,7 @@ import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,15 +60,24 @@ import java.util.stream.Stream;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
 public final class Site implements PeerMachine {
-  /** A drain asks this many more viewers to leave in each tick: 400 a second. */
-  private static final int DRAIN_STEP = 10;
+  /** A drain asks at least this many more viewers to leave in each tick: 400 a second. */
+  private static final int LEAST_DRAIN_STEP = 10;
+
+  /** A larger site asks as many as empty it in so many ticks. */
+  private static final int DRAIN_TICKS = 400;
 
   /**
    * What a site works with.
    *
    * @param allocator this site's own
    */
-  public record Ports(TileSource library, Peers peers, SiteLog log, Allocator allocator) {}
+  public record Ports(
+      TileSource library, Peers peers, SiteLog log, Allocator allocator, ShardRunner runner) {
+    /** For a site of one shard. */
+    public Ports(TileSource library, Peers peers, SiteLog log, Allocator allocator) {
+      this(library, peers, log, allocator, ShardRunner.inTurn(1));
+    }
+  }
 
   private final SiteConfig config;
   private final Ports ports;
@@ -78,7 +90,8 @@ public final class Site implements PeerMachine {
   private final SiteLists siteLists;
   private final Roster roster;
   private final Clearing clearing;
-  private final Dispatch dispatch;
+  private final Shards shards;
+  private final BaseSchedule base;
   private final NeighborWatch watch;
   private final Paces paces;
   private final Standbys standbys;
@@ -87,9 +100,6 @@ public final class Site implements PeerMachine {
   private final Arrivals arrivals;
   private final Capacity capacity;
   private final NetworkRate network;
-  private final Agenda agenda = new Agenda();
-  private final SessionCounts counts = new SessionCounts();
-  private final Session.Shared shared;
   private final OwnCondition condition;
   private final Workload workload = new Workload();
   private final HandshakeWait callers = new HandshakeWait();
@@ -119,21 +129,23 @@ public final class Site implements PeerMachine {
     capacity = new Capacity(budget.bytesPerSecond());
     network = new NetworkRate(nowUs);
     seats = new SeatKeeper(config.id(), config.incarnation(), config.seats(), ports.peers(), nowUs);
-    relay = new TraceRelay(config.traceGroups(), ports.peers());
+    int withReserve = (int) (config.capacity() * (1 + SiteSpec.FAILOVER_RESERVE));
+    relay = new TraceRelay(config.traceGroups(), ports.peers(), withReserve);
     traces = new TraceDesk(relay);
-    roster = new Roster(budget, seats, ports.allocator());
+    roster = new Roster(budget, seats);
     watch = new NeighborWatch(ports.peers(), nowUs);
     siteLists = new SiteLists(config.neighbors(), watch);
     condition = new OwnCondition(roster);
     admission = new Admission(config, roster, watch, capacity, workload);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
-    shared = new Session.Shared(budget, seats, agenda, counts, new BaseDemand());
+    paces = new Paces(ports.library());
+    base = new BaseSchedule(budget);
+    List<Allocator> allocators = ports.allocator().shards(ports.runner().width());
+    shards = new Shards(allocators.stream().map(this::newShard).toList(), ports.runner());
     clearing =
         new Clearing(
-            budget, ports.allocator(), capacity, shared.baseDemand(), ports.library().peerShare());
-    paces = new Paces(ports.library());
-    dispatch = new Dispatch(budget, ports.log(), siteLists, traces, paces);
-    standbys = new Standbys(config.id(), this::room, paces);
+            budget, ports.allocator(), capacity, base, shards, ports.library().peerShare());
+    standbys = new Standbys(config.id(), Standbys.limitFor(config.capacity()), this::room, paces);
     long grantsFromUs = nowUs + config.seats().leaseUs();
     SteeringView view =
         new SteeringView(
@@ -158,10 +170,22 @@ public final class Site implements PeerMachine {
             paces);
   }
 
+  private Shard newShard(Allocator allocator) {
+    Session.Shared shared =
+        new Session.Shared(
+            budget.addSlice(),
+            allocator,
+            seats,
+            new Agenda(),
+            new SessionCounts(),
+            new BaseDemand());
+    return new Shard(shared, base, new Dispatch(siteLists, traces, paces));
+  }
+
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
   public Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs) {
     ViewerPath path = new ViewerPath(config.usualShow(), nowUs);
-    Session session = new Session(viewer, show, hello, link, shared, path, nowUs);
+    Session session = new Session(viewer, show, hello, link, shards.of(viewer).shared, path, nowUs);
     paces.greet(session);
     if (!hello.can(Ability.STANDBY)) {
       arrivals.start(session, draining, nowUs);
@@ -182,6 +206,12 @@ public final class Site implements PeerMachine {
   }
 
   public void receive(Session opened, ViewerMessage message, long nowUs) {
+    note(opened, message, nowUs);
+    shards.of(opened.viewer).appraise(nowUs);
+  }
+
+  /** The cheap half of taking a message. {@link #appraise} must follow before the next tick. */
+  public void note(Session opened, ViewerMessage message, long nowUs) {
     Session session = opened.inUse();
     if (!session.open()) {
       return;
@@ -210,8 +240,17 @@ public final class Site implements PeerMachine {
       case Bid bid -> session.take(bid, !hasCpuOnlyForBase(), nowUs);
     }
     if (session.open() && !(message instanceof Upload)) {
-      session.review(nowUs);
+      shards.of(session.viewer).heard(session);
     }
+  }
+
+  /** Has the shards weigh all the messages that have been noted. */
+  public void appraise(long nowUs) {
+    shards.step(shard -> shard.appraise(nowUs));
+  }
+
+  public int shardCount() {
+    return shards.all().size();
   }
 
   /** The connection has ended. */
@@ -291,6 +330,10 @@ public final class Site implements PeerMachine {
     return shortOfCpu() && clearing.sharpBytesPerSecond() == 0;
   }
 
+  public boolean isDraining() {
+    return draining;
+  }
+
   public int viewers() {
     return roster.size();
   }
@@ -354,7 +397,6 @@ public final class Site implements PeerMachine {
     admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
-
     workload.tick(behindUs, nowUs - clearedAtUs, failover);
     capacity.ticked(nowUs - clearedAtUs);
     clearedAtUs = nowUs;
@@ -364,30 +406,61 @@ public final class Site implements PeerMachine {
         network.bytesPerSecond(),
         clearing.baseBytesPerSecond() + supplied);
     if (draining) {
-      roster.askToLeave(DRAIN_STEP);
+      roster.askToLeave(drainStep());
     }
-    agenda.open(nowUs);
-    List<MediaSession> streams = new ArrayList<>(agenda.visited().size());
-    for (Session session : agenda.visited()) {
-      if (session.stream() == null) {
+    if (failover) {
+      base.failoverUnderWay(nowUs);
+    }
+    shards.step(shard -> shard.visit(nowUs));
+    for (Shard shard : shards.all()) {
+      for (Session session : shard.unwelcomed) {
         arrivals.welcome(session, nowUs);
-      }
-      if (session.open() && session.stream() != null) {
-        session.stream().beforeClearing();
-        streams.add(session.stream());
+        shard.enlist(session, nowUs);
       }
     }
-    clearing.run(streams, failover, nowUs);
-    agenda.close();
+    clearing.run(nowUs);
     meter.record(budget);
-    dispatch.run(agenda.visited(), !shortOfCpu(), nowUs);
+    logTick();
+    boolean onTime = !shortOfCpu();
+    shards.step(shard -> shard.send(onTime, nowUs));
+  }
+
+  /** It comes before any of the tick's bursts is sent. */
+  private void logTick() {
+    List<Session> holders = new ArrayList<>();
+    for (Shard shard : shards.all()) {
+      for (Session session : shard.visited()) {
+        if (session.outbox.granted()) {
+          holders.add(session);
+        }
+      }
+    }
+    holders.sort(Comparator.comparingLong(holder -> holder.outbox.grantNumber()));
+    for (Session holder : holders) {
+      SiteMessage.Grant grant = holder.outbox.grant();
+      ports
+          .log()
+          .grant(holder.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
+    }
+    ports
+        .log()
+        .tick(
+            budget.fromUs(),
+            budget.untilUs(),
+            budget.baseBytes(),
+            budget.grantedBytes(),
+            budget.peerBytes());
+  }
+
+  private int drainStep() {
+    return Math.max(LEAST_DRAIN_STEP, share.capacity() / share.machines() / DRAIN_TICKS);
   }
 
   /** The other half: what can wait until the bursts are on their way. */
   public void keepUp(long nowUs) {
-    agenda.visited().forEach(session -> roster.review(session, nowUs));
-    agenda.forgetVisits();
-    cutOff = counts.mostlyCutOff();
+    shards.step(shard -> shard.review(nowUs));
+    shards.all().forEach(shard -> shard.finished.forEach(it -> roster.review(it, nowUs)));
+    cutOff = shards.mostlyCutOff();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
     roster.tick(nowUs);
     seats.tick(nowUs);
@@ -399,11 +472,11 @@ public final class Site implements PeerMachine {
       watch.report(condition.report(admission.offer(), draining, cutOff, lateUs, nowUs), nowUs);
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
-    grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / DRAIN_STEP, nowUs);
+    grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
     network.tick(roster::paths, clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     line.tick(nowUs);
-    paces.tick(capacity.limit(), counts.seated() > 0 && !cutOff, nowUs);
+    paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
   }
@@ -422,7 +495,7 @@ public final class Site implements PeerMachine {
     return new SiteStatus(
         config.id(),
         roster.size(),
-        counts.seated(),
+        shards.seated(),
         config.capacity(),
         draining,
         budget.bytesPerSecond(),
@@ -431,7 +504,7 @@ public final class Site implements PeerMachine {
         meter.baseRate(),
         meter.grantedRate(),
         ports.allocator().price(),
-        counts.baseMisses(),
+        shards.sum(shard -> shard.counts().baseMisses()),
         arrivals.refused(),
         clearing.droppedTiles(),
         capacity.shortTicks(),

@@ -202,6 +202,10 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   /** A larger site has as much link for each viewer. */
   SiteRig(Allocator allocator, int capacity) {
+    this(allocator, capacity, ShardRunner.inTurn(1));
+  }
+
+  SiteRig(Allocator allocator, int capacity, ShardRunner runner) {
     SiteConfig config =
         new SiteConfig(
             "s1",
@@ -227,7 +231,8 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
               }
             },
             this,
-            allocator);
+            allocator,
+            runner);
     Site started = new Site(config, ports, nowUs);
     site = started;
     registrar =

@@ -108,14 +108,14 @@ class StandbysTest {
   @Test
   void standbysAreLimitedToOneAViewerAndInAll() {
     Client older = new Client("v0", STAND_BY);
-    for (int viewer = 0; viewer < Standbys.MAX; viewer++) {
+    for (int viewer = 0; viewer < Standbys.LEAST_LIMIT; viewer++) {
       new Client("v" + viewer, STAND_BY);
     }
     rig.site.closed(older.session);
 
     assertThat(older.goodbye()).isEqualTo(Reason.IDLE);
     assertThat(new Client("one more", STAND_BY).goodbye()).isEqualTo(Reason.FULL);
-    assertThat(rig.site.status().standbys()).isEqualTo(Standbys.MAX);
+    assertThat(rig.site.status().standbys()).isEqualTo(Standbys.LEAST_LIMIT);
     assertThat(rig.site.status().refusedStandbys()).isEqualTo(1);
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.port;
 
+import com.lumendome.edge.site.session.Standbys;
 import com.lumendome.media.Bitrates;
 import java.time.Duration;
 
@@ -40,9 +41,19 @@ public record ViewerLimits(
   private static final int MIN_UNSENT_BYTES = 8_192;
 
   public static ViewerLimits standard(Bitrates usualShow) {
+    return standard(usualShow, 0);
+  }
+
+  /** For a site of this capacity. */
+  public static ViewerLimits standard(Bitrates usualShow, int capacity) {
     double burstBytes = UNSENT_BYTES * usualShow.baseBytes() / Bitrates.FULL_SIZE.baseBytes();
     int unsentBytes = Math.max(MIN_UNSENT_BYTES, (int) burstBytes);
     return new ViewerLimits(
-        8_192, Duration.ofSeconds(5), 32_768, FRAMES_PER_SECOND, QUEUED_BYTES, unsentBytes);
+        8_192,
+        Duration.ofSeconds(5),
+        2 * Standbys.limitFor(capacity),
+        FRAMES_PER_SECOND,
+        QUEUED_BYTES,
+        unsentBytes);
   }
 }

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * queue.
  */
 final class Intake implements SiteInbox {
-  /** So many bids take about 0.15 ms, which is several times what the wake-up costs. */
+  /**
+   * So many bids for each shard take about 0.15 ms, which is several times what the wake-up costs.
+   */
   private static final int BATCH = 32;
 
   private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
@@ -48,8 +50,12 @@ final class Intake implements SiteInbox {
 
   /** On the site's thread. What comes meanwhile waits, so that a flood cannot hold up a tick. */
   void takeIn() {
-    for (int left = queued.getAndSet(0); left > 0; left--) {
+    int count = queued.getAndSet(0);
+    for (int i = 0; i < count; i++) {
       queue.remove().run();
+    }
+    if (count > 0) {
+      site.appraise(nowUs());
     }
   }
 
@@ -77,7 +83,7 @@ final class Intake implements SiteInbox {
 
   private void post(Runnable event) {
     queue.add(event);
-    if (queued.incrementAndGet() == BATCH) {
+    if (queued.incrementAndGet() == BATCH * site.shardCount()) {
       loop.execute(_ -> takeIn());
     }
   }
@@ -115,9 +121,9 @@ final class Intake implements SiteInbox {
       long nowUs = nowUs();
       for (ViewerMessage message : messages) {
         if (message instanceof ViewerMessage.Upload(byte[] chunk)) {
-          uploads.add(this, chunk.length, atUs -> site.receive(session(), message, atUs), nowUs);
+          uploads.add(this, chunk.length, atUs -> site.note(session(), message, atUs), nowUs);
         } else {
-          site.receive(session(), message, nowUs);
+          site.note(session(), message, nowUs);
         }
       }
     }

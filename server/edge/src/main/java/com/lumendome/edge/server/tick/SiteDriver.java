@@ -72,6 +72,7 @@ public final class SiteDriver implements PeerMachine {
     intake.takeIn();
     long nowUs = nowUs();
     site.clear(nowUs);
+    outbox.resize(site.linkShare().pace());
     outbox.dispatch();
     site.keepUp(nowUs);
     port.accept(site.portRule());

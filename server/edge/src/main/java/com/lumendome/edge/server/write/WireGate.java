@@ -12,7 +12,7 @@ final class WireGate {
   /** So much lateness is made up at once. It adds 3% to 100 ms, and fits a 10 ms queue. */
   static final long CREDIT_US = 3_000;
 
-  private final double nsAByte;
+  private volatile double nsAByte;
 
   /** When the link will have carried all that was written. */
   private final AtomicLong freeAtNs = new AtomicLong(Long.MIN_VALUE);
@@ -20,6 +20,10 @@ final class WireGate {
   private volatile long shutAtUs = Long.MIN_VALUE;
 
   WireGate(double wireBytesPerSecond) {
+    resize(wireBytesPerSecond);
+  }
+
+  void resize(double wireBytesPerSecond) {
     nsAByte = WirePlan.WIRE_FACTOR * 1e9 / wireBytesPerSecond;
   }
 

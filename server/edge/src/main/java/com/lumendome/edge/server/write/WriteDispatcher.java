@@ -11,12 +11,15 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers what the site writes, gives each write its time on the wire, and hands each network
- * thread a whole tick at once. The site's thread only, but for {@link #afterWrites}.
+ * thread a whole tick at once. The site's thread only, but for {@link #afterWrites} and {@link
+ * Lanes}.
  */
 public final class WriteDispatcher {
   public final BatchedReads naps = new BatchedReads();
@@ -28,10 +31,39 @@ public final class WriteDispatcher {
   private final Map<EventLoop, WriteQueue> queues = new ConcurrentHashMap<>();
 
   private final List<Gathered> gathered = new ArrayList<>();
+  private final ThreadLocal<List<Gathered>> lane = ThreadLocal.withInitial(() -> gathered);
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
 
   private record Gathered(
       WriteQueue queue, @Nullable LongUnaryOperator turn, Write write, boolean passes) {}
+
+  /** Keeps apart what shards write at the same time. */
+  public final class Lanes {
+    private final List<List<Gathered>> lanes;
+
+    public Lanes(int shards) {
+      lanes = Stream.<List<Gathered>>generate(ArrayList::new).limit(shards).toList();
+    }
+
+    /** Does a shard's work, on any thread. */
+    public void gather(int shard, IntConsumer work) {
+      lane.set(lanes.get(shard));
+      work.accept(shard);
+      lane.remove();
+    }
+
+    /** Takes from the shards in turn, since each has written what is most urgent first. */
+    public void merge() {
+      int longest = lanes.stream().mapToInt(List::size).max().orElse(0);
+      for (int turn = 0; turn < longest; turn++) {
+        for (List<Gathered> writes : lanes) {
+          if (turn < writes.size()) {
+            gathered.add(writes.get(turn));
+          }
+        }
+      }
+    }
+  }
 
   public WriteDispatcher(double wireBytesPerSecond) {
     this(wireBytesPerSecond, new TcpControl(TcpControl.BBR, wireBytesPerSecond));
@@ -41,6 +73,12 @@ public final class WriteDispatcher {
     this.tcp = tcp;
     gate = new WireGate(wireBytesPerSecond);
     plan = new WirePlan(wireBytesPerSecond);
+  }
+
+  /** Follows a change of the link, or of this machine's part of it. */
+  public void resize(double wireBytesPerSecond) {
+    gate.resize(wireBytesPerSecond);
+    plan.resize(wireBytesPerSecond);
   }
 
   /** How long the oldest write that is due and not done has waited; 0 if there is none. */
@@ -61,7 +99,7 @@ public final class WriteDispatcher {
 
   /** Adds a write that needs no time on the wire. It follows those before it on its thread. */
   void add(EventLoop loop, Runnable write) {
-    gathered.add(new Gathered(queueOf(loop), null, new Write(0, null, write), false));
+    lane.get().add(new Gathered(queueOf(loop), null, new Write(0, null, write), false));
   }
 
   /**
@@ -71,7 +109,7 @@ public final class WriteDispatcher {
    * @param passes whether it need not wait for what earlier cycles have booked, or left unwritten
    */
   void add(EventLoop loop, LongUnaryOperator turn, Write write, boolean passes) {
-    gathered.add(new Gathered(queueOf(loop), turn, write, passes));
+    lane.get().add(new Gathered(queueOf(loop), turn, write, passes));
   }
 
   /**

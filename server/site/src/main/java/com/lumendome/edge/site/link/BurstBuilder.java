@@ -19,7 +19,7 @@ public final class BurstBuilder {
   private static final int MAX_NOTICES = 256;
 
   private final ViewerLink link;
-  private final LinkBudget budget;
+  private final LinkSlice budget;
   private final ViewerPath path;
   private final List<SiteMessage> media = new ArrayList<>();
   private final List<SiteMessage> notices = new ArrayList<>();
@@ -31,7 +31,7 @@ public final class BurstBuilder {
   private long sentAtUs;
   private long maxQuietUs;
 
-  public BurstBuilder(ViewerLink link, LinkBudget budget, ViewerPath path) {
+  public BurstBuilder(ViewerLink link, LinkSlice budget, ViewerPath path) {
     this.link = link;
     this.budget = budget;
     this.path = path;

@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.link;
 
-import com.lumendome.protocol.SiteCodec;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Divides the site's link into ticks that never overlap, and counts what each has left. Every grant
@@ -27,6 +28,7 @@ public final class LinkBudget {
   /** Ticks end just before the driver's next call is due. */
   private static final long JITTER_US = 1_000;
 
+  private final List<LinkSlice> slices = new ArrayList<>();
   private double bytesPerSecond;
   private boolean leased = true;
   private boolean started;
@@ -38,13 +40,17 @@ public final class LinkBudget {
   private long left;
   private long owed;
   private long repaid;
-  private long baseBytes;
-  private long grantedBytes;
   private long peerBytes;
-  private long grants;
+  private long lastGrantNumber;
 
   public LinkBudget(double wireBytesPerSecond) {
     bytesPerSecond = wireBytesPerSecond * PAYLOAD_SHARE;
+  }
+
+  /** Adds a shard's account, before the first tick. */
+  public LinkSlice addSlice() {
+    slices.add(new LinkSlice(this, slices.size()));
+    return slices.getLast();
   }
 
   /** Opens the next tick, unless the last one is still running. It is empty until it is filled. */
@@ -73,13 +79,12 @@ public final class LinkBudget {
   public void fill(LinkShare share) {
     bytesPerSecond = share.slice() * PAYLOAD_SHARE;
     leased = share.leased();
+    settleSlices();
     long bytes = (long) (bytesPerSecond * (untilUs - fromUs) / 1e6);
     // Overhead never takes a whole tick, so that a flood of it cannot stop the base layer.
     repaid = Math.min(owed, bytes / 2);
     owed = Math.min(owed - repaid, (long) bytesPerSecond);
     left = bytes - repaid;
-    baseBytes = 0;
-    grantedBytes = 0;
     peerBytes = 0;
   }
 
@@ -88,17 +93,23 @@ public final class LinkBudget {
     left = Math.min(left, mostBytes);
   }
 
-  void spendOnBase(int bytes) {
-    spend(bytes);
-    baseBytes += bytes;
+  /** Hands all that is left to the slices, so many bytes to each. */
+  public void divide(long[] bytes) {
+    for (int i = 0; i < bytes.length; i++) {
+      spend(bytes[i]);
+      slices.get(i).own = bytes[i];
+    }
+    if (left > 0) {
+      throw new IllegalStateException("shards would race for " + left + " bytes");
+    }
   }
 
-  void spendOnGrant(int bytes) {
-    if (!leased) {
-      throw new IllegalStateException("a grant needs a lease on the link");
+  /** Takes back what the slices have not spent, once every shard has stopped. */
+  public void reunite() {
+    for (LinkSlice slice : slices) {
+      left += slice.own;
+      slice.own = 0;
     }
-    spend(bytes);
-    grantedBytes += bytes;
   }
 
   /** For other sites; see {@link PeerShare}. */
@@ -112,13 +123,9 @@ public final class LinkBudget {
     owed += bytes;
   }
 
-  long nextGrantNumber() {
-    return ++grants;
-  }
-
-  /** How many grants there have been, which is also the number of the last. */
-  public long grants() {
-    return grants;
+  /** Slices take numbers in turn, so one that grants less than another leaves gaps. */
+  long grantNumber(int slice, int earlierInTick) {
+    return lastGrantNumber + (long) earlierInTick * slices.size() + slice + 1;
   }
 
   /** When the present tick was opened. */
@@ -142,13 +149,8 @@ public final class LinkBudget {
     return left;
   }
 
-  /** Whether what is left holds a tile's head and some of the tile. */
-  public boolean startsTiles() {
-    return mayGrant(SiteCodec.tileHeadBytes(0) + 1);
-  }
-
-  boolean mayGrant(int bytes) {
-    return leased && bytes <= left;
+  public boolean isLeased() {
+    return leased;
   }
 
   /** What this tick pays for the overhead of earlier ones. */
@@ -157,18 +159,31 @@ public final class LinkBudget {
   }
 
   public long baseBytes() {
-    return baseBytes;
+    return slices.stream().mapToLong(slice -> slice.baseBytes).sum();
   }
 
   public long grantedBytes() {
-    return grantedBytes;
+    return slices.stream().mapToLong(slice -> slice.grantedBytes).sum();
   }
 
   public long peerBytes() {
     return peerBytes;
   }
 
-  private void spend(long bytes) {
+  private void settleSlices() {
+    int mostGrants = 0;
+    for (LinkSlice slice : slices) {
+      mostGrants = Math.max(mostGrants, slice.grants);
+      owed += slice.owed;
+      slice.owed = 0;
+      slice.baseBytes = 0;
+      slice.grantedBytes = 0;
+      slice.grants = 0;
+    }
+    lastGrantNumber += (long) mostGrants * slices.size();
+  }
+
+  void spend(long bytes) {
     if (bytes > left) {
       throw new IllegalStateException("the link would be overbooked");
     }

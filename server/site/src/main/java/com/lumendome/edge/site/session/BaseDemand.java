@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a site's viewers need of the base layer, in all. A viewer's part is as of its last visit.
+ * What a shard's viewers need of the base layer, in all. A viewer's part is as of its last visit.
  */
 public final class BaseDemand {
   /** A full buffer. Whole numbers keep the sums exact. */
@@ -63,13 +63,18 @@ public final class BaseDemand {
   }
 
   /** How fast the viewers are using up base layer. */
-  public double bytesPerSecond() {
-    return (double) bytesPerSecond;
+  public long bytesPerSecond() {
+    return bytesPerSecond;
   }
 
-  /** 0 if all buffers hold only what is due, and 1 if all are full. */
-  public double fill() {
-    return filling == 0 ? 1 : (double) filled / FULL / filling;
+  /** What the buffers that may be filled can hold beyond what is due, in thousandths of one. */
+  public long space() {
+    return (long) FULL * filling;
+  }
+
+  /** How much of that they hold. */
+  public long filled() {
+    return filled;
   }
 
   /** The viewers that have room for more. */

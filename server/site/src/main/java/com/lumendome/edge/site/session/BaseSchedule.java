@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Orders one tick's base layer by earliest deadline: first what is due, then any read-ahead. */
+/** Sends the base layer that is due, by earliest deadline over all of a site's shards. */
 public final class BaseSchedule {
   /** A viewer always holds at least this much, which rides out the slowest failover. */
   static final long DUE_US = 3_500_000;
@@ -34,50 +34,35 @@ public final class BaseSchedule {
 
   private static final long BEHIND_QUEUE_US = 800_000;
 
-  /** Under two ticks, so that the next tick has room to start a sharp tile on a slow link. */
-  private static final long READ_AHEAD_QUEUE_US = 45_000;
-
   /** A viewer that waits for the CPU is looked at again within this time. */
   private static final long MOST_PUT_OFF_US = 200_000;
 
   private static final int INDEX_BITS = 24;
 
   private final LinkBudget budget;
-  private final BaseDemand demand;
-
-  /** This tick's viewers that are owed a sign of life and have room, the emptiest first. */
-  private List<MediaSession> idle = List.of();
-
   private long feedsAllUntilUs = Long.MIN_VALUE;
 
-  public BaseSchedule(LinkBudget budget, BaseDemand demand) {
+  public BaseSchedule(LinkBudget budget) {
     this.budget = budget;
-    this.demand = demand;
   }
 
   public void failoverUnderWay(long nowUs) {
     feedsAllUntilUs = nowUs + RESUME_US;
   }
 
+  /** Any shard may ask. */
+  public boolean isDue(MediaSession stream, long nowUs) {
+    boolean unfed = nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
+    return stream.baseWanted() > 0 && (dueInUs(stream) <= 0 || unfed) && stream.mayDrawDueBase();
+  }
+
   /**
    * Only viewers with next to nothing in hand may use the tick's last {@code keptBytes}.
    *
-   * @param visited includes every viewer that has come to its {@link #dueInUs}
+   * @param siteRate how fast all the site's viewers use up base layer
    */
-  public void sendDue(List<MediaSession> visited, long keptBytes, boolean shortOfCpu, long nowUs) {
-    List<MediaSession> due = new ArrayList<>();
-    List<MediaSession> owed = new ArrayList<>();
-    for (MediaSession stream : visited) {
-      if (stream.baseWanted() > 0) {
-        boolean unfed = nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
-        if ((dueInUs(stream) <= 0 || unfed) && stream.mayDrawDueBase()) {
-          due.add(stream);
-        } else if (stream.session.outbox.idle(nowUs)) {
-          owed.add(stream);
-        }
-      }
-    }
-    idle = bySlack(owed);
+  public void sendDue(
+      List<MediaSession> due, double siteRate, long keptBytes, boolean shortOfCpu, long nowUs) {
     double aheadUs = 0;
     for (MediaSession stream : bySlack(due)) {
       long mostBytes = budget.left() - (rankUs(stream) > EMPTY_US ? keptBytes : 0);
@@ -87,7 +72,7 @@ public final class BaseSchedule {
         // To look at every viewer that waits, in every tick, would take the CPU that they wait for.
         long spareUs = Math.min(MOST_PUT_OFF_US, rankUs(stream) - EMPTY_US);
         stream.putOffUntil(nowUs + Math.min((long) aheadUs, spareUs));
-        aheadUs += turnUs(stream);
+        aheadUs += turnUs(stream, siteRate);
       }
     }
   }
@@ -111,40 +96,9 @@ public final class BaseSchedule {
   }
 
   /** Half of the time for which a segment holds the others up, so that nobody misses a turn. */
-  private double turnUs(MediaSession stream) {
-    double share = stream.session.place().baseBytesPerSecond / Math.max(1, demand.bytesPerSecond());
+  private static double turnUs(MediaSession stream, double siteRate) {
+    double share = stream.session.place().baseBytesPerSecond / Math.max(1, siteRate);
     return share * Grid.SEGMENT_US / 2;
-  }
-
-  /**
-   * Sends whole segments where it can, so it may pass {@code maxBytes}, but never the tick. Viewers
-   * that are owed a sign of life go first: that saves a flush, and delays none of their sharp
-   * tiles.
-   */
-  public long readAhead(long maxBytes, long nowUs) {
-    long before = budget.baseBytes();
-    long until = before + maxBytes;
-    for (int i = 0; i < idle.size() && mayGoOn(until); i++) {
-      if (idle.get(i).session.outbox.idle(nowUs)) {
-        readAhead(idle.get(i));
-      }
-    }
-    List<MediaSession> all = mayGoOn(until) ? bySlack(demand.wanting()) : List.of();
-    for (int i = 0; i < all.size() && mayGoOn(until); i++) {
-      readAhead(all.get(i));
-    }
-    return budget.baseBytes() - before;
-  }
-
-  private boolean mayGoOn(long untilBaseBytes) {
-    return budget.left() > 0 && budget.baseBytes() < untilBaseBytes;
-  }
-
-  private static void readAhead(MediaSession stream) {
-    stream.session.visit();
-    if (stream.mayReadAhead()) {
-      stream.base.send(READ_AHEAD_QUEUE_US, Long.MAX_VALUE);
-    }
   }
 
   /** Viewers fall due at different points of a second, so a scheduled showing makes no burst. */
@@ -160,7 +114,7 @@ public final class BaseSchedule {
     return stream.base.started() ? stream.baseSlackUs() : 0;
   }
 
-  private static List<MediaSession> bySlack(List<MediaSession> streams) {
+  static List<MediaSession> bySlack(List<MediaSession> streams) {
     long[] keys = new long[streams.size()];
     for (int i = 0; i < keys.length; i++) {
       keys[i] = ((rankUs(streams.get(i)) / 1_000) << INDEX_BITS) | i;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.auction.Bidder;
-import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkSlice;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.Hello;
@@ -36,7 +36,7 @@ public final class MediaSession implements Bidder {
 
   public long mapsCheckedUs = Long.MIN_VALUE / 2;
 
-  private final LinkBudget budget;
+  private final LinkSlice budget;
   private final BaseDemand.Part demand;
   private int playing = -1;
   private int announced = -1;

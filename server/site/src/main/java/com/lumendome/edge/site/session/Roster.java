@@ -1,6 +1,5 @@
 package com.lumendome.edge.site.session;
 
-import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.ViewerPath;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -25,11 +24,10 @@ public final class Roster {
   private static final long IDLE_WAITING_US = 60_000_000;
 
   /** Viewers whose allowances are remembered after they leave, so reconnecting gains nothing. */
-  private static final int MAX_REMEMBERED = 50_000;
+  private static final int MAX_REMEMBERED = 100_000;
 
   private final LinkBudget budget;
   private final SeatKeeper seats;
-  private final Allocator allocator;
   private final Map<String, Session> byViewer = new HashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final List<MediaSession> streams = new ArrayList<>();
@@ -39,10 +37,9 @@ public final class Roster {
 
   public record Allowances(BaseAllowance base, UploadAllowance uploads) {}
 
-  public Roster(LinkBudget budget, SeatKeeper seats, Allocator allocator) {
+  public Roster(LinkBudget budget, SeatKeeper seats) {
     this.budget = budget;
     this.seats = seats;
-    this.allocator = allocator;
   }
 
   public int size() {
@@ -79,29 +76,34 @@ public final class Roster {
     }
     MediaSession stream = session.startStream(show, allowance);
     streams.add(stream);
-    allocator.join(stream);
     stream.advance(nowUs);
+  }
+
+  /** Why an open session has to end, or null. It changes nothing, so any shard may ask. */
+  public static @Nullable Goodbye goodbyeFor(Session session, long nowUs) {
+    Seat seat = session.seat();
+    long idleUs = session.stream() == null ? IDLE_WAITING_US : IDLE_US;
+    long excusedAtUs = session.stream() == null ? session.reportedAtUs : session.keptWaitingAtUs;
+    if (seat != null && hasLostItsSeat(session)) {
+      return displaced(seat.supersededBy(), seat.isOutlasted());
+    }
+    if (Math.min(session.clock.silentUs(nowUs), nowUs - excusedAtUs) > idleUs) {
+      return Goodbye.of(Reason.IDLE, "nothing was heard for " + idleUs / 1_000_000 + " s");
+    }
+    return session.stream() != null && session.stream().show.gone() ? unknownShow(session) : null;
   }
 
   /** Ends a session that the tick has visited, or sets its next visit. */
   public void review(Session session, long nowUs) {
-    if (!session.open()) {
+    Goodbye goodbye = goodbyeFor(session, nowUs);
+    if (goodbye == null) {
+      session.review(nowUs);
       return;
     }
-    Seat seat = session.seat();
-    long idleUs = session.stream() == null ? IDLE_WAITING_US : IDLE_US;
-    long excusedAtUs = session.stream() == null ? session.reportedAtUs : session.keptWaitingAtUs;
-    if (seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session))) {
+    if (hasLostItsSeat(session)) {
       handOver(session);
-      dismiss(session, displaced(seat.supersededBy(), seat.isOutlasted()));
-    } else if (Math.min(session.clock.silentUs(nowUs), nowUs - excusedAtUs) > idleUs) {
-      dismiss(
-          session, Goodbye.of(Reason.IDLE, "nothing was heard for " + idleUs / 1_000_000 + " s"));
-    } else if (session.stream() != null && session.stream().show.gone()) {
-      dismiss(session, unknownShow(session));
-    } else {
-      session.review(nowUs);
     }
+    dismiss(session, goodbye);
   }
 
   /** Asks so many more viewers to move to another site. */
@@ -156,9 +158,6 @@ public final class Roster {
     if (session.seat() != null) {
       seats.drop(session.seat());
     }
-    if (session.stream() != null) {
-      allocator.leave(session.stream());
-    }
   }
 
   /** The open sessions, oldest first. Ending one does not disturb a walk over this list. */
@@ -185,6 +184,11 @@ public final class Roster {
     return watched
         ? new Goodbye(Reason.SUPERSEDED, winningCounter, "this viewer has a newer connection")
         : new Goodbye(Reason.IDLE, winningCounter, "this viewer has another connection");
+  }
+
+  private static boolean hasLostItsSeat(Session session) {
+    Seat seat = session.seat();
+    return seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session));
   }
 
   private static boolean isSent(Session session) {

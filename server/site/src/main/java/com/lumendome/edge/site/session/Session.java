@@ -1,7 +1,9 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkSlice;
 import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;
@@ -38,9 +40,10 @@ public final class Session {
    */
   private static final long BACKLOG_US = 400_000;
 
-  /** What all sessions of a site have in common. */
+  /** What all sessions of a shard have in common. */
   public record Shared(
-      LinkBudget budget,
+      LinkSlice budget,
+      Allocator allocator,
       SeatKeeper seats,
       Agenda agenda,
       SessionCounts counts,
@@ -183,6 +186,7 @@ public final class Session {
 
   MediaSession startStream(TileSource.Show opened, BaseAllowance allowance) {
     stream = new MediaSession(this, opened, allowance, site);
+    site.allocator().join(stream);
     return stream;
   }
 
@@ -332,11 +336,12 @@ public final class Session {
     site.counts().move(standing, Standing.WAITING);
     if (stream != null) {
       stream.end();
+      site.allocator().leave(stream);
     }
   }
 
   /** Decides whether this tick may grant to the viewer, and tells it of a change at once. */
-  private void checkSeat(LinkBudget tick, long nowUs) {
+  private void checkSeat(LinkSlice tick, long nowUs) {
     Standing latest = Standing.WAITING;
     if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
       latest = Standing.SEATED;

@@ -2,7 +2,7 @@ package com.lumendome.edge.site.session;
 
 import com.lumendome.protocol.SiteMessage.Standing;
 
-/** Totals over a site's sessions. Each session keeps its own part up to date. */
+/** Totals over a shard's sessions. Each session keeps its own part up to date. */
 public final class SessionCounts {
   private int seated;
   private int cutOff;
@@ -21,9 +21,8 @@ public final class SessionCounts {
     return seated;
   }
 
-  /** Whether more sessions cannot reach their registrars than are seated. */
-  public boolean mostlyCutOff() {
-    return cutOff > seated;
+  public int cutOff() {
+    return cutOff;
   }
 
   public long baseMisses() {

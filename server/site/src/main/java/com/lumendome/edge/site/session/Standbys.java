@@ -20,8 +20,11 @@ import java.util.stream.Stream;
  * dropout of its own link. See journal/standby-connection.md.
  */
 public final class Standbys {
-  /** Half of what the viewer port takes, so that standbys cannot keep a viewer out. */
-  public static final int MAX = 16_384;
+  /** The limit at all but the largest sites. */
+  public static final int LEAST_LIMIT = 16_384;
+
+  /** As many as the viewers of so many neighbors of its own size. */
+  private static final int FOR_EACH_PLACE = 4;
 
   /** Players ask every 2 s. */
   private static final long IDLE_US = 10_000_000;
@@ -35,6 +38,7 @@ public final class Standbys {
   private static final double STARTS_A_SECOND = 1e6 / MIN_GAP_US;
 
   private final String site;
+  private final int limit;
   private final Vacancies room;
   private final Paces paces;
 
@@ -53,11 +57,17 @@ public final class Standbys {
   }
 
   /** Takes the site's own id. */
-  public Standbys(String site, Vacancies room, Paces paces) {
+  public Standbys(String site, int limit, Vacancies room, Paces paces) {
+    this.limit = limit;
     this.paces = paces;
     this.site = site;
     this.room = room;
     hears = List.of(site);
+  }
+
+  /** The viewer port takes twice as many connections, so that standbys cannot keep a viewer out. */
+  public static int limitFor(int capacity) {
+    return Math.clamp((long) FOR_EACH_PLACE * capacity, LEAST_LIMIT, Integer.MAX_VALUE / 2);
   }
 
   public int size() {
@@ -73,7 +83,7 @@ public final class Standbys {
     if (older != null) {
       dismiss(older.session, Reason.IDLE, "this viewer has a newer standby");
     }
-    if (held.size() < MAX) {
+    if (held.size() < limit) {
       answer(session, nowUs);
     } else {
       refused++;

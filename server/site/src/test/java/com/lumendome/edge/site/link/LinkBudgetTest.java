@@ -2,10 +2,29 @@ package com.lumendome.edge.site.link;
 
 import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
 class LinkBudgetTest {
+  @Test
+  void aShardCannotSpendWhatAPausedOneHolds() {
+    LinkBudget budget = new LinkBudget(1e6);
+    LinkSlice running = budget.addSlice();
+    LinkSlice paused = budget.addSlice();
+    budget.open(0);
+    budget.fill(LinkShare.whole(1e6, 2));
+    long bytes = budget.left();
+    budget.divide(new long[] {1_000, bytes - 1_000});
+
+    running.spendOnGrant(1_000);
+
+    assertThatThrownBy(() -> running.spendOnBase(1)).hasMessageContaining("overbooked");
+    assertThat(paused.left()).isEqualTo(bytes - 1_000);
+    budget.reunite();
+    assertThat(running.left()).isEqualTo(bytes - 1_000);
+  }
+
   @Test
   void theWholeLinkIsBookedAgainSoonAfterAnyTwoLateCalls() {
     for (long firstLateUs = 0; firstLateUs < TICK_US; firstLateUs += 500) {

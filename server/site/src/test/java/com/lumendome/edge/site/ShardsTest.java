@@ -1,0 +1,102 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteRig.Tick;
+import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage.Grant;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShardsTest {
+  private static final int VIEWERS = 60;
+  private static final double LINK_BYTES_PER_SECOND =
+      SiteRig.WIRE_BYTES_PER_SECOND * VIEWERS / 10 * LinkBudget.PAYLOAD_SHARE;
+
+  private record AllAtOnce(int width) implements ShardRunner {
+    @Override
+    public void run(int shards, IntConsumer work) {
+      IntStream.range(0, shards).parallel().forEach(shard -> work.accept(shards - 1 - shard));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7, 64})
+  void shardsFillTheLinkAndNoTickOverbooksIt(int shards) {
+    SiteRig rig = new SiteRig(new Auction(), VIEWERS, ShardRunner.inTurn(shards));
+    List<Viewer> viewers = rig.join(VIEWERS);
+    rig.run(15_000);
+
+    assertThat(rig.ticks)
+        .allMatch(
+            tick -> tick.bytes() <= LINK_BYTES_PER_SECOND * (tick.untilUs() - tick.fromUs()) / 1e6);
+    assertThat(sentShare(rig)).isGreaterThan(0.97);
+    assertThat(rig.site.status().baseMisses()).isZero();
+    assertThat(viewers.stream().flatMap(it -> it.got(Grant.class).stream()).map(Grant::number))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aViewerGetsAsMuchInACrowdedShardAsInANearlyEmptyOne() {
+    SiteRig rig = new SiteRig(new Auction(), VIEWERS, ShardRunner.inTurn(2));
+    List<Viewer> crowded = joinShard(rig, 0, VIEWERS - 6);
+    List<Viewer> few = joinShard(rig, 1, 6);
+    rig.run(30_000);
+
+    assertThat(meanGrantedBytes(few)).isCloseTo(meanGrantedBytes(crowded), withinPercentage(10));
+    assertThat(sentShare(rig)).isGreaterThan(0.97);
+  }
+
+  @Test
+  void grantsDoNotDependOnWhichShardRunsWhenOrOnWhichThread() {
+    assertThat(grantsWith(new AllAtOnce(4)))
+        .isEqualTo(grantsWith(ShardRunner.inTurn(4)))
+        .noneMatch(List::isEmpty);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2500, 32, 1", "2501, 32, 3", "8000, 12, 8", "20000, 14, 14", "20000, 1, 1"})
+  void theirNumberFollowsFromTheViewersAndTheCores(int viewers, int cores, int shards) {
+    assertThat(Shards.countFor(viewers, cores)).isEqualTo(shards);
+  }
+
+  private static List<List<Grant>> grantsWith(ShardRunner runner) {
+    SiteRig rig = new SiteRig(new Auction(), VIEWERS, runner);
+    List<Viewer> viewers = rig.join(VIEWERS);
+    rig.run(8_000);
+    return viewers.stream().map(viewer -> viewer.got(Grant.class)).toList();
+  }
+
+  private static List<Viewer> joinShard(SiteRig rig, int shard, int count) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(number -> "v" + number)
+        .filter(name -> Math.floorMod(name.hashCode(), 2) == shard)
+        .limit(count)
+        .map(name -> rig.join(name, Hello.Need.NEWCOMER))
+        .toList();
+  }
+
+  private static double meanGrantedBytes(List<Viewer> viewers) {
+    return viewers.stream()
+            .flatMap(it -> it.got(Grant.class).stream())
+            .mapToDouble(Grant::bytes)
+            .sum()
+        / viewers.size();
+  }
+
+  /** Of the link, over five more seconds. */
+  private static double sentShare(SiteRig rig) {
+    rig.ticks.clear();
+    rig.run(5_000);
+    return rig.ticks.stream().mapToDouble(Tick::bytes).sum() / 5 / LINK_BYTES_PER_SECOND;
+  }
+}
