@@ -86,6 +86,20 @@ class WarmIT {
   }
 
   @Test
+  void aShowIsSpreadOverTheCacheFoldersThatWork() throws IOException {
+    Files.writeString(folder.resolve("broken"), "no folder");
+    start("cache_folders: [one, broken/cache, two]", "");
+    String show = publish("encore", 70, 1);
+
+    lumen(0, "warm", "encore");
+
+    assertThat(lumen(0, "warm")).contains("100%");
+    assertThat(folder.resolve("one/" + show)).isDirectoryContaining("glob:**.sharp");
+    assertThat(folder.resolve("two/" + show)).isDirectoryContaining("glob:**.sharp");
+    assertThat(cached(show)).doesNotExist();
+  }
+
+  @Test
   void anEmptiedCacheIsNotListedAsWarm() throws IOException {
     start(100, "");
     String show = publish("encore", 3, 1);
@@ -198,13 +212,16 @@ class WarmIT {
   }
 
   private void start(int diskMb, String settings) throws IOException {
+    start("cache_disk_mb: " + diskMb, settings);
+  }
+
+  private void start(String siteSetting, String settings) throws IOException {
     InProcess.init(folder);
     Files.writeString(
         file(),
         settings
             + Files.readString(file())
-                .replaceFirst(
-                    "(?m)^( *)(viewer_address: .*)$", "$1$2\n$1cache_disk_mb: " + diskMb));
+                .replaceFirst("(?m)^( *)(viewer_address: .*)$", "$1$2\n$1" + siteSetting));
     started.add(new LogMajority(file()));
     origin = Origins.start(file(), "origin1");
     started.add(origin);

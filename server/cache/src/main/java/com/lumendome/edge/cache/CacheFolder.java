@@ -8,7 +8,6 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Bitrates;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public record CacheFolder(Path root) {
-  /** Java tells a lack of inodes or quota only in the system's words. */
-  private static final Pattern NO_ROOM = Pattern.compile("(?i)no space left|quota exceeded");
 
   ExtentIndexFile index() {
     return new ExtentIndexFile(root.resolve("extents.index"));
@@ -128,13 +124,6 @@ public record CacheFolder(Path root) {
     List<Extent> changed = new ArrayList<>(written.extents());
     changed.add(of(key.show()).describe(ExtentName.of(key, Kind.SEGMENT_FILES)));
     return new Answer.Written(changed, written.stored());
-  }
-
-  /** Whether deleting other files may let a write succeed that failed so. */
-  boolean lackedRoom(IOException failure) {
-    return NO_ROOM.matcher(String.valueOf(failure.getMessage())).find()
-        || (root.toFile().canWrite()
-            && root.toFile().getUsableSpace() < Bitrates.FULL_SIZE.segmentBytes());
   }
 
   /** Collects an old file's right pieces, and returns its index unless the file is unreadable. */

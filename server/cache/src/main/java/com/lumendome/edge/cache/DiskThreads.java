@@ -174,11 +174,11 @@ final class DiskThreads implements DiskPort {
         });
   }
 
-  private Answer tryToWrite(Task task) {
+  private static Answer tryToWrite(Task task) {
     try {
       return task.run();
     } catch (IOException | OverlappingFileLockException e) {
-      boolean full = e instanceof IOException failure && folder.lackedRoom(failure);
+      boolean full = e instanceof IOException failure && SystemErrors.isLackOfRoom(failure);
       return new Answer.Failed(full ? Reason.DISK_FULL : Reason.REFUSED, e.toString());
     }
   }

@@ -110,7 +110,7 @@ final class RandomReader implements Closeable {
     int code = errno.get(JAVA_INT, 0);
     return code == ENOENT || code == ENOTDIR
         ? new NoSuchFileException(path.toString())
-        : new IOException("cannot read " + path + ": errno " + code);
+        : new IOException("cannot read " + path + ": " + SystemErrors.describe(code));
   }
 
   @Override

@@ -13,8 +13,6 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
-import com.lumendome.edge.site.link.PendingPayload;
-import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -446,25 +444,17 @@ class CacheTest {
         .isEqualTo(SHOW.indexes.get(segment).tileDigest(tile, level));
   }
 
-  /** What comes from disk is read as a burst has it read, and is null if that fails or hangs. */
-  private static @Nullable Digest digestAsSent(@Nullable Payload sold) throws InterruptedException {
-    Payload bytes = sold;
-    if (sold instanceof PendingPayload pending) {
-      pending.startAll(List.of(pending));
-      for (long us = 0; us < UnreadMedia.PATIENCE_US && pending.isReading(); us += 1_000) {
-        Thread.sleep(1);
-      }
-      bytes = pending.take();
-    }
+  private static @Nullable Digest digestAsSent(@Nullable Payload sold) {
+    Payload bytes = CacheOnDisk.asSent(sold);
     return bytes == null ? null : bytes.digest();
   }
 
   /** Asks as the site does: again and again, until it is there. */
-  private static <T> T soon(Callable<T> lookup) {
+  static <T> T soon(Callable<T> lookup) {
     return await().until(lookup, Objects::nonNull);
   }
 
-  private static ConditionFactory await() {
+  static ConditionFactory await() {
     return Awaitility.await()
         .pollInSameThread()
         .pollDelay(Duration.ZERO)

@@ -5,10 +5,14 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.FleetEdge;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,5 +52,12 @@ public final class TestShow {
     files.put("catalog", catalog.encode());
     files.put("manifest", catalog.manifest().encode());
     id = catalog.manifest().id();
+  }
+
+  public Payload piece(int segment, int piece) {
+    SegmentIndex index = indexes.get(segment);
+    byte[] pack = files.get(segment + "/" + Pieces.level(piece) + ".pack");
+    return new Bytes(ByteBuffer.wrap(pack))
+        .slice(Pieces.offset(index, piece), Pieces.size(index, piece));
   }
 }

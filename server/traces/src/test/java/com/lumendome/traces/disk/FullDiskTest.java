@@ -1,11 +1,11 @@
 package com.lumendome.traces.disk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static com.lumendome.testing.SmallFileSystem.remount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.node.files.Folders;
+import com.lumendome.testing.SmallFileSystem;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The real engine on a small file system, mounted in a namespace that only a child process sees.
  */
 class FullDiskTest {
-  private static final String MOUNT = "mount -t tmpfs -o size=160m tmpfs \"$0\"";
+
   private static final long RESERVE_BYTES = 8 << 20;
 
   @Test
@@ -54,38 +54,8 @@ class FullDiskTest {
     run(Scrap.class, mount);
   }
 
-  /** The present options name an ordinary user's id, which has no meaning in the namespace. */
-  private static void remount(String mount, String options) throws Exception {
-    assertThat(
-            new ProcessBuilder("mount", "--options-mode=ignore", "-o", "remount," + options, mount)
-                .inheritIO()
-                .start()
-                .waitFor())
-        .isZero();
-  }
-
   private static void run(Class<?> story, Path mount) throws Exception {
-    assumeTrue(
-        new ProcessBuilder("sh", "-c", "unshare -rm sh -c '" + MOUNT + "' \"$0\"", mount.toString())
-                .start()
-                .waitFor()
-            == 0,
-        "this user may not mount in a namespace");
-    Process child =
-        new ProcessBuilder(
-                "unshare",
-                "-rm",
-                "sh",
-                "-c",
-                MOUNT + " && exec \"$1\" -cp \"$2\" \"$3\" \"$0\"",
-                mount.toString(),
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                System.getProperty("java.class.path"),
-                story.getName())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
-    assertThat(child.waitFor()).as(output).isZero();
+    SmallFileSystem.run(story, mount, 160);
   }
 
   static final class Story {

@@ -72,7 +72,12 @@ public final class CacheMachine implements TileSource {
     inbox = ports.inbox();
     time = new CacheTime(nowUs);
     remotes = new Remotes(ports, time);
-    disk = new DiskTier(limits, ports, remotes, time);
+    disk =
+        new DiskTier(
+            limits,
+            ports.disks(),
+            new DiskTier.Tools(time, inbox, ports.health(), ports.meters()),
+            () -> remotes.roundTripMs() + remotes.readMs());
     fetcher = new Fetcher(limits, ports, remotes, disk, time);
     linkBytesPerSecond = limits.linkBytesPerSecond();
     memory = new Memory(limits, ports.slabs(), time, ports.meters());

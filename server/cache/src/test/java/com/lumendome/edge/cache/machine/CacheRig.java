@@ -15,12 +15,10 @@ import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource;
-import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -152,10 +150,7 @@ final class CacheRig implements SourcePort, HealthPort {
   }
 
   static Payload piece(int segment, int piece) {
-    SegmentIndex index = SHOW.indexes.get(segment);
-    byte[] pack = SHOW.files.get(segment + "/" + Pieces.level(piece) + ".pack");
-    return new Bytes(ByteBuffer.wrap(pack))
-        .slice(Pieces.offset(index, piece), Pieces.size(index, piece));
+    return SHOW.piece(segment, piece);
   }
 
   void bothOrigins(Consumer<Far> change) {

@@ -101,7 +101,7 @@ final class DiskContents {
     } else {
       pieces.or(seen.getOrDefault(key, NONE));
     }
-    pieces.set(Pieces.BASE, hasBase(key));
+    pieces.set(Pieces.BASE, hasBase(key) || (!surveyed && pieces.get(Pieces.BASE)));
     return pieces;
   }
 

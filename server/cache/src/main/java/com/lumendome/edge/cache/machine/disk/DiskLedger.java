@@ -17,8 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows one disk's extents, and keeps them within its limit. Base layers are spared while they take
- * no more than their share, and a show's own files go with its last extent.
+ * Knows one disk's extents, and keeps them within its limit. A base layer stays as long as its
+ * sharp tiles. Those without are spared while they take no more than their share, and a show's own
+ * files go with its last extent.
  */
 public final class DiskLedger {
   /** Of the default disk, enough for seven shows of two hours. */
@@ -45,9 +46,9 @@ public final class DiskLedger {
   private final int mostExtents;
 
   private long bytes;
-  private long baseBytes;
+
   private long reservedBytes;
-  private long reservedSinceMs;
+
   private int extents;
 
   DiskLedger(CacheLimits limits, int disks, Consumer<ExtentName> evicted) {
@@ -126,8 +127,11 @@ public final class DiskLedger {
     if (before != null) {
       count(held, before, -1);
     }
-    if (name.kind() != Kind.SHOW_FILES) {
+    if (isRanked(name)) {
       orderOf(name).add(name, extent.bytes(), before == null ? leastRankMs : rankMs(name));
+    }
+    if (name.kind() == Kind.SHARP) {
+      bases.remove(name.as(Kind.BASE));
     }
   }
 
@@ -137,6 +141,10 @@ public final class DiskLedger {
     if (held != null && extent != null) {
       count(held, extent, -1);
       orderOf(name).remove(name);
+      Extent base = name.kind() == Kind.SHARP ? find(name.as(Kind.BASE)) : null;
+      if (base != null) {
+        bases.add(base.name(), base.bytes(), rankMs(name));
+      }
       if (held.extents.isEmpty()) {
         shows.remove(name.show());
       }
@@ -149,7 +157,7 @@ public final class DiskLedger {
 
   void promote(ExtentName name, long nowMs) {
     Extent extent = find(name);
-    if (extent != null && name.kind() != Kind.SHOW_FILES) {
+    if (extent != null && isRanked(name)) {
       orderOf(name).promote(name, extent.bytes(), (double) nowMs);
     }
   }
@@ -181,8 +189,7 @@ public final class DiskLedger {
   /**
    * Base layers are spared only as far as they leave so much to the shows that are being warmed.
    */
-  void reserve(long byteCount, long nowMs) {
-    reservedSinceMs = reservedBytes == 0 ? nowMs : reservedSinceMs;
+  void reserve(long byteCount) {
     // Shows are judged by their mean rates, and files take whole blocks.
     reservedBytes = byteCount + byteCount / 4;
   }
@@ -216,11 +223,11 @@ public final class DiskLedger {
     return base != null ? base : ExtentName.ofShow(shows.keySet().iterator().next());
   }
 
-  /** Base layers go if they are over their share, or if old ones would push out a warmed show. */
+  /** Base layers go if they are over their share, or if they would push out a warmed show. */
   private boolean givesWay(ExtentName base, ExtentName tiles, long mostBytes) {
+    long baseBytes = bases.presentBytes();
     return baseBytes > mostBytes * BASE_SHARE
         || (baseBytes > mostBytes - reservedBytes
-            && rankMs(base) < reservedSinceMs
             && Objects.requireNonNull(find(tiles)).filled() != 0);
   }
 
@@ -236,10 +243,14 @@ public final class DiskLedger {
     extents += sign;
     bytes += blockBytes;
     held.bytes += blockBytes;
-    baseBytes += kind == Kind.BASE ? blockBytes : 0;
+
     if (kind == Kind.BASE || kind == Kind.SEGMENT_FILES) {
       held.bases += sign * Integer.bitCount(extent.filled());
     }
+  }
+
+  private boolean isRanked(ExtentName name) {
+    return name.kind() == Kind.BASE ? !has(name.as(Kind.SHARP)) : name.kind() != Kind.SHOW_FILES;
   }
 
   private EvictionOrder<ExtentName> orderOf(ExtentName name) {

@@ -3,7 +3,6 @@ package com.lumendome.edge.cache.machine.disk;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Answer.Failed;
 import com.lumendome.edge.cache.machine.port.Answer.Reason;
-import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
@@ -40,16 +39,17 @@ final class DiskReader {
   private final Counter readBytes;
   private final Counter damagedReads;
   private volatile Batch batch;
+  private volatile boolean burstAnswered;
 
-  DiskReader(String name, DiskPort disk, DiskContents contents, CachePorts ports, CacheTime time) {
+  DiskReader(String name, DiskPort disk, DiskContents contents, DiskTier.Tools tools) {
     this.name = name;
     this.disk = disk;
     this.contents = contents;
-    this.time = time;
-    inbox = ports.inbox();
-    watch = new DiskWatch("reading " + name, ports.health(), time);
-    readBytes = ports.meters().counter("lumen.cache.disk.read.bytes");
-    damagedReads = ports.meters().counter("lumen.cache.disk.reads.damaged");
+    time = tools.time();
+    inbox = tools.inbox();
+    watch = new DiskWatch("reading " + name, tools.health(), time);
+    readBytes = tools.meters().counter("lumen.cache.disk.read.bytes");
+    damagedReads = tools.meters().counter("lumen.cache.disk.reads.damaged");
     batch = new Batch(time.nowMs(), new AtomicInteger());
   }
 
@@ -64,7 +64,11 @@ final class DiskReader {
         pace.late();
       }
     }
-    watch.tick(pace.isIdle() && contents.isLoaded());
+    if (burstAnswered) {
+      burstAnswered = false;
+      watch.answered();
+    }
+    watch.tick(pace.isIdle() && burstReads.get() == 0 && contents.isLoaded());
   }
 
   boolean isSlow() {
@@ -119,6 +123,7 @@ final class DiskReader {
         failure -> {
           burstReads.decrementAndGet();
           open.decrementAndGet();
+          burstAnswered = true;
           if (failure.isPresent()) {
             inbox.accept(() -> failed(wanted, failure.get()));
           } else {

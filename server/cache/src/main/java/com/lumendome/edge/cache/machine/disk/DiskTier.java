@@ -3,21 +3,21 @@ package com.lumendome.edge.cache.machine.disk;
 import com.lumendome.edge.cache.machine.disk.DiskWriter.Purpose;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
-import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
+import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
-import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -62,6 +63,10 @@ public final class DiskTier {
 
   private static final long SUM_UP_EVERY_MS = 1_000;
 
+  /** What every disk is run with. {@code inbox} takes a task to the cache's thread. */
+  public record Tools(
+      CacheTime time, Consumer<Runnable> inbox, HealthPort health, MeterRegistry meters) {}
+
   private record Disk(
       DiskContents contents, DiskReader reader, DiskWriter writer, DiskTakeover takeover) {
     DiskLedger ledger() {
@@ -72,6 +77,20 @@ public final class DiskTier {
       return !reader.isFailing() && !writer.isFailing();
     }
 
+    /** A disk that fails is still better than one that has nothing. */
+    int readMerit(SegmentKey key) {
+      if (!has(key)) {
+        return isWell() ? 1 : 0;
+      }
+      if (reader.isFailing()) {
+        return 2;
+      }
+      if (!key.isSegment() || !contents.hasBase(key)) {
+        return 3;
+      }
+      return ledger().isFilled(key, Kind.SHARP) ? 5 : 4;
+    }
+
     boolean has(SegmentKey key) {
       return key.isSegment()
           ? contents.hasStretch(key)
@@ -80,7 +99,7 @@ public final class DiskTier {
   }
 
   private final List<Disk> disks = new ArrayList<>();
-  private final Remotes remotes;
+  private final LongSupplier fetchMs;
   private final CacheTime time;
   private final boolean used;
   private final TokenBucket sharpBytes;
@@ -92,22 +111,23 @@ public final class DiskTier {
   private long reservedUntilMs;
   private long sumUpAtMs;
 
-  public DiskTier(CacheLimits limits, CachePorts ports, Remotes remotes, CacheTime time) {
-    this.remotes = remotes;
-    this.time = time;
+  /** {@code fetchMs} is how long another source would take. */
+  public DiskTier(CacheLimits limits, List<DiskPort> ports, Tools tools, LongSupplier fetchMs) {
+    this.fetchMs = fetchMs;
+    time = tools.time();
     used = limits.diskBytes() > 0;
-    int count = ports.disks().size();
-    for (DiskPort port : ports.disks()) {
+    int count = ports.size();
+    for (DiskPort port : ports) {
       String name = count == 1 ? "the disk cache" : "cache disk " + (disks.size() + 1);
       DiskContents contents = new DiskContents(port, limits, count, time);
-      DiskWriter writer = new DiskWriter(name, port, contents, ports, time);
-      DiskReader reader = new DiskReader(name, port, contents, ports, time);
+      DiskWriter writer = new DiskWriter(name, port, contents, tools);
+      DiskReader reader = new DiskReader(name, port, contents, tools);
       disks.add(new Disk(contents, reader, writer, new DiskTakeover(contents, writer, time)));
     }
     sharpBytes =
         new TokenBucket(limits.diskBytes() / TURNOVER_S, limits.diskBytes() / 2.0, nowUs());
-    ports.meters().gauge("lumen.cache.disk.bytes", bytes);
-    ports
+    tools.meters().gauge("lumen.cache.disk.bytes", bytes);
+    tools
         .meters()
         .gauge(
             "lumen.cache.disk.slow",
@@ -127,7 +147,7 @@ public final class DiskTier {
         disk.takeover.tick();
       }
       if (time.nowMs() >= reservedUntilMs) {
-        disk.ledger().reserve(0, time.nowMs());
+        disk.ledger().reserve(0);
       }
       sum += disk.ledger().bytes();
     }
@@ -206,7 +226,7 @@ public final class DiskTier {
 
   public void reserve(long byteCount) {
     reservedUntilMs = time.nowMs() + RESERVED_MS;
-    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size(), time.nowMs()));
+    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size()));
   }
 
   /** Of the disk that would be asked. */
@@ -219,7 +239,7 @@ public final class DiskTier {
   }
 
   public long patienceMs() {
-    return PATIENCE_MS + remotes.roundTripMs() + remotes.readMs();
+    return PATIENCE_MS + fetchMs.getAsLong();
   }
 
   /** A fetch's pieces are all on disk, or none is. */
@@ -344,14 +364,7 @@ public final class DiskTier {
 
   /** A stretch is on two disks only if the first failed for a while. */
   private Disk toRead(SegmentKey key) {
-    return best(
-        key,
-        disk ->
-            !disk.has(key)
-                ? (disk.isWell() ? 1 : 0)
-                : disk.reader.isFailing()
-                    ? 2
-                    : key.isSegment() && disk.contents.hasBase(key) ? 4 : 3);
+    return best(key, disk -> disk.readMerit(key));
   }
 
   private Disk toWrite(SegmentKey key) {

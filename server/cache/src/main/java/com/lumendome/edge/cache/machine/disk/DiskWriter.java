@@ -3,7 +3,6 @@ package com.lumendome.edge.cache.machine.disk;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Answer.Failed;
 import com.lumendome.edge.cache.machine.port.Answer.Reason;
-import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.DiskPort;
 import com.lumendome.edge.cache.machine.port.Extent;
@@ -53,13 +52,13 @@ final class DiskWriter {
   /** How often room was made for a write that had failed. */
   private int shortages;
 
-  DiskWriter(String name, DiskPort disk, DiskContents contents, CachePorts ports, CacheTime time) {
+  DiskWriter(String name, DiskPort disk, DiskContents contents, DiskTier.Tools tools) {
     this.disk = disk;
     this.contents = contents;
-    this.time = time;
+    time = tools.time();
     ledger = contents.ledger;
-    watch = new DiskWatch("writing " + name, ports.health(), time);
-    skippedWrites = ports.meters().counter("lumen.cache.disk.writes.skipped");
+    watch = new DiskWatch("writing " + name, tools.health(), time);
+    skippedWrites = tools.meters().counter("lumen.cache.disk.writes.skipped");
   }
 
   void tick() {

@@ -35,6 +35,7 @@ public final class EvictionOrder<K> {
   private final double lifeMs;
   private final double leastBytes;
   private long serials;
+  private long presentBytes;
 
   /**
    * Smaller extents, and absent ones, count as {@code leastBytes}. More means fewer writes, and
@@ -43,6 +44,10 @@ public final class EvictionOrder<K> {
   public EvictionOrder(double halfLifeMs, double leastBytes) {
     this.leastBytes = leastBytes;
     lifeMs = halfLifeMs / Math.log(2);
+  }
+
+  public long presentBytes() {
+    return presentBytes;
   }
 
   /** Negative infinity if nothing is known of it. */
@@ -60,7 +65,9 @@ public final class EvictionOrder<K> {
       absentRanksMs.remove(key);
     } else {
       order.remove(before);
+      presentBytes -= before.bytes;
     }
+    presentBytes += bytes;
     order.add(place);
   }
 
@@ -96,6 +103,7 @@ public final class EvictionOrder<K> {
     Place<K> place = places.remove(key);
     if (place != null) {
       order.remove(place);
+      presentBytes -= place.bytes;
       remember(key, place.rankMs);
     }
   }

@@ -1,0 +1,265 @@
+package com.lumendome.edge.cache.machine.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.cache.TestShow;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.DiskPort;
+import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.ModelDisk;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the disks keep, in virtual time. Every segment has the same tiles. */
+class DiskTierTest {
+  private static final TestShow TILES = new TestShow(1, 1);
+  private static final SegmentIndex INDEX = TILES.indexes.getFirst();
+  private static final long STRETCH_BYTES =
+      32L * (Pieces.ALL.bytes(INDEX) + SegmentIndex.FLAT_BYTES);
+
+  /** A disk whose work is done when time passes, unless it hangs. */
+  private static final class Drive {
+    final ModelDisk files = new ModelDisk(_ -> new Answer.Head(INDEX, null, null));
+    final Queue<Runnable> work = new ArrayDeque<>();
+    boolean hangs;
+  }
+
+  private final Set<String> failing = new TreeSet<>();
+  private final List<Drive> drives = new ArrayList<>(List.of(new Drive()));
+  private CacheTime time = new CacheTime(0);
+  private long nowMs;
+
+  @Test
+  void aScanDisplacesNothingPopular() {
+    DiskTier tier = start(4 * STRETCH_BYTES);
+    Catalog popular = show("popular", 32);
+    IntStream.range(0, 3).forEach(_ -> play(tier, popular));
+
+    play(tier, show("scanned", 640));
+
+    assertThat(whole(tier, popular)).isEqualTo(32);
+    assertThat(drives.getFirst().files.bytes()).isBetween(2 * STRETCH_BYTES, 4 * STRETCH_BYTES);
+  }
+
+  @Test
+  void aFullDiskWritesANewShowOnlyOnceItIsMorePopular() {
+    DiskTier tier = start(STRETCH_BYTES * 21 / 10);
+    Catalog old = show("old", 64);
+    Catalog fresh = show("fresh", 1);
+    IntStream.range(0, 3).forEach(_ -> play(tier, old));
+
+    play(tier, fresh);
+    assertThat(whole(tier, fresh)).isZero();
+
+    IntStream.range(0, 4 * 32).forEach(_ -> play(tier, fresh));
+    assertThat(whole(tier, fresh)).isOne();
+  }
+
+  @Test
+  void popularityOutlastsACrash() {
+    DiskTier tier = start(STRETCH_BYTES * 5 / 2);
+    Catalog popular = warm(tier, show("popular", 32));
+    Catalog idle = warm(tier, show("idle", 32));
+    play(tier, popular);
+    pass(tier, DiskWriter.SAVE_EVERY_MS);
+
+    tier = start(STRETCH_BYTES * 5 / 2);
+    Catalog third = warm(tier, show("third", 32));
+
+    assertThat(List.of(whole(tier, popular), whole(tier, idle), whole(tier, third)))
+        .containsExactly(32, 0, 32);
+  }
+
+  @Test
+  void warmingDisplacesWhatIsPopularAndPlacingDoesNot() {
+    DiskTier tier = start(STRETCH_BYTES * 19 / 10);
+    Catalog popular = show("popular", 32);
+    IntStream.range(0, 20).forEach(_ -> play(tier, popular));
+
+    Catalog placed = show("placed", 32);
+    for (int segment = 0; segment < 32; segment++, pass(tier, 25)) {
+      tier.place(placed, where(placed, segment, Pieces.ALL), pieces(Pieces.ALL), Waiter.nobody());
+    }
+    assertThat(whole(tier, popular)).isEqualTo(32);
+
+    assertThat(whole(tier, warm(tier, show("warmed", 32)))).isEqualTo(32);
+    assertThat(whole(tier, popular)).isZero();
+  }
+
+  @Test
+  void tenTerabytesAreKnownAfterOneReadAndWhatTheIndexLacksIsFoundLater() {
+    Drive drive = drives.getFirst();
+    IntStream.range(0, 78).forEach(i -> drive.files.warm(show("show " + i, 7_200)));
+    DiskTier tier = start(Long.MAX_VALUE / 2);
+    play(tier, show("played", 1));
+    pass(tier, DiskWriter.SAVE_EVERY_MS);
+    Catalog unsaved = warm(tier, show("unsaved", 3));
+
+    drive.hangs = true;
+    tier = start(Long.MAX_VALUE / 2);
+    drive.work.remove().run();
+
+    assertThat(tier.showBytes().values().stream().mapToLong(it -> it).sum())
+        .isGreaterThan(10_000_000_000_000L);
+    assertThat(whole(tier, show("show 77", 7_200))).isEqualTo(7_200);
+    assertThat(tier.mayHold(new Wanted.Head(unsaved.manifest().id(), 0))).isTrue();
+    drive.hangs = false;
+    pass(tier, 25);
+    assertThat(whole(tier, unsaved)).isEqualTo(3);
+  }
+
+  @Test
+  void warmingAndEvictingLookAtNoOtherShow() {
+    DiskTier tier = start(3 * STRETCH_BYTES);
+    Catalog unseen = show("put there behind its back", 1);
+    drives.getFirst().files.warm(unseen);
+
+    Catalog first = warm(tier, show("first", 64));
+    Catalog second = warm(tier, show("second", 64));
+    tier.recheck(List.of(second.manifest().id()), () -> {});
+    pass(tier, 5_000);
+
+    assertThat(whole(tier, first)).isLessThan(64);
+    assertThat(tier.showBytes()).doesNotContainKey(unseen.manifest().id());
+    assertThat(drives.getFirst().files.piecesOf(new SegmentKey(unseen.manifest().id(), 0)).get(1))
+        .isTrue();
+  }
+
+  @Test
+  void writesThatFailTogetherMakeRoomOnce() {
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog held = warm(tier, show("held", 320));
+    drives.getFirst().files.setRoom(drives.getFirst().files.bytes());
+
+    Catalog next = show("next", 20);
+    for (int segment = 0; segment < 20; segment++) {
+      offer(tier, next, segment, Pieces.BASE_LAYER);
+    }
+    pass(tier, 25);
+
+    assertThat(whole(tier, held)).isEqualTo(320 - 32);
+  }
+
+  @Test
+  void disksShareAShowEvenly() {
+    drives.addAll(List.of(new Drive(), new Drive()));
+    DiskTier tier = start(100 * STRETCH_BYTES);
+
+    Catalog show = warm(tier, show("long", 6 * 32));
+    pass(tier, 1_000);
+
+    assertThat(drives).allMatch(drive -> drive.files.bytes() / STRETCH_BYTES == 2);
+    assertThat(tier.heldShares()).containsEntry(show.manifest().id(), 1.0);
+  }
+
+  @Test
+  void aHungDiskIsNamedAndTheOtherTakesItsWork() {
+    drives.add(new Drive());
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog show = warm(tier, show("show", 64));
+    List<StoredSegment> stored =
+        List.of(tier.stored(show.manifest().id(), 0), tier.stored(show.manifest().id(), 32));
+    List<Boolean> outcomes = new ArrayList<>();
+
+    drives.getLast().hangs = true;
+    stored.forEach(it -> it.read(INDEX, new Pieces(5), new ByteBuffer[0], outcomes::add));
+    pass(tier, 4_000);
+
+    assertThat(outcomes).containsExactly(true);
+    assertThat(stored).filteredOn(StoredSegment::isSlow).hasSize(1);
+    assertThat(failing).containsExactly("reading cache disk 2");
+    assertThat(whole(tier, warm(tier, show("next", 64)))).isEqualTo(64);
+  }
+
+  /** As after a crash: what the disks had queued is lost. */
+  private DiskTier start(long diskBytes) {
+    drives.forEach(drive -> drive.work.clear());
+    time = new CacheTime(nowMs * 1_000);
+    HealthPort health =
+        new HealthPort() {
+          @Override
+          public void fails(String part, String why) {
+            failing.add(part);
+          }
+        };
+    List<DiskPort> disks =
+        drives.stream().map(it -> it.files.open((_, done) -> it.work.add(done), _ -> {})).toList();
+    DiskTier tier =
+        new DiskTier(
+            new CacheLimits(0, 0, diskBytes, 2_000, 1.25e9),
+            disks,
+            new DiskTier.Tools(time, Runnable::run, health, new SimpleMeterRegistry()),
+            () -> 0);
+    pass(tier, 25);
+    return tier;
+  }
+
+  private void pass(DiskTier tier, long ms) {
+    for (long endMs = nowMs + ms; nowMs < endMs; tier.tick()) {
+      nowMs += 25;
+      time.set(nowMs * 1_000);
+      for (Drive drive : drives) {
+        while (!drive.hangs && !drive.work.isEmpty()) {
+          drive.work.remove().run();
+        }
+      }
+    }
+  }
+
+  private void play(DiskTier tier, Catalog show) {
+    for (int segment = 0; segment < show.manifest().segments(); segment++, pass(tier, 1_000)) {
+      tier.played(show.manifest().id(), segment);
+      if (!tier.stored(show.manifest().id(), segment).isWhole()) {
+        offer(tier, show, segment, Pieces.BASE_LAYER);
+        offer(tier, show, segment, Pieces.between(1, Pieces.IN_SEGMENT - 1));
+      }
+    }
+    pass(tier, 60_000 * (show.manifest().segments() / 32L));
+  }
+
+  private Catalog warm(DiskTier tier, Catalog show) {
+    for (int segment = 0; segment < show.manifest().segments(); segment++, pass(tier, 25)) {
+      tier.complete(show, where(show, segment, Pieces.ALL), pieces(Pieces.ALL), Waiter.nobody());
+    }
+    return show;
+  }
+
+  private static void offer(DiskTier tier, Catalog show, int segment, Pieces which) {
+    tier.offer(show, where(show, segment, which), pieces(which), Waiter.nobody());
+  }
+
+  private static int whole(DiskTier tier, Catalog show) {
+    return tier.wholeOf(show.manifest().id()).cardinality();
+  }
+
+  private static Catalog show(String title, int segments) {
+    return Catalog.of(title, 1, Collections.nCopies(segments, INDEX.digest()));
+  }
+
+  private static Wanted.Tiles where(Catalog show, int segment, Pieces which) {
+    return new Wanted.Tiles(show.manifest().id(), segment, INDEX, which);
+  }
+
+  private static List<Payload> pieces(Pieces which) {
+    return Arrays.stream(which.numbers()).mapToObj(piece -> TILES.piece(0, piece)).toList();
+  }
+}
