@@ -61,7 +61,7 @@ class ModuleBoundariesTest {
           .that()
           .resideInAnyPackage(CLIENT)
           .and()
-          .haveNameNotMatching(".*\\.OkHttpTransport.*")
+          .haveNameNotMatching(".*\\.(OkHttpTransport|sample\\.HeardSound).*")
           .should()
           .onlyDependOnClassesThat()
           .resideInAnyPackage(

@@ -20,8 +20,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A concert with two eyes and ambisonic sound, encoded in parts, in both players on a running
@@ -37,9 +35,17 @@ class StereoShowIT {
 
   @TempDir Path folder;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"h264", "av1"})
-  void eachEyeSeesItsOwnPictureAndTheSoundTurnsThroughASiteCrash(String codec) throws Exception {
+  @Test
+  void eachEyeSeesItsOwnPictureAndTheSoundTurnsThroughASiteCrash() throws Exception {
+    play("h264");
+  }
+
+  @Test
+  void soInAv1() throws Exception {
+    play("av1");
+  }
+
+  private void play(String codec) throws Exception {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/ffmpeg")), "needs ffmpeg");
     try (LiveCluster cluster =
         LiveCluster.start(folder, 1, file -> file.replace("security: tls", "security: plain"))) {
@@ -154,6 +160,9 @@ class StereoShowIT {
     assertThat(drawn(browser))
         .containsOnly(
             "first base left", "first tiles left", "second base right", "second tiles right");
+    // The last check decodes on the page's thread, which must be free of drawing.
+    browser.driver.executeScript(
+        "device.activeSession.end(); WebGL2RenderingContext.prototype.drawArrays = () => {}");
     DecoderProbe.assertThreeGaveEachTilesOwnPixels(browser);
   }
 
