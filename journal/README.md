@@ -91,6 +91,8 @@ the fix, what was tried in vain, and its test.
 | [Waiting line](waiting-line.md) | A free place goes to whoever has waited longest |
 | [Three decoders](three-decoders.md) | Tiles take turns in one H.264 stream, rather than in a pool |
 | [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |
+| [Two eyes and ambisonics](two-eyes-and-ambisonics.md) | Both eyes in one picture, a black half that is never sold, and a second stereo stream |
+| [Encoding in parts](encoding-in-parts.md) | Seek to a frame whose place no earlier one can change, and check the seams |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
