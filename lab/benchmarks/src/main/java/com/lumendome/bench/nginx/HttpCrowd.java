@@ -3,7 +3,7 @@ package com.lumendome.bench.nginx;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.lumendome.bench.nginx.TileFiles.Wanted;
+import com.lumendome.bench.nginx.ServedShow.Wanted;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.media.Grid;
 import com.lumendome.node.config.Address;

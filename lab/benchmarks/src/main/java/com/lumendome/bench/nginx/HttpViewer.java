@@ -2,7 +2,7 @@ package com.lumendome.bench.nginx;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.lumendome.bench.nginx.TileFiles.Wanted;
+import com.lumendome.bench.nginx.ServedShow.Wanted;
 import com.lumendome.media.Digest;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -55,7 +55,12 @@ final class HttpViewer extends SimpleChannelInboundHandler<HttpObject> {
     do {
       asked.add(unasked.remove());
       requests.writeCharSequence(
-          "GET /" + asked.getLast().path() + " HTTP/1.1\r\nHost: s1\r\n\r\n", US_ASCII);
+          "GET /"
+              + asked.getLast().path()
+              + " HTTP/1.1\r\nHost: s1\r\n"
+              + asked.getLast().headers()
+              + "\r\n",
+          US_ASCII);
     } while (pipelined && !unasked.isEmpty());
     channel.writeAndFlush(requests);
   }

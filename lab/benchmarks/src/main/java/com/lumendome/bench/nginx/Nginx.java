@@ -4,7 +4,8 @@ import static com.lumendome.bench.nginx.NginxSite.SITE;
 import static com.lumendome.node.config.SiteSpec.MBPS_A_VIEWER;
 
 import com.lumendome.bench.Bench;
-import com.lumendome.bench.nginx.TileFiles.Wanted;
+import com.lumendome.bench.nginx.ServedShow.Wanted;
+import com.lumendome.lab.run.ShowCache;
 import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.NearLinks;
 import com.lumendome.lab.run.net.OwnNamespace;
@@ -16,6 +17,7 @@ import com.lumendome.lab.run.os.Cores;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.media.Grid;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
@@ -25,13 +27,16 @@ import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
+import com.lumendome.origin.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -54,6 +59,8 @@ public final class Nginx implements Callable<Integer> {
 
   /** About what nginx's head and a part-filled packet add to an answer. */
   private static final int ANSWER_OVERHEAD_BYTES = 260;
+
+  private static final int RANGE_OVERHEAD_BYTES = 35;
 
   /**
    * nginx sends each answer by itself, and the far network cannot carry a full link of such small
@@ -93,6 +100,11 @@ public final class Nginx implements Callable<Integer> {
 
   @Option(names = "--viewers", description = "The link has 5 Mbps for each.")
   private int viewers = 2_000;
+
+  @Option(
+      names = "--lone",
+      description = "Scatters the viewers over two two-hour shows, which are served from disk.")
+  private boolean lone;
 
   @Option(names = "--seconds", description = "Measured for each row.")
   private int seconds = 8;
@@ -150,15 +162,23 @@ public final class Nginx implements Callable<Integer> {
     }
   }
 
-  /** That of scenarios/full-site.yaml. */
+  /** That of scenarios/full-site.yaml, or of scenarios/lone-viewers.yaml. */
   private String scenario() {
     return """
         name: beside-nginx
         seed: 7301
         duration_s: %d
-        generate: {viewers: %d, timing: spread, show_seconds: 60, site_cores: [%d]}
+        generate: {viewers: %d, site_cores: [%d], %s}
+        %s
         """
-        .formatted(Math.max(edgeSeconds, 10), viewers, cores);
+        .formatted(
+            Math.max(edgeSeconds, 10),
+            viewers,
+            cores,
+            lone
+                ? "timing: scattered, shows: 2, show_seconds: 7200, join_over_s: 5, history: 0"
+                : "timing: spread, show_seconds: 60",
+            lone ? "cache: {memory_mb: 2048, disk_mb: 400000, warm: true}" : "");
   }
 
   private boolean allRows(Path scenario) throws IOException, InterruptedException {
@@ -216,8 +236,12 @@ public final class Nginx implements Callable<Integer> {
     ViewerLinks links =
         kind == Network.FAR ? PacketPaths.batched(scenario, near, Map.of(SITE, own)) : near;
     try (Children children = new Children();
+        ShowCache shows = ShowCache.ofUser();
         RunNetwork network =
             new KernelNetwork(List.of(SITE), link.keySet(), links, null, children)) {
+      if (lone) {
+        shows.linkInto(List.of(scratch.resolve("root")), scenario, System.err::println);
+      }
       network.start(System.nanoTime());
       Host host =
           new Host(
@@ -225,7 +249,7 @@ public final class Nginx implements Callable<Integer> {
               network.place(SITE).viewers(),
               Tool.concat(network.launcher(SITE), own.launcher()),
               children);
-      return server == Server.NGINX ? nginxRows(host, scratch) : yardstickRows(host);
+      return server == Server.NGINX ? nginxRows(host, scenario, scratch) : yardstickRows(host);
     }
   }
 
@@ -269,9 +293,12 @@ public final class Nginx implements Callable<Integer> {
     return right;
   }
 
-  private boolean nginxRows(Host host, Path scratch) throws Exception {
+  private boolean nginxRows(Host host, Scenario scenario, Path scratch) throws Exception {
     Path root = scratch.resolve("root");
-    TileFiles files = new TileFiles(scratch, root);
+    Map<String, ServedShow> shows =
+        lone
+            ? packFiles(root)
+            : Map.of(scenario.shows().getFirst().id(), new TileFiles(scratch, root));
     ClusterFile cluster = LocalCluster.of(Settings.defaults(scratch), 1, 7_000);
     KeyMaker.issueMissing(cluster);
     Keys keys = new Keys(cluster.settings().keys());
@@ -291,7 +318,8 @@ public final class Nginx implements Callable<Integer> {
     // A far viewer that waits for each answer cannot ask for a second's tiles within a second.
     for (Way way : ways.stream().filter(each -> each.pipelined || !far).toList()) {
       List<List<List<Wanted>>> scripts =
-          scripts(files, way).subList(0, far ? Math.ceilDiv(viewers, FAR_NGINX_PARTS) : viewers);
+          scripts(scenario, shows, way)
+              .subList(0, far ? Math.ceilDiv(viewers, FAR_NGINX_PARTS) : viewers);
       for (boolean tls : tlsChoices) {
         try (HttpCrowd crowd = new HttpCrowd(far)) {
           crowd.start(
@@ -315,15 +343,34 @@ public final class Nginx implements Callable<Integer> {
     return right;
   }
 
-  private List<List<List<Wanted>>> scripts(TileFiles files, Way way) {
+  /** By title. */
+  private static Map<String, ServedShow> packFiles(Path root) throws IOException {
+    Map<String, ServedShow> shows = new HashMap<>();
+    try (Stream<Path> folders = Files.list(root)) {
+      for (ShowFolder show : folders.map(ShowFolder::new).toList()) {
+        shows.put(show.readManifest().title(), new PackFiles(show));
+      }
+    }
+    return shows;
+  }
+
+  private List<List<List<Wanted>>> scripts(
+      Scenario scenario, Map<String, ServedShow> shows, Way way) {
     Random random = new Random(1);
-    int bytes = BYTES_A_SECOND - ANSWER_OVERHEAD_BYTES * (way.packed ? 15 : 86);
-    return Stream.generate(
-            () ->
-                IntStream.range(0, TileFiles.SEGMENTS)
-                    .mapToObj(segment -> files.second(segment, way.packed, bytes, random))
-                    .toList())
-        .limit(viewers)
+    int bytes =
+        BYTES_A_SECOND
+            - (ANSWER_OVERHEAD_BYTES + (lone ? RANGE_OVERHEAD_BYTES : 0)) * (way.packed ? 15 : 86);
+    int length = lone ? (int) SETTLE.toSeconds() + seconds : TileFiles.SEGMENTS;
+    return scenario.viewers().stream()
+        .map(
+            viewer -> {
+              ServedShow show = Objects.requireNonNull(shows.get(viewer.show()));
+              int first = lone ? (int) (viewer.startUs() / Grid.SEGMENT_US) : 0;
+              return IntStream.range(first, first + length)
+                  .map(segment -> segment % scenario.show(viewer.show()).seconds())
+                  .mapToObj(segment -> show.second(segment, way.packed, bytes, random))
+                  .toList();
+            })
         .toList();
   }
 

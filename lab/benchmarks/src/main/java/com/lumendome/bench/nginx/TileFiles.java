@@ -6,7 +6,6 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.media.Viewport;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowFolder;
@@ -16,15 +15,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.random.RandomGenerator;
 
-/** A show laid out for a web server, one file a tile, and what a viewer would ask of it. */
-final class TileFiles {
+/** A show laid out for a web server, one file a tile. */
+final class TileFiles extends ServedShow {
   /** Viewers play it in a loop, so every file is in the page cache. */
   static final int SEGMENTS = 8;
-
-  /** One request and its right answer. */
-  record Wanted(String path, Digest digest) {}
 
   private final List<SegmentIndex> indexes = new ArrayList<>();
   private final List<Wanted> basePacks = new ArrayList<>();
@@ -40,7 +35,7 @@ final class TileFiles {
       for (int level = 0; level < LEVELS; level++) {
         byte[] pack = Files.readAllBytes(show.pack(segment, level));
         if (level == BASE_LEVEL) {
-          basePacks.add(new Wanted(segment + "/base", Digest.of(pack)));
+          basePacks.add(new Wanted(segment + "/base", "", Digest.of(pack)));
           Files.write(root.resolve(basePacks.getLast().path()), pack);
         }
         for (int tile = 0; tile < TILES; tile++) {
@@ -52,57 +47,19 @@ final class TileFiles {
     }
   }
 
-  /** One second of one viewer: the base layer, and the best use of the rest for a random gaze. */
-  List<Wanted> second(int segment, boolean packedBase, int bytes, RandomGenerator random) {
+  @Override
+  SegmentIndex index(int segment) {
+    return indexes.get(segment);
+  }
+
+  @Override
+  Wanted basePack(int segment) {
+    return basePacks.get(segment);
+  }
+
+  @Override
+  Wanted tile(int segment, int tile, int level) {
     SegmentIndex index = indexes.get(segment);
-    List<Wanted> wanted = new ArrayList<>();
-    if (packedBase) {
-      wanted.add(basePacks.get(segment));
-    } else {
-      for (int tile = 0; tile < TILES; tile++) {
-        wanted.add(tile(segment, tile, BASE_LEVEL));
-      }
-    }
-    float[] shares = new float[TILES];
-    Viewport.STANDARD.shares(random.nextGaussian(0, 30), random.nextGaussian(0, 12), shares);
-    int[] levels = bestLevels(index, shares, bytes - index.packBytes(BASE_LEVEL));
-    for (int tile = 0; tile < TILES; tile++) {
-      if (levels[tile] != BASE_LEVEL) {
-        wanted.add(tile(segment, tile, levels[tile]));
-      }
-    }
-    return wanted;
-  }
-
-  /** Raises one tile by one level at a time, the best gain for a byte first, while that fits. */
-  private static int[] bestLevels(SegmentIndex index, float[] shares, int bytes) {
-    int[] levels = new int[TILES];
-    for (int left = bytes; ; ) {
-      int best = -1;
-      double bestWorth = 0;
-      for (int tile = 0; tile < TILES; tile++) {
-        int level = levels[tile];
-        if (level + 1 < LEVELS && cost(index, tile, level) <= left) {
-          double gain = shares[tile] * (index.mse(tile, level) - index.mse(tile, level + 1));
-          if (gain / cost(index, tile, level) > bestWorth) {
-            best = tile;
-            bestWorth = gain / cost(index, tile, level);
-          }
-        }
-      }
-      if (best < 0) {
-        return levels;
-      }
-      left -= cost(index, best, levels[best]++);
-    }
-  }
-
-  private static int cost(SegmentIndex index, int tile, int level) {
-    return index.size(tile, level + 1) - (level == BASE_LEVEL ? 0 : index.size(tile, level));
-  }
-
-  private Wanted tile(int segment, int tile, int level) {
-    SegmentIndex index = indexes.get(segment);
-    return new Wanted(segment + "/" + level + "-" + tile, index.tileDigest(tile, level));
+    return new Wanted(segment + "/" + level + "-" + tile, "", index.tileDigest(tile, level));
   }
 }

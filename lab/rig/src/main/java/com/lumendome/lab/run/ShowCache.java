@@ -63,7 +63,8 @@ public final class ShowCache implements Closeable {
   }
 
   /** Puts a link to each of the scenario's shows into each folder, publishing those not cached. */
-  void linkInto(List<Path> folders, Scenario scenario, Consumer<String> steps) throws IOException {
+  public void linkInto(List<Path> folders, Scenario scenario, Consumer<String> steps)
+      throws IOException {
     for (Scenario.Show show : scenario.shows()) {
       Path published = get(scenario, show, steps);
       for (Path shows : folders) {
