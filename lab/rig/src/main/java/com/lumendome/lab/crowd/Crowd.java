@@ -145,9 +145,13 @@ public final class Crowd {
         .forEachOrdered(roles::add);
   }
 
-  /** Leaves a third of the machine to the nodes, and to the crowd's own garbage collector. */
+  /** Leaves a third of the cores to the nodes, or one if the edges have cores of their own. */
   public static int threadsFor(Scenario scenario, Part part, int crowdsOnMachine, boolean packets) {
-    int cores = Runtime.getRuntime().availableProcessors() * 2 / 3 / crowdsOnMachine;
+    int all = Runtime.getRuntime().availableProcessors();
+    int cores =
+        scenario.sites().stream().allMatch(site -> site.cores().isPresent())
+            ? Math.ceilDiv(all - 1, crowdsOnMachine)
+            : all * 2 / 3 / crowdsOnMachine;
     int weight = packets ? PacketPaths.VIEWER_WEIGHT : 1;
     return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * 200));
   }

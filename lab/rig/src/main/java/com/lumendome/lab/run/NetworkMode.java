@@ -8,13 +8,12 @@ import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.net.ViewerLinks;
 import com.lumendome.lab.run.os.Children;
+import com.lumendome.lab.run.os.Usage;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SiteMachines;
-import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -64,9 +63,7 @@ public enum NetworkMode {
                 .formatted(fault.target(), fault.atUs() / 1e6));
       }
     }
-    long files =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
+    long files = Usage.mostOpenFiles();
     // The shaper has two sockets for each connection, and a viewer that moves has two of those.
     if (4L * scenario.peakViewers() > files) {
       throw new BadInputException(

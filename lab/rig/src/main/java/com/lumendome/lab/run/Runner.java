@@ -8,6 +8,7 @@ import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.run.os.Tool;
+import com.lumendome.lab.run.os.Usage;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Runner {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** About what an edge opens besides its viewers' sockets. */
+  private static final int SPARE_FILES = 400;
 
   private final RunPlan plan;
   private final Scenario scenario;
@@ -92,6 +96,7 @@ public final class Runner {
         Closeable _ = cores.reserve();
         ShowCache shows = ShowCache.ofUser();
         ExitHook _ = new ExitHook(this::cleanUp)) {
+      warnOfFiles();
       List<Path> shelves = new ArrayList<>(List.of(folder.shows()));
       scenario.backend().origins().forEach(origin -> shelves.add(folder.data(origin)));
       shows.linkInto(shelves, scenario, listener::step);
@@ -122,6 +127,18 @@ public final class Runner {
   private Performance showing(Rig rig) {
     return new Performance(
         scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig));
+  }
+
+  private void warnOfFiles() {
+    long files = Usage.mostOpenFiles();
+    for (Scenario.Site site : scenario.sites()) {
+      int viewers = scenario.homeAt(List.of(site.id())).peakViewers();
+      if (viewers + SPARE_FILES > files) {
+        listener.step(
+            "An edge may open only %d files, too few for the %d viewers of %s; raise 'ulimit -Hn'"
+                .formatted(files, viewers, site.id()));
+      }
+    }
   }
 
   private boolean hasSlowDisk(String node) {

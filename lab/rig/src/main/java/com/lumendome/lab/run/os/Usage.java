@@ -1,7 +1,9 @@
 package com.lumendome.lab.run.os;
 
 import com.lumendome.media.Decimals;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +12,12 @@ import java.util.Optional;
 /** What a process has used since it started. */
 public record Usage(Duration cpu, long peakRssKb) {
   public static final Usage NONE = new Usage(Duration.ZERO, 0);
+
+  /** For this process, and for each that it starts. */
+  public static long mostOpenFiles() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
+  }
 
   /** Empty if the process has ended. */
   public static Optional<Usage> of(ProcessHandle process) {
