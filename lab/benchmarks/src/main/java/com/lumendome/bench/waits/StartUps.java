@@ -7,7 +7,7 @@ import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.bench.waits.Stopwatch.Ran;
 import com.lumendome.edge.cache.machine.port.ExtentName;
-import com.lumendome.lab.run.NodeMetrics;
+import com.lumendome.lab.run.MetricScraper;
 import com.lumendome.lab.run.os.Usage;
 import com.lumendome.media.Digest;
 import com.lumendome.node.NodeStatus;
@@ -123,7 +123,7 @@ record StartUps(Stopwatch watch, Path file, ClusterFile cluster, OperatorClient 
         sites + cell(", %,d cached segments", shows * CACHED_SEGMENTS),
         "s1",
         () ->
-            NodeMetrics.read(operator, "s1", "lumen_cache_disk_bytes")
+            MetricScraper.read(operator, "s1", "lumen_cache_disk_bytes")
                 == (long) shows
                     * (CACHED_SEGMENTS / ExtentName.SEGMENTS)
                     * (BASE_EXTENT_BYTES + SHARP_EXTENT_BYTES));

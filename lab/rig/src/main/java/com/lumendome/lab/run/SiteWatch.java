@@ -34,9 +34,10 @@ final class SiteWatch {
       long pid = status.required("pid").asLong();
       lastByPid.put(pid, status.required("detail"));
       diskReadBytesByPid.put(
-          pid, NodeMetrics.read(operator, site, "lumen_cache_disk_read_bytes_total"));
+          pid, MetricScraper.read(operator, site, "lumen_cache_disk_read_bytes_total"));
 
-      fedBytesByPid.put(pid, NodeMetrics.read(operator, site, "lumen_cache_peer_sent_bytes_total"));
+      fedBytesByPid.put(
+          pid, MetricScraper.read(operator, site, "lumen_cache_peer_sent_bytes_total"));
     } catch (IOException | HttpError down) {
       // Its last answer stands.
     }

@@ -6,8 +6,8 @@ import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 
 /** Reads a running node's metrics. */
-public final class NodeMetrics {
-  private NodeMetrics() {}
+public final class MetricScraper {
+  private MetricScraper() {}
 
   /** The sum over all labels, which is 0 if the node has no such metric. */
   public static long read(OperatorClient operator, String node, String name) throws IOException {
