@@ -26,7 +26,7 @@ class PooledCatalogueIT {
         duration_s: 7
         byte_scale: 0.02
         cache: {disk_mb: 20000, warm: true, pool_seconds: 64}
-        generate: {viewers: 6, shows: 3, show_seconds: 7200, timing: scattered, join_over_s: 1, history: 0}
+        generate: {viewers: 6, shows: 3, show_seconds: 7200, timing: scattered, join_over_s: 1, history: 0, site_link_mbps: [100]}
         faults: [{at_s: 0, do: crash, target: origin1}, {at_s: 0, do: crash, target: origin2}]
         """);
     assertThat(lumen(folder, "run", "scenario.yaml", "--out=out").exitsWith(0))
