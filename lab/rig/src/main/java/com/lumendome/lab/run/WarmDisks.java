@@ -93,7 +93,10 @@ final class WarmDisks {
 
   private static List<Scenario.Show> showsAt(String site, Scenario scenario) {
     return scenario.viewers().stream()
-        .filter(viewer -> viewer.site().equals(site) || CrowdRehearsal.isItsSite(site))
+        .filter(
+            viewer ->
+                CrowdRehearsal.isItsSite(site)
+                    || scenario.site(viewer.site()).machines().ids().contains(site))
         .map(Scenario.Viewer::show)
         .distinct()
         .map(scenario::show)
