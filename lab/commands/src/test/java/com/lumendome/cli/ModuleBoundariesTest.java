@@ -145,7 +145,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(CacheFolder|NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|ShowingOffice|TraceServer|Warmer)")
+              ".*\\.(CachedShowFolder|NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|VersionOrder|origin.TicketOffice|ShowingOffice|TraceServer|Warmer)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()
