@@ -47,6 +47,9 @@ public final class Catalog {
     return out.array();
   }
 
+  /** The same, with its 64 bytes for each segment in a direct buffer. */
+  public Catalog outsideHeap() { return new Catalog(manifest, tree.outsideHeap()); }
+
   public Manifest manifest() {
     return manifest;
   }

@@ -88,6 +88,12 @@ public final class HashTree {
     return (position & 1) * Digest.BYTES;
   }
 
+  HashTree outsideHeap() {
+    ByteBuffer all = nodes.duplicate();
+    ((Buffer) all).clear();
+    return new HashTree(ByteBuffer.allocateDirect(all.capacity()).put(all), start, leafCount);
+  }
+
   public Digest root() {
     return node(bytes(leafCount) / Digest.BYTES - 1);
   }

@@ -39,7 +39,7 @@ final class Curve {
     int highest = 0;
     for (int want = 0; want < wants.count(); want++) {
       long climb = wants.climb(want);
-      int first = Ladder.firstRung(wants.tile(want), PackedRung.held(climb));
+      int first = ladder.firstRung(wants.tile(want), PackedRung.held(climb));
       highest = Math.max(highest, PackedRung.slot(climb, 0));
       for (int rung = 0; rung < PackedRung.RUNGS; rung++) {
         slots[PackedRung.slot(climb, rung)] += ladder.bytes(first + rung);

@@ -17,33 +17,38 @@ import java.util.Arrays;
  * them.
  */
 final class Ladder {
-  private static final long UNKNOWN = -1;
+  /** Enough for most segments with one viewer. */
+  private static final int FIRST_ROOM = 64;
 
-  private final long[] climbs = new long[LEVELS * TILES];
+  /** For each tile and level held, where its climb is, or 0 if that is not worked out yet. */
+  private final short[] places = new short[LEVELS * TILES];
+
+  private long[] climbs = new long[FIRST_ROOM];
 
   /** For each rung, its bytes beyond the rung before. */
-  private final int[] bytes = new int[LEVELS * TILES * PackedRung.RUNGS];
+  private int[] bytes = new int[FIRST_ROOM * PackedRung.RUNGS];
 
-  private final SegmentIndex index;
+  private short lastPlace;
+private final SegmentIndex index;
   private final int baseBytes;
 
   Ladder(SegmentIndex index) {
     this.index = index;
     baseBytes = index.packBytes(Grid.BASE_LEVEL);
-    Arrays.fill(climbs, UNKNOWN);
+    
   }
 
   long climb(int tile, int held) {
-    long climb = climbs[at(tile, held)];
-    return climb == UNKNOWN ? workOut(tile, held) : climb;
-  }
-
-  static int firstRung(int tile, int held) {
-    return at(tile, held) * PackedRung.RUNGS;
+    int place = places[at(tile, held)];
+    return place == 0 ? workOut(tile, held) : climbs[place];
   }
 
   /** Known once its climb is. */
-  int bytes(int rung) {
+  int firstRung(int tile, int held) {
+    return places[at(tile, held)] * PackedRung.RUNGS;
+  }
+
+int bytes(int rung) {
     return bytes[rung];
   }
 
@@ -61,6 +66,11 @@ final class Ladder {
   }
 
   private long workOut(int tile, int held) {
+    places[at(tile, held)] = ++lastPlace;
+    if (lastPlace == climbs.length) {
+      climbs = Arrays.copyOf(climbs, 2 * lastPlace);
+      bytes = Arrays.copyOf(bytes, climbs.length * PackedRung.RUNGS);
+    }
     long climb = PackedRung.from(held);
     int paid = 0;
     int level = held;
@@ -85,7 +95,7 @@ final class Ladder {
         paid += more;
       }
     }
-    climbs[at(tile, held)] = climb;
+    climbs[lastPlace] = climb;
     return climb;
   }
 

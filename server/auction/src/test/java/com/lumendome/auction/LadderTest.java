@@ -37,7 +37,7 @@ class LadderTest {
       double perByte = Price.perByte(price) / seconds;
       assertThat(held + rungs)
           .isBetween(best(tile, held, perByte * ROUNDING), best(tile, held, perByte / ROUNDING));
-      int first = Ladder.firstRung(tile, held);
+      int first = ladder.firstRung(tile, held);
       assertThat(IntStream.range(first, first + rungs).map(ladder::bytes).sum())
           .isEqualTo(cost(tile, held, held + rungs));
     }

@@ -57,10 +57,9 @@ public final class CachedSegment {
   /** When the viewer who last lacked a tile comes to it. The site's thread writes it. */
   public volatile long dueAtMs;
 
-  /** Null until a tile has had a price. The site's thread only. */
-  public @Nullable TileWishes wishes;
-
-  /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
+  /** Null until a tile has had a price. */
+ public volatile @Nullable TileWishes wishes;
+/** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
   private volatile @Nullable StoredSegment onDisk;
 
   /** A burst has had to leave without its base layer. */
@@ -98,7 +97,9 @@ public final class CachedSegment {
     return slot == null ? index : slot.copy();
   }
 
-  public void wantAt(long atMs) {
+  public synchronized TileWishes openWishes() { TileWishes open = wishes == null ? new TileWishes(index) : wishes; wishes = open; return open; }
+
+ public void wantAt(long atMs) {
     if (atMs > wantedAtMs) {
       wantedAtMs = atMs;
     }

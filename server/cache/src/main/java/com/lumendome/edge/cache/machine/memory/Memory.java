@@ -37,7 +37,10 @@ public final class Memory {
   /** An index that the disk can give again goes when nobody has wanted it for this long. */
   private static final long IDLE_INDEX_MS = 2_000;
 
-  /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
+  /** Any other segment goes after this, or every show ever played would keep its catalog open. */
+ private static final long IDLE_SEGMENT_MS = 600_000;
+
+ /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
   private static final long BASE_GRACE_MS = 5_000;
 
   /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */
@@ -224,7 +227,7 @@ public final class Memory {
     return segment.isUnwantedSince(
         onlyAnIndex && segment.isOnDisk(Pieces.BASE)
             ? time.nowMs() - IDLE_INDEX_MS
-            : evictedUpToMs - BASE_GRACE_MS);
+            : Math.max(evictedUpToMs - BASE_GRACE_MS, time.nowMs() - IDLE_SEGMENT_MS));
   }
 
   private void drop(CachedSegment segment) {

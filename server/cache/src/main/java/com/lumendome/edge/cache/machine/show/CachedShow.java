@@ -143,10 +143,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   public void wish(int segment, int tile, int level, float seconds) {
     CachedSegment cached = has(segment) ? segments.get(segment) : null;
     if (cached != null) {
-      if (cached.wishes == null) {
-        cached.wishes = new TileWishes(cached.index);
-      }
-      cached.wishes.add(tile, level, seconds);
+      cached.openWishes().add(tile, level, seconds);
     }
   }
 
