@@ -48,7 +48,9 @@ public final class Catalog {
   }
 
   /** The same, with its 64 bytes for each segment in a direct buffer. */
-  public Catalog outsideHeap() { return new Catalog(manifest, tree.outsideHeap()); }
+  public Catalog outsideHeap() {
+    return new Catalog(manifest, tree.outsideHeap());
+  }
 
   public Manifest manifest() {
     return manifest;

@@ -29,13 +29,12 @@ final class Ladder {
   private int[] bytes = new int[FIRST_ROOM * PackedRung.RUNGS];
 
   private short lastPlace;
-private final SegmentIndex index;
+  private final SegmentIndex index;
   private final int baseBytes;
 
   Ladder(SegmentIndex index) {
     this.index = index;
     baseBytes = index.packBytes(Grid.BASE_LEVEL);
-    
   }
 
   long climb(int tile, int held) {
@@ -48,7 +47,7 @@ private final SegmentIndex index;
     return places[at(tile, held)] * PackedRung.RUNGS;
   }
 
-int bytes(int rung) {
+  int bytes(int rung) {
     return bytes[rung];
   }
 

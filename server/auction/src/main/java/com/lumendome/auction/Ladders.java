@@ -1,12 +1,13 @@
 package com.lumendome.auction;
 
-import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
 import java.util.LinkedHashMap;
 
 /** Shares each segment's ladder between the viewers that are near it. */
 final class Ladders {
-  /** 3 to 15 kB each. A lot keeps its own ladder, so a miss costs only the climbs that it then uses. */
+  /**
+   * 3 to 15 kB each. A lot keeps its own ladder, so a miss costs only the climbs that it then uses.
+   */
   private static final int MAX_KEPT = 512;
 
   private final LinkedHashMap<SegmentIndex, Ladder> recent = new LinkedHashMap<>();

@@ -45,6 +45,7 @@ final class DiskThreads implements DiskPort {
   private final ExecutorService sharpReaders = readers(SHARP_READERS);
 
   private final ExecutorService writer = threads("cache-write", 1);
+  private final ReadTimes times = new ReadTimes();
   private final CacheFolder folder;
   private final Executor machine;
 
@@ -86,6 +87,11 @@ final class DiskThreads implements DiskPort {
   @Override
   public void read(Wanted wanted, Consumer<Answer> reply) {
     run(readersFor(wanted), () -> tryToRead(() -> folder.read(wanted)), reply);
+  }
+
+  @Override
+  public boolean isQuick() {
+    return times.areQuick(MachineLoop.nowUs());
   }
 
   @Override
@@ -183,7 +189,8 @@ final class DiskThreads implements DiskPort {
     }
   }
 
-  private static Answer tryToRead(Task task) {
+  private Answer tryToRead(Task task) {
+    times.begin(MachineLoop.nowUs());
     try {
       return task.run();
     } catch (NoSuchFileException e) {
@@ -192,6 +199,8 @@ final class DiskThreads implements DiskPort {
       return new Answer.Failed(Reason.WRONG_BYTES, e.toString());
     } catch (IOException e) {
       return new Answer.Failed(Reason.REFUSED, e.toString());
+    } finally {
+      times.end(MachineLoop.nowUs());
     }
   }
 

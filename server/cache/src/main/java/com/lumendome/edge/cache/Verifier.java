@@ -25,7 +25,8 @@ final class Verifier {
       throw new BadInputException("the manifest is not that of this show");
     }
     return new Answer.ShowFiles(
-        Catalog.decode(Manifest.decode(ByteBuffer.wrap(manifest)), ByteBuffer.wrap(catalog)).outsideHeap());
+        Catalog.decode(Manifest.decode(ByteBuffer.wrap(manifest)), ByteBuffer.wrap(catalog))
+            .outsideHeap());
   }
 
   static Answer.Head head(byte[] indexFile, byte[] base) {

@@ -31,9 +31,10 @@ import com.lumendome.media.Grid;
 import com.lumendome.node.fill.SendQueue;
 import com.lumendome.node.fill.Urgency;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
@@ -65,7 +66,7 @@ public final class CacheMachine implements TileSource {
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
   // What the site has asked for lately of shows that are not open. A race only repeats a wish.
-  private final Set<Wish> wishes = ConcurrentHashMap.newKeySet();
+  private final Set<Wish> wishes = Collections.synchronizedSet(new HashSet<>());
   private volatile long wishesSinceMs;
 
   public CacheMachine(CacheLimits limits, CachePorts ports, long nowUs) {

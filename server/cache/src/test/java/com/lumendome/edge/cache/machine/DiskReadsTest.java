@@ -77,6 +77,18 @@ class DiskReadsTest {
   }
 
   @Test
+  void aSiteThatIsShortOfCpuDoesNotFetchWhatItsDiskHolds() {
+    rig.disk.blameCpu();
+    rig.pass(25);
+    rig.diskDelayMs = 400;
+
+    rig.soon(() -> show.hasBase(7, 0) ? 7 : null);
+
+    assertThat(show.base(7)).isInstanceOf(PendingPayload.class);
+    assertThat(rig.fromOrigins()).isEmpty();
+  }
+
+  @Test
   void whatIsSoldAndNeverSentGivesItsRoomBack() {
     rig.soon(() -> show.index(7));
     PendingPayload forgotten = sell(7, 0);

@@ -372,8 +372,9 @@ class ViewerPortTest {
     CompletableFuture<Void> free = new CompletableFuture<>();
     Supplier<Optional<SslContext>> tls =
         () -> {
+          boolean holds = first.getAndSet(false); // before the second caller may come
           greeted.release();
-          if (first.getAndSet(false)) {
+          if (holds) {
             free.join();
           }
           return Optional.empty();

@@ -40,6 +40,7 @@ final class DiskReader {
   private final Counter damagedReads;
   private volatile Batch batch;
   private volatile boolean burstAnswered;
+  private boolean quick;
 
   DiskReader(String name, DiskPort disk, DiskContents contents, DiskTier.Tools tools) {
     this.name = name;
@@ -55,12 +56,15 @@ final class DiskReader {
 
   void tick() {
     long nowMs = time.nowMs();
-    pace.tick(nowMs);
+    quick = disk.isQuick();
+    if (!quick) {
+      pace.tick(nowMs);
+    }
     batches.add(batch);
     batch = new Batch(nowMs, new AtomicInteger());
     while (!batches.isEmpty() && batches.element().atMs + BURST_PATIENCE_MS < nowMs) {
       Batch old = batches.remove();
-      if (old.open.get() > 0 && !time.wasHeldUpSince(old.atMs)) {
+      if (old.open.get() > 0 && !quick && !time.wasHeldUpSince(old.atMs)) {
         pace.late();
       }
     }
@@ -73,6 +77,10 @@ final class DiskReader {
 
   boolean isSlow() {
     return pace.isSlow();
+  }
+
+  boolean isQuick() {
+    return quick && !isSlow();
   }
 
   boolean isFailing() {
@@ -102,7 +110,7 @@ final class DiskReader {
           }
           reply.accept(answer);
         };
-    if (wanted instanceof Wanted.Head head && !urgent && !isSlow()) {
+    if (wanted instanceof Wanted.Head head && (quick || !urgent) && !isSlow()) {
       disk.readIndex(head, take);
     } else {
       disk.read(wanted, take);

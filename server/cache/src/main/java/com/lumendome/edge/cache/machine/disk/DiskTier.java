@@ -234,6 +234,11 @@ public final class DiskTier {
     return toRead(SegmentKey.of(wanted)).reader.isSlow();
   }
 
+  /** See {@link DiskPort#isQuick}. No other source would then answer sooner. */
+  public boolean isQuick(Wanted wanted) {
+    return toRead(SegmentKey.of(wanted)).reader.isQuick();
+  }
+
   public boolean hasRoom(Wanted wanted, boolean lastResort) {
     return toRead(SegmentKey.of(wanted)).reader.hasRoom(lastResort);
   }
@@ -268,7 +273,10 @@ public final class DiskTier {
     return !disk.reader.isSlow() && disk.contents.hasBase(key);
   }
 
-  /** A head that is not {@code urgent} leaves its base layer on a sound disk until that is sent. */
+  /**
+   * A head brings its base layer only from a slow disk, or if it is urgent and the disk may be
+   * slow.
+   */
   public void read(Wanted wanted, boolean urgent, Consumer<Answer> reply) {
     toRead(SegmentKey.of(wanted)).reader.read(wanted, urgent, patienceMs(), reply);
   }

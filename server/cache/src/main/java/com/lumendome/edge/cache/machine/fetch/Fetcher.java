@@ -190,7 +190,7 @@ public final class Fetcher {
     long nowMs = time.nowMs();
     for (Fetch<?> next = forDisk.first(nowMs);
         next != null
-            && (next.isUrgent(nowMs)
+            && ((next.isUrgent(nowMs) && !disk.isQuick(next.wanted))
                 || disk.isSlow(next.wanted)
                 || disk.hasRoom(next.wanted, false));
         next = forDisk.first(nowMs)) {

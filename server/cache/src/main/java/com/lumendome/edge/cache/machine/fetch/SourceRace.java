@@ -194,7 +194,9 @@ public final class SourceRace {
   }
 
   private void overdue(@Nullable Remote late) {
-    if (late != null && hasFallenSilent(late)) {
+    if (late == null && awaitsDisk && shared.disk().isQuick(fetch.wanted)) {
+      dueAtMs = time.nowMs() + 1;
+    } else if (late != null && hasFallenSilent(late)) {
       late.fellSilent();
       askNext();
     } else if (late == null

@@ -11,8 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -58,8 +56,9 @@ public final class CachedSegment {
   public volatile long dueAtMs;
 
   /** Null until a tile has had a price. */
- public volatile @Nullable TileWishes wishes;
-/** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
+  public volatile @Nullable TileWishes wishes;
+
+  /** The pieces on disk, as last seen. It is replaced whole, for the site's thread. */
   private volatile @Nullable StoredSegment onDisk;
 
   /** A burst has had to leave without its base layer. */
@@ -80,7 +79,7 @@ public final class CachedSegment {
   private volatile AtomicLongArray pieces = new AtomicLongArray(2);
 
   /** Who waits for a piece that was missed. */
-  private final Queue<Runnable> sleepers = new ConcurrentLinkedQueue<>();
+  private final AtomicPile<Runnable> sleepers = new AtomicPile<>();
 
   public CachedSegment(ResidentShow show, int number, SegmentIndex index) {
     this.show = show;
@@ -97,9 +96,13 @@ public final class CachedSegment {
     return slot == null ? index : slot.copy();
   }
 
-  public synchronized TileWishes openWishes() { TileWishes open = wishes == null ? new TileWishes(index) : wishes; wishes = open; return open; }
+  public synchronized TileWishes openWishes() {
+    TileWishes open = wishes == null ? new TileWishes(index) : wishes;
+    wishes = open;
+    return open;
+  }
 
- public void wantAt(long atMs) {
+  public void wantAt(long atMs) {
     if (atMs > wantedAtMs) {
       wantedAtMs = atMs;
     }
@@ -195,15 +198,17 @@ public final class CachedSegment {
   /** Returns whether a missed piece is still on its way. Any thread may call it. */
   public boolean await(Runnable wake) {
     // It is asked twice, since the last piece may come between the question and the entry.
-    return missed.isAnyRaised() && sleepers.add(wake) && missed.isAnyRaised();
+    if (!missed.isAnyRaised()) {
+      return false;
+    }
+    sleepers.add(wake);
+    return missed.isAnyRaised();
   }
 
   /** The piece has come or failed. */
   public void lowerFlags(int piece) {
     missed.lower(piece);
     expected.lower(piece);
-    for (Runnable wake = sleepers.poll(); wake != null; wake = sleepers.poll()) {
-      wake.run();
-    }
+    sleepers.takeAll(Runnable::run);
   }
 }

@@ -38,9 +38,9 @@ public final class Memory {
   private static final long IDLE_INDEX_MS = 2_000;
 
   /** Any other segment goes after this, or every show ever played would keep its catalog open. */
- private static final long IDLE_SEGMENT_MS = 600_000;
+  private static final long IDLE_SEGMENT_MS = 600_000;
 
- /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
+  /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
   private static final long BASE_GRACE_MS = 5_000;
 
   /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */

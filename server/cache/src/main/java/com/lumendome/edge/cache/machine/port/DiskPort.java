@@ -25,7 +25,12 @@ public interface DiskPort {
 
   void read(Wanted wanted, Consumer<Answer> reply);
 
-  /** The same for a head, which may then lack its base layer. */
+  /** Whether it is known that reads wait only for a thread or a core, and not for the disk. */
+  default boolean isQuick() {
+    return false;
+  }
+
+  /** As {@link #read}, for a head, which may then lack its base layer. */
   void readIndex(Wanted.Head wanted, Consumer<Answer> reply);
 
   /**

@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine.read;
 
 import com.lumendome.edge.cache.machine.disk.StoredSegment;
+import com.lumendome.edge.cache.machine.memory.AtomicPile;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Pieces;
@@ -14,12 +15,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Sells what is on disk as present, and reads it once it has been granted. A lone viewer's tiles so
@@ -41,8 +40,10 @@ public final class DiskReads {
   private static final Comparator<PieceRead> DISK_ORDER =
       Comparator.comparingInt(read -> read.segment.number * Pieces.IN_SEGMENT + read.piece);
 
-  private final Map<String, ReadWindow> windows = new ConcurrentHashMap<>();
-  private final Queue<PieceRead> sold = new ConcurrentLinkedQueue<>();
+  /** By disk. It is replaced whole. */
+  private volatile Map<String, ReadWindow> windows = Map.of();
+
+  private final AtomicPile<PieceRead> sold = new AtomicPile<>();
   private final SlabPort buffers;
   private final double linkBytesPerSecond;
   private final Counter lostBytes;
@@ -83,9 +84,7 @@ public final class DiskReads {
   }
 
   public void tick() {
-    for (PieceRead read = sold.poll(); read != null; read = sold.poll()) {
-      watched.add(read);
-    }
+    sold.takeAll(watched::add);
     watched.removeIf(PieceRead::tick);
     windows.values().forEach(ReadWindow::tick);
     refusingShare += ((refused ? 1 : 0) - refusingShare) / MEMORY_TICKS;
@@ -125,9 +124,14 @@ public final class DiskReads {
 
   private ReadWindow windowOf(StoredSegment stored) {
     ReadWindow window = windows.get(stored.diskName());
-    return window != null
-        ? window
-        : windows.computeIfAbsent(stored.diskName(), _ -> new ReadWindow(linkBytesPerSecond));
+    return window != null ? window : openWindow(stored.diskName());
+  }
+
+  private synchronized ReadWindow openWindow(String disk) {
+    Map<String, ReadWindow> more = new HashMap<>(windows);
+    ReadWindow window = more.computeIfAbsent(disk, _ -> new ReadWindow(linkBytesPerSecond));
+    windows = more;
+    return window;
   }
 
   private static void read(PieceRead[] task, ByteBuffer[] into) {

@@ -6,7 +6,6 @@ import com.lumendome.edge.cache.machine.memory.AtomicFlags;
 import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.Memory;
 import com.lumendome.edge.cache.machine.memory.ResidentShow;
-import com.lumendome.edge.cache.machine.memory.TileWishes;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.read.DiskReads;

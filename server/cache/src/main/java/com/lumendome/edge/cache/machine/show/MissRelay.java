@@ -8,8 +8,9 @@ import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.source.Owners;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Carries the site's misses of one show to the machine's thread, where they become fetches. */
@@ -28,7 +29,7 @@ public final class MissRelay {
   private final Counter sharpMisses;
 
   /** The deadlines that have been passed on lately, by segment. A race only repeats one. */
-  private final Map<Integer, Long> awaitedByMs = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> awaitedByMs = Collections.synchronizedMap(new HashMap<>());
 
   private volatile long awaitedSinceMs;
 
