@@ -130,6 +130,7 @@ public final class TileFeed {
       offset += length;
       segment = offset == payload.length() ? NONE : segment;
     }
+    read = underWay() ? read : null;
   }
 
   private void setLevel(int to) {

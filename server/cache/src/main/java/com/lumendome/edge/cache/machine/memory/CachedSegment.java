@@ -30,6 +30,12 @@ public final class CachedSegment {
   /** Where its hash trees lie while it is in memory. The machine's thread only. */
   IndexSlots.@Nullable Slot slot;
 
+  /** Somebody has waited for its pieces, and may ask for more. The machine's thread only. */
+  public boolean awaited;
+
+  /** It has left memory without its trees, so nothing more can be fetched for it. */
+  public volatile boolean lapsed;
+
   /** Reads from disk that are under way, and so still use the lent index. */
   public final AtomicInteger reads = new AtomicInteger();
 
@@ -93,6 +99,9 @@ public final class CachedSegment {
 
   /** The machine's thread only. */
   public SegmentIndex indexToKeep() {
+    if (lapsed) {
+      throw new IllegalStateException("the index of segment " + number + " has left memory");
+    }
     return slot == null ? index : slot.copy();
   }
 

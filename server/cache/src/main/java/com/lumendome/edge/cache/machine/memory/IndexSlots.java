@@ -34,10 +34,17 @@ final class IndexSlots {
     segment.index = segment.slot.index();
   }
 
-  /** A fetch may still hold the segment, so its index goes back to the heap. */
+  /**
+   * Only a segment that a fetch may still hold takes its trees back to the heap. The collector
+   * finds out late that an old object is dead, so copies for all would fill the heap.
+   */
   void moveOut(CachedSegment segment) {
     Slot slot = Objects.requireNonNull(segment.slot);
-    segment.index = slot.copy();
+    if (segment.awaited || !segment.running.isEmpty()) {
+      segment.index = slot.copy();
+    } else {
+      segment.lapsed = true;
+    }
     segment.slot = null;
     port.afterReaders(() -> freeAfterReads(segment, slot.number()));
   }

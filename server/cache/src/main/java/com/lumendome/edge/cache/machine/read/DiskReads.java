@@ -138,6 +138,10 @@ public final class DiskReads {
     CachedSegment segment = task[0].segment;
     int[] pieces = new int[task.length];
     Arrays.setAll(pieces, i -> task[i].piece);
+    if (segment.lapsed) {
+      Arrays.stream(task).forEach(read -> read.ended(false));
+      return;
+    }
     segment.reads.incrementAndGet();
     task[0].stored.read(
         segment.index,

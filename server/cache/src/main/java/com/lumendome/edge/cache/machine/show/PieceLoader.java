@@ -40,7 +40,8 @@ public final class PieceLoader {
 
   /** Starts to fetch the wanted pieces that are neither in memory nor on their way. */
   void request(CachedSegment segment, Pieces wanted, Need need) {
-    if (wanted.numbers().length == 0) {
+    if (wanted.numbers().length == 0 || segment.lapsed) {
+      Arrays.stream(wanted.numbers()).forEach(segment::lowerFlags);
       return;
     }
     StoredSegment stored = lookAtDisk(segment);
@@ -70,6 +71,13 @@ public final class PieceLoader {
 
   /** The same, for one who then keeps the pieces. */
   public void load(CachedSegment segment, Pieces which, Need need, Waiter<List<Payload>> waiter) {
+    if (segment.lapsed) {
+      waiter
+          .failed()
+          .accept(new Answer.Failed(Answer.Reason.REFUSED, "the cache is short of memory"));
+      return;
+    }
+    segment.awaited = true;
     request(segment, which, need);
     Gathering gathering = new Gathering(which, waiter);
     Set<Fetch<List<Payload>>> awaited = new HashSet<>();
