@@ -70,6 +70,21 @@ class FarOriginAndSlowDiskTest {
   }
 
   @Test
+  void aThinLinkIsAsSharpFromDiskAsFromOrigins() throws IOException {
+    String thin =
+        """
+        name: thin
+        seed: 5
+        duration_s: 20
+        byte_scale: 0.02
+        generate: {viewers: 6, show_seconds: 600, timing: scattered, history: 0}
+        """;
+
+    assertThat(playAll(thin + WARM).quality().view().meanDb())
+        .isGreaterThan(playAll(thin).quality().view().meanDb() - 0.3);
+  }
+
+  @Test
   void anOriginWhoseDiskHangsIsPassedOver() throws IOException {
     assertThat(play(slowDisk("origin1", 0)).quality().stallS()).isZero();
   }
@@ -95,8 +110,12 @@ class FarOriginAndSlowDiskTest {
         duration_s: 20
         generate: {viewers: 100, show_seconds: 600, timing: scattered, join_over_s: 5, history: 0}
         """;
+    return playAll(yaml + keys);
+  }
+
+  private Report playAll(String yaml) throws IOException {
     Scenario scenario =
-        ScenarioReader.read(Files.writeString(folder.resolve("scenario.yaml"), yaml + keys));
+        ScenarioReader.read(Files.writeString(folder.resolve("scenario.yaml"), yaml));
     SimulationSettings settings =
         new SimulationSettings(new LumenPolicy(), 1, 1, SimulatedConditions.CALM, List.of());
     return new Simulation(scenario, settings, ASSETS).measure();

@@ -85,8 +85,12 @@ public record CacheFolder(Path root) {
   }
 
   public Answer.Head readHead(SegmentKey key, boolean withBase) throws IOException {
+    return readHead(key, ByteBuffer.allocate(SegmentIndex.FLAT_BYTES), withBase);
+  }
+
+  Answer.Head readHead(SegmentKey key, ByteBuffer flat, boolean withBase) throws IOException {
     try {
-      return extents(key).readHead(withBase);
+      return extents(key).readHead(flat, withBase);
     } catch (NoSuchFileException notConverted) {
       try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
         return old.readHead();

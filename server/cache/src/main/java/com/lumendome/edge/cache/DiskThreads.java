@@ -11,6 +11,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.MachineLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -46,6 +47,7 @@ final class DiskThreads implements DiskPort {
 
   private final ExecutorService writer = threads("cache-write", 1);
   private final ReadTimes times = new ReadTimes();
+  private final ReadBuffers indexBuffers = new ReadBuffers();
   private final CacheFolder folder;
   private final Executor machine;
 
@@ -96,10 +98,14 @@ final class DiskThreads implements DiskPort {
 
   @Override
   public void readIndex(Wanted.Head wanted, Consumer<Answer> reply) {
+    ReadBuffers.Lent flat = indexBuffers.take(SegmentIndex.FLAT_BYTES);
     run(
         readersFor(wanted),
-        () -> tryToRead(() -> folder.readHead(SegmentKey.of(wanted), false)),
-        reply);
+        () -> tryToRead(() -> folder.readHead(SegmentKey.of(wanted), flat.bytes(), false)),
+        answer -> {
+          reply.accept(answer);
+          flat.free();
+        });
   }
 
   @Override

@@ -25,7 +25,7 @@ final class ReadBuffers {
   /** What has not been cut up yet of the newest block. */
   private ByteBuffer block = ByteBuffer.allocate(0);
 
-  private record Lent(Deque<ByteBuffer> home, ByteBuffer bytes) implements ReadBuffer {
+  record Lent(Deque<ByteBuffer> home, ByteBuffer bytes) implements ReadBuffer {
     @Override
     public Bytes payload() {
       return new Bytes(bytes);
@@ -39,7 +39,7 @@ final class ReadBuffers {
     }
   }
 
-  ReadBuffer take(int length) {
+  Lent take(int length) {
     int power = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(length, LEAST_BYTES) - 1);
     Deque<ByteBuffer> free = freeBySize.get(power);
     ByteBuffer bytes;

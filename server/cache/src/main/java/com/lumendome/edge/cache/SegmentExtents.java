@@ -46,10 +46,9 @@ record SegmentExtents(Path folder, SegmentKey key) {
     return name.stretch() + (name.kind() == Kind.BASE ? ".base" : ".sharp");
   }
 
-  /** The index, and the base layer if that is wanted and right. */
-  Answer.Head readHead(boolean withBase) throws IOException {
+  /** The index, which then lies in {@code flat}, and the base layer if that is wanted and right. */
+  Answer.Head readHead(ByteBuffer flat, boolean withBase) throws IOException {
     try (ExtentFile file = toRead(Kind.BASE)) {
-      ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
       read(file, List.of(new Item(INDEX_COLUMN, INDEX_KEY, flat)));
       SegmentIndex index = SegmentIndex.ofFlat(flat);
 

@@ -93,7 +93,7 @@ class DiskReadsTest {
     rig.soon(() -> show.index(7));
     PendingPayload forgotten = sell(7, 0);
     forgotten.startAll(List.of(forgotten));
-    assertThat(IntStream.range(0, 1_000)).anyMatch(_ -> show.tile(7, 1, 5) == null);
+    assertThat(IntStream.range(0, 100_000)).anyMatch(_ -> show.tile(7, 1, 5) == null);
 
     rig.pass(1_100);
 

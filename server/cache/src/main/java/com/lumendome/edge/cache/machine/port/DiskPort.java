@@ -30,7 +30,10 @@ public interface DiskPort {
     return false;
   }
 
-  /** As {@link #read}, for a head, which may then lack its base layer. */
+  /**
+   * As {@link #read}, for a head, which may then lack its base layer. Its index is only lent, until
+   * the reply returns.
+   */
   void readIndex(Wanted.Head wanted, Consumer<Answer> reply);
 
   /**

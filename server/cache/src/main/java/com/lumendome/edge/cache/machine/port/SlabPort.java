@@ -23,7 +23,7 @@ public interface SlabPort {
   /** The same index with its hash trees in a numbered slot, until that is given to another. */
   SegmentIndex lodge(SegmentIndex index, int slot);
 
-  /** An index that was lodged, for the caller to keep. */
+  /** An index that was lodged or lent, for the caller to keep. */
   SegmentIndex copy(SegmentIndex lodged);
 
   /** Any thread may call it. */

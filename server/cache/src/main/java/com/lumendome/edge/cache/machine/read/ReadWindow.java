@@ -11,6 +11,9 @@ final class ReadWindow {
   /** Of the link's bytes in one tick. A disk that keeps up is never held back. */
   private static final double MOST_TICKS = 3;
 
+  /** On a thin link one base layer weighs many ticks, and must not fill the window alone. */
+  private static final double THIN_LINK_BYTES = 4 << 20;
+
   private static final double SHRINKS_A_TICK = 0.8;
 
   /** It is back from a tenth within a second, so a passing delay costs little. */
@@ -27,7 +30,8 @@ final class ReadWindow {
   boolean late;
 
   ReadWindow(double linkBytesPerSecond) {
-    mostBytes = MOST_TICKS * linkBytesPerSecond * LinkBudget.TICK_US / 1e6;
+    mostBytes =
+        Math.max(THIN_LINK_BYTES, MOST_TICKS * linkBytesPerSecond * LinkBudget.TICK_US / 1e6);
     bytes = mostBytes;
   }
 

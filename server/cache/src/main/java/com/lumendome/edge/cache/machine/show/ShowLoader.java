@@ -191,7 +191,12 @@ public final class ShowLoader {
           heads.remove(number);
           fetch.fail(failed);
         };
-    if (answer instanceof Answer.Head head) {
+    if (answer instanceof Answer.Head lent) {
+      Answer.Head head =
+          show != null
+              ? lent
+              : new Answer.Head(
+                  tools.ports().slabs().copy(lent.index()), lent.base(), lent.stored());
       open(fetch.need, new Waiter<>(opened -> keep(opened, fetch, number, head, fail), fail));
     } else if (answer instanceof Failed failed) {
       fail.accept(failed);
