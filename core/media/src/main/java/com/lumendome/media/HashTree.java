@@ -88,6 +88,15 @@ public final class HashTree {
     return (position & 1) * Digest.BYTES;
   }
 
+  /** Puts digests end to end. A tree's own proof goes without making an object of each. */
+  public static void write(List<Digest> digests, ByteBuffer out) {
+    if (digests instanceof Proof own) {
+      own.write(out);
+    } else {
+      digests.forEach(digest -> digest.write(out));
+    }
+  }
+
   HashTree outsideHeap() {
     ByteBuffer all = nodes.duplicate();
     ((Buffer) all).clear();
@@ -141,6 +150,17 @@ public final class HashTree {
     @Override
     public int size() {
       return depth(leafCount);
+    }
+
+    void write(ByteBuffer out) {
+      int row = 0;
+      for (int width = leafCount, at = position; width > 1; width = above(width), at >>= 1) {
+        int from = start + (row + (at ^ 1)) * Digest.BYTES;
+        for (int word = 0; word < Digest.BYTES; word += Long.BYTES) {
+          out.putLong(nodes.getLong(from + word));
+        }
+        row += 2 * above(width);
+      }
     }
 
     /** Whether this is the very path that its tree hashed when it was made. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.HashTree;
 import com.lumendome.media.Utf8;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -67,9 +68,7 @@ final class Wire {
   }
 
   static void putDigests(ByteBuffer out, List<Digest> digests) {
-    for (Digest digest : digests) {
-      digest.write(out);
-    }
+    HashTree.write(digests, out);
   }
 
   static byte[] rest(ByteBuffer in) {

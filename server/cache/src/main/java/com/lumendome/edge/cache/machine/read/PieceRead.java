@@ -52,7 +52,7 @@ final class PieceRead {
     this.stored = stored;
     this.piece = piece;
     size = Pieces.size(segment.index, piece);
-    window.add(size);
+    window.enter(size);
   }
 
   Slice whole() {
@@ -116,7 +116,7 @@ final class PieceRead {
   private void leaveWindow() {
     if (inWindow) {
       inWindow = false;
-      window.add(-size);
+      window.leave(size);
     }
   }
 

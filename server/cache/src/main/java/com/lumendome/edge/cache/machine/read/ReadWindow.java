@@ -22,6 +22,9 @@ final class ReadWindow {
   /** Of the most. */
   private static final double LEAST_SHARE = 1.0 / 512;
 
+  /** A disk reads no less, however small the piece. */
+  private static final int PAGE_BYTES = 4_096;
+
   private final AtomicLong unreadBytes = new AtomicLong();
   private final double mostBytes;
   private volatile double bytes;
@@ -39,8 +42,12 @@ final class ReadWindow {
     return unreadBytes.get() < bytes;
   }
 
-  void add(int moreBytes) {
-    unreadBytes.addAndGet(moreBytes);
+  void enter(int pieceBytes) {
+    unreadBytes.addAndGet(Math.max(pieceBytes, PAGE_BYTES));
+  }
+
+  void leave(int pieceBytes) {
+    unreadBytes.addAndGet(-Math.max(pieceBytes, PAGE_BYTES));
   }
 
   void tick() {

@@ -55,6 +55,9 @@ public final class ReadAhead {
   private final ShowLoader.Tools tools;
   private final BitSet baseRead = new BitSet();
 
+  /** Those of them that were found on disk. One alarm forgets them all. */
+  private final BitSet secured = new BitSet();
+
   /** For each segment that viewers have come to lately, how many. */
   private final Map<Integer, Integer> arrivals = new HashMap<>();
 
@@ -98,11 +101,25 @@ public final class ReadAhead {
               _ -> tools.time().after(REREAD_MS, again),
               _ -> tools.time().after(MissRelay.RETRY_MS, again));
       if (tools.disk().securesBase(show.id, segment)) {
-        waiter.done().accept(List.of());
+        noteSecured(segment);
       } else {
         loadBase(segment, Need.SOME_TIME, waiter);
       }
     }
+  }
+
+  private void noteSecured(int segment) {
+    if (secured.isEmpty()) {
+      tools
+          .time()
+          .after(
+              REREAD_MS,
+              () -> {
+                baseRead.andNot(secured);
+                secured.clear();
+              });
+    }
+    secured.set(segment);
   }
 
   private void loadBase(int segment, Need need, Waiter<List<Payload>> waiter) {
