@@ -16,7 +16,7 @@ const HEAD_START_MS = 60;
 export async function findHome({ pass, twin, sites, refuges = [] }) {
   const signal = AbortSignal.timeout(GIVE_UP_MS);
   const tried = new Set();
-  let found = { sites, refuges };
+  let found = { sites, refuges, routed: false };
 
   // Home's neighbors may be down with it, so refuges take turns with them.
   const all = [...sites];
@@ -27,7 +27,7 @@ export async function findHome({ pass, twin, sites, refuges = [] }) {
   for (const race of /** @type {const} */ (['far', 'close', undefined])) {
     if (answer?.message.type !== 'directions' || !isSafeAddress(answer.message.sites[0])) break;
     const { message, address, tookMs } = answer;
-    found = { sites: message.sites.filter(isSafeAddress), refuges: message.refuges.filter(isSafeAddress) };
+    found = { sites: message.sites.filter(isSafeAddress), refuges: message.refuges.filter(isSafeAddress), routed: true };
     const rivals = race && tookMs > HEAD_START_MS ? message[race].filter(it => isSafeAddress(it) && !tried.has(it)) : [];
     answer = rivals.length > 0 ? await firstAnswer([address, ...rivals], dialed => (dialed === address ? HEAD_START_MS : 0)) : undefined;
   }

@@ -37,7 +37,7 @@ export class Player {
   predictor = new Predictor();
   bidder = new Bidder(this.meter, this.predictor);
   #dialer = new Dialer();
-  #inShowing;
+  #abilities;
   #tickedAtMs;
   #skipped = false;
   #rested = false;
@@ -46,12 +46,12 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, positionMs, gaze }, nowMs) {
+  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, routed, positionMs, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
-    this.#inShowing = inShowing;
+    this.#abilities = [...(inShowing ? ['showing'] : []), ...(routed ? ['routed'] : [])];
     this.showing = new ShowingClock(this.playhead);
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
     this.failover = new Failover(sites, this, this.deadline, refuges);
@@ -158,7 +158,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, ...(this.#inShowing ? ['showing'] : []), 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, ...this.#abilities, 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

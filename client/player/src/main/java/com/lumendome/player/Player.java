@@ -11,6 +11,7 @@ import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -61,6 +62,7 @@ public final class Player {
 
   private final ShowingClock showing;
   private final boolean scheduled;
+  private final Set<Ability> named = EnumSet.noneOf(Ability.class);
 
   /** Null unless the player has yet to learn its home. */
   private @Nullable HomeSearch homeSearch;
@@ -97,6 +99,9 @@ public final class Player {
         new Receiver(config, listener, buffer, partial, meter, bidding, failover, uploader);
     this.showing = new ShowingClock(clock, buffer);
     this.scheduled = config.abilities().contains(Ability.SHOWING);
+    if (scheduled) {
+      named.add(Ability.SHOWING);
+    }
     this.homeSearch = newHomeSearch();
   }
 
@@ -363,7 +368,11 @@ public final class Player {
     if (search != null) {
       reporter.tick(null, 0, leaving, nowUs);
       if (!search.tick(nowUs)) {
-        Optional.ofNullable(search.directions()).ifPresent(failover::follow);
+        SiteMessage.Directions directions = search.directions();
+        if (directions != null) {
+          failover.follow(directions);
+          named.add(Ability.ROUTED);
+        }
         homeSearch = null;
       }
     }
@@ -417,7 +426,7 @@ public final class Player {
 
     @Override
     public Set<Ability> abilities() {
-      return scheduled ? Set.of(Ability.SHOWING) : Set.of();
+      return named;
     }
 
     @Override

@@ -52,6 +52,11 @@ public enum Ability {
   /** The client only asks where it should play. The site answers, and closes the connection. */
   ROUTE,
 
+  /**
+   * The fleet has chosen this site as the client's home, so it is steered only for a large gain.
+   */
+  ROUTED,
+
   /** The client plays a showing in step with its other viewers. The site tells it the start. */
   SHOWING,
   ;

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       TraceStores.class,
       Nginx.class,
       Joins.class,
+      TicketRush.class,
       Waits.class,
     })
 public final class Bench {

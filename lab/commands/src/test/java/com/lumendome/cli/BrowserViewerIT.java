@@ -431,12 +431,13 @@ class BrowserViewerIT {
     return cluster.up().output().replaceAll("(?s).*" + label + ": (\\S+).*", "$1");
   }
 
+  /** For s1, unless the options name another site. */
   private static URI link(String viewer, String... options) throws Exception {
     Object[] arguments =
         Stream.concat(
                 Stream.of(
                     "ticket", "cluster.yaml", "encore", viewer, "--link", printed("Dashboard")),
-                Stream.of(options))
+                options.length == 0 ? Stream.of("--site", "s1") : Stream.of(options))
             .toArray();
     return URI.create(Launched.lumen(folder, arguments).exitsWith(0).strip());
   }

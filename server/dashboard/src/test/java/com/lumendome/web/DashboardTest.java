@@ -18,6 +18,7 @@ import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.Tls;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -30,6 +31,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +199,30 @@ class DashboardTest {
         new String[] {"/none.js", "/viewer/../dashboard/app.js", "/%2e%2e/viewer/app.js"}) {
       assertThat(get(path, null).statusCode()).as(path).isEqualTo(404);
     }
+  }
+
+  @Test
+  void theViewersPageNamesAllItsModulesWhichComeCompressedAndMayBeKept() throws Exception {
+    List<String> modules =
+        Pattern.compile("modulepreload\" href=\"\\./([^\"]+)")
+            .matcher(get("/viewer/", null).body())
+            .results()
+            .map(it -> "/viewer/" + it.group(1))
+            .toList();
+    assertThat(modules).anyMatch(path -> path.startsWith("/viewer/failover/hedge.js?"));
+
+    String module = modules.getFirst();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(dashboard.link().resolve(module)).header("accept-encoding", "gzip");
+    HttpResponse<byte[]> packed =
+        client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    assertThat(new GZIPInputStream(new ByteArrayInputStream(packed.body())))
+        .hasContent(get(module, null).body());
+    assertThat(packed.headers().firstValue("cache-control").orElseThrow()).contains("immutable");
+    assertThat(get(module + "0", null).headers().firstValue("cache-control")).contains("no-cache");
+    request.header("if-none-match", packed.headers().firstValue("etag").orElseThrow());
+    assertThat(client.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode())
+        .isEqualTo(304);
   }
 
   @Test

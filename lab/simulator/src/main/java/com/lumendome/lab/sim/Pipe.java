@@ -52,6 +52,7 @@ final class Pipe {
    * The viewer, as the network sees it.
    *
    * @param near its nearest site, as its ticket would say
+   * @param showingAtUs when its showing starts, if its player asks
    * @param deafness when it does not read its sockets
    * @param wake tells it that its sockets had news
    */
@@ -59,6 +60,7 @@ final class Pipe {
       String viewer,
       String near,
       Digest show,
+      long showingAtUs,
       Lane lane,
       List<ViewerAction> deafness,
       Runnable wake) {}
@@ -191,6 +193,12 @@ final class Pipe {
         site = edge.site();
         site.callerWaited(queuedUs, host.clockUs());
         session = site.open(this, caller.viewer(), caller.show(), hello, host.clockUs());
+        if (hello.can(Ability.SHOWING)) {
+          site.send(
+              session,
+              new SiteMessage.ShowingStart(
+                  host.clockUs() + caller.showingAtUs() - host.lane().nowUs()));
+        }
       }
     }
 

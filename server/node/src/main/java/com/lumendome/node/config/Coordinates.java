@@ -16,12 +16,22 @@ public record Coordinates(double latitudeDeg, double longitudeDeg) {
 
   /** Along the great circle. */
   public double kmTo(Coordinates other) {
-    double here = Math.toRadians(latitudeDeg);
-    double there = Math.toRadians(other.latitudeDeg);
-    double across = Math.toRadians(longitudeDeg - other.longitudeDeg);
-    double cosine =
-        Math.sin(here) * Math.sin(there) + Math.cos(here) * Math.cos(there) * Math.cos(across);
-    return EARTH_RADIUS_KM * Math.acos(Math.clamp(cosine, -1, 1));
+    return direction().kmTo(other.direction());
+  }
+
+  /** A unit vector from the earth's center, from which distances take less work. */
+  public record Direction(double x, double y, double z) {
+    public double kmTo(Direction other) {
+      return EARTH_RADIUS_KM
+          * Math.acos(Math.clamp(x * other.x + y * other.y + z * other.z, -1, 1));
+    }
+  }
+
+  public Direction direction() {
+    double north = Math.toRadians(latitudeDeg);
+    double east = Math.toRadians(longitudeDeg);
+    return new Direction(
+        Math.cos(north) * Math.cos(east), Math.cos(north) * Math.sin(east), Math.sin(north));
   }
 
   public List<Double> asList() {

@@ -109,7 +109,7 @@ public final class AddressRanges {
 
   private static ViewerPlace usable(String text, SiteDistances fleet) {
     ViewerPlace place = ViewerPlace.parse(text);
-    if (fleet.from(place).isEmpty()) {
+    if (!fleet.knows(place)) {
       throw new BadInputException(
           place instanceof ViewerPlace.At
               ? "no site has a location to compare this with"

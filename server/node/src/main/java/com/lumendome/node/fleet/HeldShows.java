@@ -11,14 +11,16 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * How far a site is at home with each show: half by the share of it on its disk, and half by
- * whether anybody watches it there. Each is one int, of 28 bits of the id and 4 for the figure.
+ * How much of each show a site has on its disk, where one that is being watched counts as whole.
+ * Each is one int, of 28 bits of the id and 4 for the figure.
  */
 public final class HeldShows {
   public static final HeldShows NONE = new HeldShows(new int[0]);
 
   /** A site with more tells of those that it holds most of. */
   static final int MAX = 2_048;
+
+  static final double ONLY_WATCHED = 1;
 
   private static final int WHOLE = 15;
 
@@ -34,14 +36,13 @@ public final class HeldShows {
   /** Takes the share of each show that is on disk. */
   public static HeldShows of(Map<Digest, Double> onDisk, Set<Digest> watched) {
     Map<Digest, Double> sums = new HashMap<>(onDisk);
-    watched.forEach(show -> sums.merge(show, 1.0, Double::sum));
+    watched.forEach(show -> sums.put(show, 1.0));
     return new HeldShows(
         sums.entrySet().stream()
             .sorted(Map.Entry.<Digest, Double>comparingByValue().reversed())
             .limit(MAX)
             .mapToInt(
-                it ->
-                    key(it.getKey()) | Math.clamp(Math.round(it.getValue() / 2 * WHOLE), 0, WHOLE))
+                it -> key(it.getKey()) | Math.clamp(Math.round(it.getValue() * WHOLE), 0, WHOLE))
             .filter(entry -> (entry & WHOLE) > 0)
             .toArray());
   }

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +26,9 @@ public final class Router {
   /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
   public static final double FACTOR_A_DETOUR_MS = 1.004;
 
+  /** Below this, load counts for nothing. Sites that were filled to the ample price would steer. */
+  private static final double IDLE_PRICE = AMPLE_PRICE / 2;
+
   /** That of a site at its capacity, from which each viewer's part follows. */
   private static final double FULL_PRICE = 0.26;
 
@@ -34,13 +36,13 @@ public final class Router {
   private static final double MAX_DETOUR_MS = 60;
 
   /** A site that lacks the show counts as dearer by this share. */
-  private static final double LACKS_SHOW = 0.25;
+  private static final double LACKS_SHOW = 1;
 
   /**
    * And by up to this much more if it has other shows, by a draw that is the same at every node. So
    * nodes that have not heard of each other's choices still open a show at the same few sites.
    */
-  private static final double NOT_ITS_SHOW = 0.5;
+  private static final double NOT_ITS_SHOW = 8;
 
   /** From a choice until the site's news counts the viewer. */
   private static final long ARRIVAL_US = 250_000;
@@ -63,6 +65,10 @@ public final class Router {
   private final List<FleetMap.Entry> sites;
   private final SiteDistances distances;
   private final List<SentViewers> sent;
+
+  /** The machines of a site share its capacity. */
+  private final double[] capacities;
+
   private final Map<String, List<Refuge>> refuges = new HashMap<>();
 
   public Router(FleetMap map, FleetGossip gossip) {
@@ -70,41 +76,35 @@ public final class Router {
     this.gossip = gossip;
     sites = map.entries();
     distances = new SiteDistances(map);
+    capacities =
+        sites.stream()
+            .mapToDouble(it -> (double) it.capacity() / it.place().machinesWith(it.id()).count())
+            .toArray();
     sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
   }
 
   /** Whether the place says which sites are near, as a location does not where no site has one. */
   public boolean canUse(ViewerPlace place) {
-    return distances.from(place).isPresent();
+    return distances.knows(place);
   }
 
-  /** Chooses, and counts the viewer as on its way. */
-  public synchronized Routing route(ViewerPlace place, Digest show, long nowUs) {
-    List<SiteChoice> all = weigh(place, show, nowUs);
-    if (all.isEmpty()) {
-      return new Routing(List.of(), List.of());
+  /** Chooses, and counts the viewer as on its way. The order of the cluster file settles a tie. */
+  public Routing route(ViewerPlace place, Digest show, long nowUs) {
+    double[] ms = msFrom(place);
+    synchronized (this) {
+      return sites.isEmpty()
+          ? new Routing(List.of(), List.of())
+          : new Weighing(ms, show, nowUs).route();
     }
-    String home = Collections.min(all, SiteChoice.BEST_FIRST).site();
-    int number = distances.numberOf(home);
-    sent.get(number).add(HeldShows.key(show), nowUs);
-    Function<String, SiteChoice> choice = id -> all.get(distances.numberOf(id));
-    Stream<String> neighbors =
-        sites.get(number).neighbors().stream()
-            .sorted(Comparator.comparing(choice, SiteChoice.BEST_FIRST));
-    List<Refuge> ranked = refuges.computeIfAbsent(home, map::refugesOf);
-    Stream<Refuge> open = ranked.stream().filter(it -> choice.apply(it.id()).state() == State.OPEN);
-    return new Routing(
-        Stream.concat(Stream.of(home), neighbors).limit(LISTED).toList(),
-        Stream.concat(open, ranked.stream())
-            .map(Refuge::id)
-            .distinct()
-            .limit(FleetMap.REFUGES_IN_A_LINK)
-            .toList());
   }
 
   /** Every site, the best first. It counts nobody. */
   public synchronized List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
-    return weigh(place, show, nowUs).stream().sorted(SiteChoice.BEST_FIRST).toList();
+    Weighing weighing = new Weighing(msFrom(place), show, nowUs);
+    return IntStream.range(0, sites.size())
+        .mapToObj(weighing::of)
+        .sorted(SiteChoice.BEST_FIRST)
+        .toList();
   }
 
   /**
@@ -137,68 +137,108 @@ public final class Router {
     return chosen;
   }
 
-  /** In the order of the cluster file, which settles a tie. */
-  private List<SiteChoice> weigh(ViewerPlace place, Digest show, long nowUs) {
-    double[] ms = distances.from(place).orElseGet(() -> new double[sites.size()]);
-    int key = HeldShows.key(show);
-    List<SiteChoice> all = new ArrayList<>(sites.size());
-    int nearest = 0;
-    int nearestOpen = 0;
-    for (int i = 0; i < ms.length; i++) {
-      nearest = ms[i] < ms[nearest] ? i : nearest;
-    }
-    for (int i = 0; i < ms.length; i++) {
-      all.add(withNoDetour(i, key, sites.get(nearest).realSize(), nowUs));
-      int order = all.get(i).state().compareTo(all.get(nearestOpen).state());
-      nearestOpen = order < 0 || (order == 0 && ms[i] < ms[nearestOpen]) ? i : nearestOpen;
-    }
-    for (int i = 0; i < ms.length; i++) {
-      SiteChoice it = all.get(i);
-      double detourMs = Math.max(0, ms[i] - ms[nearestOpen]);
-      // Past the limit, a millisecond outweighs any price.
-      double cost =
-          detourMs > MAX_DETOUR_MS ? detourMs : it.cost() * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
-      all.set(
-          i,
-          new SiteChoice(
-              it.site(),
-              it.state(),
-              it.viewers(),
-              it.onTheirWay(),
-              detourMs,
-              it.price(),
-              it.holds(),
-              cost));
-    }
-    return all;
+  private double[] msFrom(ViewerPlace place) {
+    return distances.from(place).orElseGet(() -> new double[sites.size()]);
   }
 
-  private SiteChoice withNoDetour(int number, int show, boolean realSize, long nowUs) {
-    FleetMap.Entry site = sites.get(number);
-    FleetGossip.News news = gossip.of(site.id(), nowUs);
-    int coming =
-        sent.get(number).since(news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US);
-    SiteLoad load = news == null ? new SiteLoad(false, 0, 0) : news.load();
-    HeldShows shows = news == null ? HeldShows.NONE : news.shows();
-    double capacity = (double) site.capacity() / site.place().machinesWith(site.id()).count();
-    boolean open = load.open() && load.viewers() + coming < capacity && site.realSize() == realSize;
-    State state = news == null ? State.SILENT : open ? State.OPEN : State.CLOSED;
-    double price = Math.max(AMPLE_PRICE, load.price() + FULL_PRICE * coming / capacity);
-    double holds =
-        Math.max(shows.share(show), sent.get(number).anyOf(show, nowUs - LISTING_US) ? 0.5 : 0);
-    double draw =
-        shows.count() + coming == 0
-            ? 0
-            : new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show).nextDouble();
-    double lacks = (1 - holds) * (1 - holds);
-    return new SiteChoice(
-        site.id(),
-        state,
-        load.viewers(),
-        coming,
-        0,
-        price,
-        holds,
-        price * (1 + lacks * (LACKS_SHOW + NOT_ITS_SHOW * draw)));
+  /** The sites as they are for one viewer. It looks only at those that matter. */
+  private final class Weighing {
+    private final double[] ms;
+    private final int show;
+    private final long nowUs;
+    private int nearest;
+
+    /** The nearest of those in the best state. */
+    private int nearestUsable;
+
+    Weighing(double[] ms, Digest show, long nowUs) {
+      this.ms = ms;
+      this.show = HeldShows.key(show);
+      this.nowUs = nowUs;
+      for (int i = 0; i < ms.length; i++) {
+        nearest = ms[i] < ms[nearest] ? i : nearest;
+      }
+      nearestUsable = nearest;
+      State best = State.SILENT;
+      for (int step = 0; step < ms.length; step++) {
+        int i = (nearest + step) % ms.length;
+        if (best != State.OPEN || ms[i] < ms[nearestUsable]) {
+          State state = of(i).state();
+          if (state.compareTo(best) < 0 || (state == best && ms[i] < ms[nearestUsable])) {
+            best = state;
+            nearestUsable = i;
+          }
+        }
+      }
+    }
+
+    Routing route() {
+      String home =
+          IntStream.range(0, ms.length)
+              .filter(i -> ms[i] - ms[nearestUsable] <= MAX_DETOUR_MS)
+              .mapToObj(this::of)
+              .min(SiteChoice.BEST_FIRST)
+              .orElseThrow()
+              .site();
+      int number = distances.numberOf(home);
+      sent.get(number).add(show, nowUs);
+      Stream<String> neighbors =
+          sites.get(number).neighbors().stream()
+              .map(id -> of(distances.numberOf(id)))
+              .sorted(SiteChoice.BEST_FIRST)
+              .map(SiteChoice::site);
+      List<Refuge> ranked =
+          refuges.computeIfAbsent(
+              home, id -> map.refugesOf(id).stream().limit(2 * LISTED).toList());
+      Stream<Refuge> open =
+          ranked.stream().filter(it -> of(distances.numberOf(it.id())).state() == State.OPEN);
+      return new Routing(
+          Stream.concat(Stream.of(home), neighbors).limit(LISTED).toList(),
+          Stream.concat(open, ranked.stream())
+              .map(Refuge::id)
+              .distinct()
+              .limit(FleetMap.REFUGES_IN_A_LINK)
+              .toList());
+    }
+
+    SiteChoice of(int number) {
+      FleetMap.Entry site = sites.get(number);
+      FleetGossip.News news = gossip.of(site.id(), nowUs);
+      int coming =
+          sent.get(number).since(news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US);
+      SiteLoad load = news == null ? new SiteLoad(false, 0, 0) : news.load();
+      HeldShows shows = news == null ? HeldShows.NONE : news.shows();
+      boolean open =
+          load.open()
+              && load.viewers() + coming < capacities[number]
+              && site.realSize() == sites.get(nearest).realSize();
+      State state = news == null ? State.SILENT : open ? State.OPEN : State.CLOSED;
+      // A site says 0 while all its viewers have enough, however close it is to having none to
+      // spare.
+      double price =
+          Math.max(
+              IDLE_PRICE,
+              Math.max(
+                      load.price(),
+                      Math.min(AMPLE_PRICE, FULL_PRICE * load.viewers() / capacities[number]))
+                  + FULL_PRICE * coming / capacities[number]);
+      double holds =
+          Math.max(
+              shows.share(show),
+              sent.get(number).anyOf(show, nowUs - LISTING_US) ? HeldShows.ONLY_WATCHED : 0);
+      double draw =
+          shows.count() + coming == 0
+              ? 0
+              : new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)
+                  .nextDouble();
+      double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + NOT_ITS_SHOW * draw);
+      double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
+      // Past the limit, a millisecond outweighs any price.
+      double cost =
+          detourMs > MAX_DETOUR_MS
+              ? detourMs
+              : Math.min(MAX_DETOUR_MS, price * forShow * Math.pow(FACTOR_A_DETOUR_MS, detourMs));
+      return new SiteChoice(site.id(), state, load.viewers(), coming, detourMs, price, holds, cost);
+    }
   }
 }

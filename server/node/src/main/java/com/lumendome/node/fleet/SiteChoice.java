@@ -8,8 +8,7 @@ import java.util.Comparator;
  * @param viewers as the site last said
  * @param onTheirWay those whom this node has sent there since
  * @param detourMs how much longer the round trip is than to the nearest site that could be chosen
- * @param price as it will be with those viewers, and no lower than that at which more rate is no
- *     gain
+ * @param price as it will be with those viewers, and no lower than an idle site's
  * @param holds see {@link HeldShows}
  * @param cost that price, raised for the detour and for what the site lacks of the show
  */

@@ -24,7 +24,10 @@ final class SiteDistances {
   private static final double SAME_REGION_MS = 30;
   private static final double OTHER_REGION_MS = 100;
 
+  private static final Coordinates.Direction NOWHERE = new Coordinates.Direction(Double.NaN, 0, 0);
+
   private final FleetMap map;
+  private final List<Coordinates.Direction> directions;
   private final List<FleetMap.Entry> sites;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final Map<Integer, double[]> rows = new ConcurrentHashMap<>();
@@ -32,6 +35,10 @@ final class SiteDistances {
   SiteDistances(FleetMap map) {
     this.map = map;
     sites = map.entries();
+    directions =
+        sites.stream()
+            .map(it -> it.place().location().map(Coordinates::direction).orElse(NOWHERE))
+            .toList();
     for (int i = 0; i < sites.size(); i++) {
       numbers.put(sites.get(i).id(), i);
       numbers.putIfAbsent(machinesWith(sites.get(i)).site(), i);
@@ -40,6 +47,12 @@ final class SiteDistances {
 
   int numberOf(String site) {
     return Objects.requireNonNull(numbers.get(site), site);
+  }
+
+  boolean knows(ViewerPlace place) {
+    return place instanceof ViewerPlace.At
+        ? sites.stream().anyMatch(site -> site.place().location().isPresent())
+        : from(place).isPresent();
   }
 
   /** To each site. It is empty if the place means nothing in this fleet. */
@@ -59,7 +72,8 @@ final class SiteDistances {
   /** A site with no location is reached through the nearest that has one. */
   private Optional<double[]> fromPoint(Coordinates point) {
     double[] ms = new double[sites.size()];
-    Arrays.setAll(ms, site -> directMs(point, sites.get(site)));
+    Coordinates.Direction from = point.direction();
+    Arrays.setAll(ms, site -> from.kmTo(directions.get(site)) / KM_PER_MS);
     return IntStream.range(0, ms.length)
         .filter(site -> !Double.isNaN(ms[site]))
         .reduce((one, other) -> ms[other] < ms[one] ? other : one)
@@ -80,7 +94,8 @@ final class SiteDistances {
         .mapToDouble(
             to -> {
               double direct =
-                  from.place().location().map(point -> directMs(point, to)).orElse(Double.NaN);
+                  directions.get(numberOf(from.id())).kmTo(directions.get(numberOf(to.id())))
+                      / KM_PER_MS;
               Integer count = hops.get(to.id());
               if (!Double.isNaN(direct)) {
                 return direct;
@@ -113,10 +128,5 @@ final class SiteDistances {
 
   private static SiteMachines machinesWith(FleetMap.Entry machine) {
     return machine.place().machinesWith(machine.id());
-  }
-
-  private static double directMs(Coordinates point, FleetMap.Entry to) {
-    Optional<Coordinates> there = to.place().location();
-    return there.isPresent() ? point.kmTo(there.get()) / KM_PER_MS : Double.NaN;
   }
 }

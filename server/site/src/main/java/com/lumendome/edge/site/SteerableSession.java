@@ -42,6 +42,11 @@ record SteerableSession(Session session) implements Steerable {
   }
 
   @Override
+  public boolean wasRouted() {
+    return session.hello.can(Ability.ROUTED) && session.hello.can(Ability.STEER);
+  }
+
+  @Override
   public boolean roams() {
     return session.hello.can(Ability.ROAM);
   }

@@ -28,6 +28,9 @@ final class MovePlan {
   /** A show that nobody at the host watches must be fetched. */
   private static final double NEW_SHOW_FACTOR = 1.25;
 
+  /** The front door has weighed the price already, and has put the viewer with its show. */
+  private static final double ROUTED_FACTOR = 2;
+
   /** Guests go home while that leaves its price this far under the ample one. */
   private static final double HOME_IS_AMPLE = 0.8;
 
@@ -184,11 +187,14 @@ final class MovePlan {
     return option.route().priceWith(budget) + option.hostSurcharge();
   }
 
-  private static double factor(Option option, Steerable viewer, double margin) {
+  private double factor(Option option, Steerable viewer, double margin) {
     return margin * option.detourFactor() * showFactor(option, viewer);
   }
 
-  private static double showFactor(Option option, Steerable viewer) {
+  private double showFactor(Option option, Steerable viewer) {
+    if (viewer.wasRouted() && !census.weakened()) {
+      return ROUTED_FACTOR;
+    }
     Details details = option.route().quote.details();
     return option.homeward()
             || details == null

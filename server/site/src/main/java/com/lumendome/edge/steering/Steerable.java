@@ -13,6 +13,11 @@ public interface Steerable {
   /** Whether its player follows a move to any site. If not, it goes only to a neighbor and back. */
   boolean roams();
 
+  /** Whether the front door has chosen this site for it. */
+  default boolean wasRouted() {
+    return false;
+  }
+
   /** Of its show, in bytes a second. A show's sharp levels grow with it. */
   double baseRate();
 
