@@ -69,7 +69,7 @@ function mark(element, site, selected) {
   Object.assign(element.dataset, { site: id, tone });
   element.ariaCurrent = id === selected.id;
   element.style.setProperty('--booked', percent(bookedShare(now) ?? 0));
-  element.style.setProperty('--base-share', percent(now ? now.base_rate / now.link_rate : 0));
+  element.style.setProperty('--base-share', percent(now?.link_rate ? now.base_rate / now.link_rate : 0));
   const load = now && `${count(now.viewers)} viewers, ${rateOf(bookedRate(now), now.link_rate)}`;
   element.title = [id, load, ...allNotices(site).map(notice => notice.sentence)].filter(Boolean).join('\n');
 }

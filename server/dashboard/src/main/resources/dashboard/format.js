@@ -31,7 +31,7 @@ export function rateOf(part, whole) {
 }
 
 export const bookedRate = now => now && now.base_rate + now.granted_rate;
-export const bookedShare = now => now && bookedRate(now) / now.link_rate;
+export const bookedShare = now => now && (now.link_rate > 0 ? bookedRate(now) / now.link_rate : 0);
 
 /** What is worth saying about a site, the most urgent first: each a colour's name, a label and a sentence. */
 export function notices({ health, note, warnings, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {

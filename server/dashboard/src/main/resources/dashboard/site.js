@@ -33,15 +33,12 @@ LEVEL_COLORS.forEach((color, level) => {
 });
 
 export function showSite({ sites, selected, now_ms: nowMs }) {
-  const { id, neighbors, figures } = selected;
+  const { id, figures } = selected;
   const site = sites.find(other => other.id === id);
   const { tone } = state(site);
   byId('site').dataset.tone = tone;
   showBadges(field(byId('site'), 'state'), tone === 'up' ? [{ tone, label: 'up' }] : badges(site));
-  fill(byId('site'), {
-    id,
-    neighbors: neighbors.length ? `next to ${neighbors.map(neighbor => neighbor.id).join(', ')}` : 'no neighbors',
-  });
+  fill(byId('site'), { id, neighbors: surroundings(selected) });
   // Warnings may stand for long, so they go above the map and do not cover it.
   const isWarning = notice => notice.tone === 'warning';
   list(byId('banners'), 'banner', notices(site).filter(notice => !isWarning(notice)), (banner, notice) => {
@@ -54,6 +51,13 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   });
   showMap(figures?.gaze ?? Array(TILES).fill(0), figures?.levels ?? Array(TILES).fill(0));
   showCharts(selected, site, nowMs);
+}
+
+function surroundings({ id, machines, neighbors }) {
+  const siblings = machines.ids.filter(other => other !== id);
+  const outside = neighbors.map(neighbor => neighbor.id).filter(other => !siblings.includes(other));
+  const beside = outside.length ? `next to ${outside.join(', ')}` : 'no neighbors';
+  return siblings.length ? `shares the link of ${machines.site} with ${siblings.join(', ')}; ${beside}` : beside;
 }
 
 /** Roughly how many viewers see a tile: a viewport reaches one tile past the gaze, each way. */

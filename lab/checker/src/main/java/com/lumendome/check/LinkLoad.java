@@ -4,6 +4,7 @@ import static com.lumendome.check.Promise.LINK_CAPACITY;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Adds up the rates that are promised on one link, and holds them to what it can carry. */
@@ -38,7 +39,7 @@ final class LinkLoad {
   }
 
   /** The sum, from each time at which it changes. */
-  TreeMap<Long, Double> ratesMbps() {
+  SortedMap<Long, Double> ratesMbps() {
     TreeMap<Long, Double> rates = new TreeMap<>();
     double mbps = 0;
     for (Map.Entry<Long, Double> step : stepsMbps.entrySet()) {

@@ -95,6 +95,7 @@ final class FleetState {
         steering.news(),
         new FleetView.Selected(
             chosen.id(),
+            chosen.machines(),
             chosen.neighbors().stream().map(this::neighbor).toList(),
             node.reading().figures(),
             node.history.samples()));

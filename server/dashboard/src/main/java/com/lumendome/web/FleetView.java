@@ -1,6 +1,7 @@
 package com.lumendome.web;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.lumendome.node.config.SiteMachines;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,13 @@ record FleetView(
     }
   }
 
+  /** {@code machines} are the edges of its site, with itself. */
   record Selected(
-      String id, List<Neighbor> neighbors, @Nullable Figures figures, List<Sample> history) {}
+      String id,
+      SiteMachines machines,
+      List<Neighbor> neighbors,
+      @Nullable Figures figures,
+      List<Sample> history) {}
 
   /** A neighbor's viewers at each of its samples, up to now; 0 while it is silent. */
   record Neighbor(String id, List<Integer> viewers) {}

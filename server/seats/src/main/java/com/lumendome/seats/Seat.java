@@ -16,7 +16,7 @@ public final class Seat {
   private static final long RIVAL_FORGOTTEN_US = 800_000;
 
   final long key;
-  final long counter;
+  long counter;
   final long nonce;
 
   final Majority yeses;
@@ -104,6 +104,11 @@ public final class Seat {
    */
   public void watchedUntil(long untilUs) {
     rankedUntilUs = untilUs;
+  }
+
+  /** For a claim to a link, whose counter may change. The yeses that it has stay good. */
+  public void rankAs(long latest) {
+    counter = latest;
   }
 
   long rank(long nowUs) {

@@ -78,8 +78,8 @@ public final class SeatKeeper implements PeerMachine {
    * Claims the right to divide a site's link among its machines. It is in the first group, which
    * every grant needs anyway. No viewer's name has a control character.
    */
-  public Seat claimLink(String ofSite, long counter, long nowUs) {
-    return claim(SeatMap.keyOf("\nlink of " + ofSite), 0, counter, 0, nowUs);
+  public Seat claimLink(String ofSite, long nowUs) {
+    return claim(SeatMap.keyOf("\nlink of " + ofSite), 0, 0, 0, nowUs);
   }
 
   private static void end(Seat loser, Seat winner) {

@@ -241,7 +241,7 @@ final class SiteProgram implements Program, SiteLog {
           driven.wireBehind(plan.backlogUs(host.lane().nowUs()));
           cores.site.run(cores.costs.viewerTickUs() * driven.viewers(), () -> {});
           driven.tick(nowUs);
-          plan.resize(driven.linkShare().pace());
+          plan.resize(driven.writePace());
           portRule = driven.portRule();
           cores.handshaking.hold(portRule.holds());
         }

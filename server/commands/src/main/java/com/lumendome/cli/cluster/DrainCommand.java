@@ -4,9 +4,11 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -30,7 +32,10 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Mixin private ClusterArgument clusterFile;
 
-  @Parameters(index = "1", paramLabel = "SITE", description = "The site's id.")
+  @Parameters(
+      index = "1",
+      paramLabel = "SITE",
+      description = "The id of a site, or of one of its edges.")
   private String site;
 
   @Option(
@@ -50,20 +55,25 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
-    String id = cluster.site(site).id();
+    List<String> edges = cluster.edgesCalled(site).stream().map(SiteSpec::id).toList();
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(10))) {
-      if (undo) {
-        client.call(id, "DELETE", PATH, new byte[0]);
-        spec.commandLine().getOut().println(id + " takes viewers again.");
-      } else {
-        int staying = drain(client, id);
-        spec.commandLine()
-            .getOut()
-            .println(
-                staying == 0
-                    ? id + " has no viewers, and can be stopped."
-                    : "%s can be stopped. That will cut off %d viewers, who ignore the request to leave or cannot reach a neighbor that has room."
-                        .formatted(id, staying));
+      // All at once, or a site's machines would pass their viewers on to each other.
+      for (String id : edges) {
+        client.call(id, undo ? "DELETE" : "POST", PATH, new byte[0]);
+      }
+      for (String id : edges) {
+        if (undo) {
+          spec.commandLine().getOut().println(id + " takes viewers again.");
+        } else {
+          int staying = drain(client, id);
+          spec.commandLine()
+              .getOut()
+              .println(
+                  staying == 0
+                      ? id + " has no viewers, and can be stopped."
+                      : "%s can be stopped. That will cut off %d viewers, who ignore the request to leave or cannot reach a neighbor that has room."
+                          .formatted(id, staying));
+        }
       }
     }
     return ExitStatus.OK;

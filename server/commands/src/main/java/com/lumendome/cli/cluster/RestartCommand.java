@@ -52,7 +52,7 @@ public final class RestartCommand implements Callable<Integer> {
   @Parameters(
       index = "1..*",
       paramLabel = "ID",
-      description = "The nodes. By default all, which must then be ready.")
+      description = "The nodes, or sites. By default all, which must then be ready.")
   private List<String> only = new ArrayList<>();
 
   @Option(
@@ -96,7 +96,9 @@ public final class RestartCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterFile cluster = clusterFile.read();
     List<Member> nodes =
-        only.isEmpty() ? cluster.members() : only.stream().distinct().map(cluster::member).toList();
+        only.isEmpty()
+            ? cluster.members()
+            : only.stream().flatMap(id -> cluster.membersCalled(id).stream()).distinct().toList();
     if (only.isEmpty()) {
       List<String> unwell =
           StatusCommand.ask(cluster).stream()

@@ -192,6 +192,13 @@ public final class StatusCommand implements Callable<Integer> {
         .filter(figure -> figure.getValue().isIntegralNumber())
         .limit(FIGURES_SHOWN)
         .forEach(figure -> notes.add(figure.getKey() + " " + figure.getValue()));
+    JsonNode link = detail.path("link");
+    if (link.path("machines").asInt(1) > 1) {
+      notes.add(
+          "%d%% of the link of %s"
+              .formatted(
+                  Math.round(100 * link.path("share").asDouble()), link.path("site").asString()));
+    }
     notes.addAll(steering.of(status.id()));
     return String.join(", ", notes);
   }

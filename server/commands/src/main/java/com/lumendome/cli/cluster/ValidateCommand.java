@@ -78,17 +78,18 @@ public final class ValidateCommand implements Callable<Integer> {
 
   private static Table sites(ClusterFile cluster) {
     Map<String, SiteSpec> byId =
-        cluster.sites().stream().collect(Collectors.toMap(SiteSpec::id, site -> site));
+        cluster.wholeSites().stream().collect(Collectors.toMap(SiteSpec::id, site -> site));
     Table table = new Table("SITE", "VIEWERS", "DISK HOLDS", "NOTES");
-    for (SiteSpec site : cluster.sites()) {
+    for (SiteSpec site : cluster.wholeSites()) {
       List<SiteSpec> neighbors =
           site.neighbors().stream().map(id -> Objects.requireNonNull(byId.get(id))).toList();
       List<String> notes = new ArrayList<>(List.of(afterItsLoss(site, neighbors)));
       neighbors.stream()
           .filter(other -> !other.neighbors().contains(site.id()))
           .forEach(other -> notes.add("ONE-WAY: " + other.id() + " does not list it"));
-      double minutes =
-          ((long) site.cacheDiskMb() << 20) / cluster.bitratesAt(site.id()).segmentBytes() / 60;
+      List<String> edges = site.machines().ids();
+      long diskMb = edges.stream().mapToLong(id -> cluster.site(id).cacheDiskMb()).sum();
+      double minutes = (diskMb << 20) / cluster.bitratesAt(edges.getFirst()).segmentBytes() / 60;
       table.row(
           site.id(),
           String.valueOf(site.viewers()),

@@ -78,7 +78,9 @@ public final class WarmCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.read();
     List<SiteSpec> specs =
-        only.isEmpty() ? cluster.sites() : only.stream().distinct().map(cluster::site).toList();
+        only.isEmpty()
+            ? cluster.sites()
+            : only.stream().flatMap(id -> cluster.edgesCalled(id).stream()).distinct().toList();
     List<Member> sites = specs.stream().map(SiteSpec::member).toList();
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(10))) {
       if (show == null) {

@@ -29,6 +29,7 @@ import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.lease.LinkLease;
+import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.viewings.ViewingDesk;
@@ -165,7 +166,7 @@ public final class EdgeServer {
                     driver.site()::load,
                     nowUs -> HeldShows.of(cache.heldShares(), driver.site().watchedShows(nowUs))),
             LinkBudget.TICK_US);
-    node.own(new SiteHealth(node, driver.site(), access));
+    node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));
     node.own(
         new SteeringReporter(
             () -> node.loop().call(_ -> driver.site().steeringPartners()), node.metrics()));
@@ -221,7 +222,15 @@ public final class EdgeServer {
 
   private EdgeStatus status() {
     return await(
-        node.loop().call(_ -> driver.status(meters, cache.fetchedBytes(), viewings.totals())));
+        node.loop()
+            .call(
+                nowUs ->
+                    driver.status(
+                        linkStatus(nowUs), meters, cache.fetchedBytes(), viewings.totals())));
+  }
+
+  private LinkStatus linkStatus(long nowUs) {
+    return link.status(driver.site().linkShare(), nowUs);
   }
 
   private Optional<String> problem() {
@@ -231,7 +240,7 @@ public final class EdgeServer {
     if (MachineLoop.nowUs() < grantsFromUs) {
       return Optional.of("it grants nothing for one seat length after it starts");
     }
-    if (!await(node.loop().call(_ -> link.hasFloor()))) {
+    if (!await(node.loop().call(this::linkStatus)).hasFloor()) {
       return Optional.of("the other machines of its site have yet to give it a part of the link");
     }
     if (tickets.isCatchingUp()) {

@@ -119,6 +119,13 @@ public record ClusterFile(
     return (settings.tls() ? "wss://" : "ws://") + site.viewerAddress();
   }
 
+  /** As {@link #edgesCalled}, for a node of any role. */
+  public List<Member> membersCalled(String id) {
+    return sites.stream().anyMatch(edge -> edge.machines().site().equals(id))
+        ? edgesCalled(id).stream().map(SiteSpec::member).toList()
+        : List.of(member(id));
+  }
+
   public List<List<String>> registrarIds() {
     return ids(registrarGroups);
   }

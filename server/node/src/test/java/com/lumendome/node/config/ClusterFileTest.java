@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.ops.StarterFile;
@@ -42,6 +43,18 @@ class ClusterFileTest {
           data: ../cache
       """;
 
+  private static final String WITH_EDGES =
+      CLEAN.replace("neighbors: [010]", "neighbors: [big]")
+          + """
+            - id: big
+              link_mbps: 40000
+              cache_disk_mb: 7
+              neighbors: [no]
+              edges:
+                - {id: big-1, address: "b1:1", viewer_address: "b1:443"}
+                - {id: big-2, address: "b2:1", viewer_address: "b2:443", cache_disk_mb: 9}
+          """;
+
   @TempDir Path folder;
 
   @Test
@@ -67,6 +80,39 @@ class ClusterFileTest {
     assertThat(cluster.dataFolder("010")).isEqualTo(folder.resolveSibling("cache"));
     assertThat(cluster.dataFolder("t1")).isEqualTo(folder.resolve("data/t1"));
     assertThat(cluster.dataFolder("o1")).isEqualTo(folder.resolve("shows"));
+  }
+
+  @Test
+  void theEdgesOfASiteHaveItsLinkAndAreEachOthersFirstNeighbors() throws IOException {
+    ClusterFile cluster = read(WITH_EDGES);
+    assertThat(cluster.edgesCalled("big"))
+        .extracting(SiteSpec::id, SiteSpec::linkMbps, SiteSpec::cacheDiskMb, SiteSpec::neighbors)
+        .containsExactly(
+            tuple("big-1", 40_000.0, 7, List.of("big-2", "no")),
+            tuple("big-2", 40_000.0, 9, List.of("big-1", "no")));
+    assertThat(cluster.edgesCalled("big-2")).containsExactly(cluster.site("big-2"));
+    assertThat(cluster.site("no").neighbors()).containsExactly("big-1", "big-2");
+    assertThat(cluster.wholeSites()).extracting(SiteSpec::id).containsExactly("no", "010", "big");
+
+    Path copy = folder.resolve("copy.yaml");
+    cluster.write(copy);
+    assertThat(ClusterFile.read(copy)).isEqualTo(cluster);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          cache_disk_mb: 7 | address: "b:1"     | unknown key 'address'
+          cache_disk_mb: 9 | link_mbps: 9       | unknown key 'link_mbps'
+          id: big-2        | id: big-1          | two nodes have the id 'big-1'
+          id: o1           | id: big            | a node or another site has the id 'big'
+          neighbors: [big] | neighbors: [big-1] | neighbor 'big-1' is not a site
+          """)
+  void aMistakeInASitesEdgesIsRefused(String good, String bad, String cause) {
+    assertThatThrownBy(() -> read(WITH_EDGES.replace(good, bad))).hasMessageContaining(cause);
   }
 
   @Test

@@ -99,8 +99,10 @@ final class Admission {
     maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE / machines));
   }
 
-  LinkDemand demandAt(double price) {
-    return new LinkDemand(Math.max(0, roster.size() - guests), Math.max(0, baseRate), price);
+  /** Viewers who are about to leave for its siblings must not take up their own room there. */
+  LinkDemand demandAt(double price, boolean losingThem) {
+    return new LinkDemand(
+        losingThem ? 0 : Math.max(0, roster.size() - guests), Math.max(0, baseRate), price);
   }
 
   /**
@@ -138,7 +140,11 @@ final class Admission {
 
   private @Nullable AdmissionState place(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
-    if (!draining && others() < capacity && fits(rate)) {
+    // A viewer that moves within the site is counted already, and for a moment twice.
+    boolean hasPlace =
+        others() < capacity
+            || (others() <= capacity + reserve / 4 && watch.comesFromSibling(viewer));
+    if (!draining && hasPlace && fits(rate)) {
       return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
     }
     if (need == Need.NEWCOMER

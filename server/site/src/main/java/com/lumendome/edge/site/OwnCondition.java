@@ -44,13 +44,18 @@ final class OwnCondition {
     Condition condition = Condition.WELL;
     if (draining || cutOff) {
       condition = draining ? Condition.DRAINING : Condition.CUT_OFF;
-    } else if (nowUs < unheardUntilUs) {
+    } else if (isUnheard(nowUs)) {
       condition = nowUs < crowdUntilUs ? Condition.LOST_ITS_CROWD : Condition.UNHEARD;
     }
     Offer open = draining || cutOff ? new Offer(Room.NOBODY, 0, offer.capacity()) : offer;
     return naming
         ? SiteReport.of(condition, open, heard)
         : SiteReport.brief(condition, open, heardViewers);
+  }
+
+  /** Whether it has viewers, or had some lately, and hears none of them. */
+  boolean isUnheard(long nowUs) {
+    return nowUs < unheardUntilUs;
   }
 
   private List<String> listen(long withinUs, long nowUs) {

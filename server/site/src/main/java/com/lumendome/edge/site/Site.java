@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
@@ -60,6 +61,9 @@ import java.util.stream.Stream;
 
 /** An edge site. One thread owns it, and hands it the time, viewers' messages and peers'. */
 public final class Site implements PeerMachine {
+  /** Writes may go this much faster than the network's rate, for headers and urgent base layer. */
+  private static final double NETWORK_PACE = 1.25;
+
   /** A drain asks at least this many more viewers to leave in each tick: 400 a second. */
   private static final int LEAST_DRAIN_STEP = 10;
 
@@ -300,6 +304,15 @@ public final class Site implements PeerMachine {
     return share;
   }
 
+  /**
+   * The wire rate at which to write bursts. At the link's own, a tick's worth would overflow the
+   * queue of a narrower network, and lose the same viewers' retransmissions again and again.
+   */
+  public double writePace() {
+    double rate = Math.max(network.bytesPerSecond(), clearing.baseBytesPerSecond());
+    return Math.min(share.pace(), Math.max(LinkTerms.LEAST_RATE, NETWORK_PACE * rate));
+  }
+
   /** Says how to steer. A site begins with steering off. */
   public void steer(SteeringConfig how) {
     steering.configure(how);
@@ -390,7 +403,8 @@ public final class Site implements PeerMachine {
     if (!budget.open(nowUs)) {
       return;
     }
-    LinkDemand demand = admission.demandAt(ports.allocator().price());
+    LinkDemand demand =
+        admission.demandAt(ports.allocator().price(), draining || condition.isUnheard(nowUs));
     share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
     budget.fill(share);
     capacity.resize(budget.bytesPerSecond());
@@ -496,7 +510,7 @@ public final class Site implements PeerMachine {
         config.id(),
         roster.size(),
         shards.seated(),
-        config.capacity(),
+        Math.ceilDiv(share.capacity(), share.machines()),
         draining,
         budget.bytesPerSecond(),
         capacity.bytesPerSecond(),

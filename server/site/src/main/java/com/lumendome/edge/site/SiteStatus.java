@@ -6,7 +6,9 @@ import com.lumendome.edge.steering.SteeringStatus;
 /**
  * A snapshot of a site. Rates are in message bytes a second, over the last round.
  *
- * @param linkRate what the link can carry after framing, TLS and TCP/IP
+ * @param capacity an equal part of the site's, if it has several machines
+ * @param linkRate what the link, or this machine's slice of it, can carry after framing, TLS and
+ *     TCP/IP
  * @param capacityRate what the site can send at present; see {@link Capacity}
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer was still unsent at its deadline, since the start

@@ -1,6 +1,7 @@
 package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
@@ -13,20 +14,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
-/** Says when a site lacks the registrars or the ticket key that it needs to serve viewers. */
+/**
+ * Says when a site lacks the registrars, the link or the ticket key that it needs to serve viewers.
+ */
 public final class SiteHealth implements AutoCloseable {
   /** It looks once a second. A key that is being rolled out, or a short pause, is no news. */
   private static final int LASTING_LOOKS = 3;
 
   private static final String KEYS = "the file of ticket keys";
+  private static final String SIBLINGS = "the rest of its site";
+  private static final String LEASE = "its lease on the link";
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
   /** The other nodes may be starting too. */
   private static final long START_US = 8_000_000;
 
-  private record Contact(List<List<String>> unreachable, boolean neighborIsCutOff, long atUs) {}
+  private record Contact(
+      List<List<String>> unreachable, boolean neighborIsCutOff, LinkStatus link, long atUs) {}
 
   private final Node node;
   private final NodeAccess access;
@@ -39,7 +46,7 @@ public final class SiteHealth implements AutoCloseable {
 
   /** For a site whose loop runs. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
-  public SiteHealth(Node node, Site site, NodeAccess access) {
+  public SiteHealth(Node node, Site site, LongFunction<LinkStatus> link, NodeAccess access) {
     this.node = node;
     this.access = access;
     // No group counts as unreachable in a site's first lease.
@@ -50,7 +57,10 @@ public final class SiteHealth implements AutoCloseable {
                 .call(
                     nowUs ->
                         new Contact(
-                            site.unreachableRegistrars(nowUs), site.neighborIsCutOff(), nowUs))
+                            site.unreachableRegistrars(nowUs),
+                            site.neighborIsCutOff(),
+                            link.apply(nowUs),
+                            nowUs))
                 .thenAccept(contact -> timer.execute(() -> look(contact))),
         1,
         1,
@@ -66,6 +76,7 @@ public final class SiteHealth implements AutoCloseable {
     lookAtKeys();
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
+    lookAtLink(contact.link(), !contact.unreachable().contains(groups.getFirst()));
     hasHadRegistrars |=
         contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
     for (List<String> group : groups) {
@@ -84,6 +95,18 @@ public final class SiteHealth implements AutoCloseable {
       } else {
         node.parts().isSilent(part, why);
       }
+    }
+  }
+
+  private void lookAtLink(LinkStatus link, boolean hasRegistrars) {
+    if (failsLong(SIBLINGS, !link.silent().isEmpty())) {
+      String why = "it does not hear %s, for which a part of the link stays set aside";
+      node.parts().isSilent(SIBLINGS, why.formatted(String.join(", ", link.silent())));
+    }
+    if (failsLong(LEASE, hasRegistrars && !link.leased())) {
+      String why =
+          "the machine that divides the link of %s does not answer, or their cluster files list other edges";
+      node.parts().isSilent(LEASE, why.formatted(link.site()));
     }
   }
 

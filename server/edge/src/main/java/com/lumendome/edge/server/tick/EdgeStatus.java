@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record EdgeStatus(
     @JsonUnwrapped SiteStatus site,
+    LinkStatus link,
     ExperienceTotals experience,
     int peakViewers,
     long overload,

@@ -7,6 +7,7 @@ import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import com.lumendome.machine.PeerMachine;
@@ -52,8 +53,9 @@ public final class SiteDriver implements PeerMachine {
   }
 
   /** On the site's thread. */
-  public EdgeStatus status(ViewerMeters port, long fetchedBytes, ExperienceTotals experience) {
-    return figures.status(site.status(), experience, port, fetchedBytes, outbox.tcp.status());
+  public EdgeStatus status(
+      LinkStatus link, ViewerMeters port, long fetchedBytes, ExperienceTotals experience) {
+    return figures.status(site.status(), link, experience, port, fetchedBytes, outbox.tcp.status());
   }
 
   /** The clock is read afresh, here and in a tick, so that the site never sees it step back. */
@@ -72,7 +74,7 @@ public final class SiteDriver implements PeerMachine {
     intake.takeIn();
     long nowUs = nowUs();
     site.clear(nowUs);
-    outbox.resize(site.linkShare().pace());
+    outbox.resize(site.writePace());
     outbox.dispatch();
     site.keepUp(nowUs);
     port.accept(site.portRule());

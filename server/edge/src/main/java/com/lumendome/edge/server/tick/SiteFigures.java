@@ -7,6 +7,7 @@ import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
+import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -42,12 +43,14 @@ final class SiteFigures implements SiteLog {
 
   EdgeStatus status(
       SiteStatus site,
+      LinkStatus link,
       ExperienceTotals experience,
       ViewerMeters port,
       long fetchedBytes,
       TcpControl.Status transport) {
     return new EdgeStatus(
         site,
+        link,
         experience,
         peakViewers,
         overloaded,

@@ -8,6 +8,7 @@ import com.lumendome.edge.site.link.LinkSupply;
 import com.lumendome.machine.Peers;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,9 @@ import java.util.TreeMap;
 public final class LinkLease implements LinkSupply {
   /** A site of one machine gives the registrars so long to say that its file is out of date. */
   private static final long OBJECTION_US = 250_000;
+
+  /** Machines that start together hear each other within this time, so that only one claims. */
+  private static final long GREETING_US = 100_000;
 
   private final String self;
   private final long incarnation;
@@ -59,12 +63,25 @@ public final class LinkLease implements LinkSupply {
     siblings.follow(edited);
   }
 
-  /** False until the site's other machines, if it has any, have made room for this one. */
-  public boolean hasFloor() {
+  /** Takes the share of the last tick. */
+  public LinkStatus status(LinkShare share, long nowUs) {
+    List<String> silent = new ArrayList<>(terms.machines().without(self));
+    silent.removeAll(siblings.heard().keySet());
+    return new LinkStatus(
+        terms.machines().site(),
+        terms.machines().count(),
+        share.slice() / terms.link(),
+        share.leased(),
+        hasFloor(),
+        isKeeper(nowUs),
+        silent);
+  }
+
+  private boolean hasFloor() {
     return holder.floor() > 0;
   }
 
-  public boolean isKeeper(long nowUs) {
+  private boolean isKeeper(long nowUs) {
     return seat.leftUs(nowUs) > 0;
   }
 
@@ -98,7 +115,9 @@ public final class LinkLease implements LinkSupply {
     Map<String, Double> floors = siblings.floors(holder.floor());
     // What an earlier life of this machine has lent is still in use until then.
     if (terms.alone() || nowUs - startUs >= SliceHolder.LENDING_US) {
-      seat.contend(terms.machines(), heard, hasFloor(), nowUs);
+      if (terms.alone() || nowUs - startUs >= SliceHolder.LENDING_US + GREETING_US) {
+        seat.contend(terms.machines(), heard, hasFloor(), nowUs);
+      }
       Map<String, Report> all = new TreeMap<>(heard);
       all.put(self, report(demand, floors, nowUs));
       keep(all, floors, nowUs);
@@ -168,6 +187,7 @@ public final class LinkLease implements LinkSupply {
                 new Lease(
                     incarnation,
                     report.incarnation(),
+                    nowUs,
                     report.sentUs(),
                     lifeUs,
                     rate,
@@ -179,7 +199,7 @@ public final class LinkLease implements LinkSupply {
   }
 
   private void issue(String machine, Lease lease, long nowUs) {
-    ledger.issued(machine, lease, nowUs);
+    ledger.issued(machine, lease);
     if (machine.equals(self)) {
       holder.offer(lease, nowUs);
     } else {

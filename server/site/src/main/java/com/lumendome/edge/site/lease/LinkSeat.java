@@ -26,7 +26,7 @@ final class LinkSeat {
   private @Nullable Seat claim;
   private long rank;
   private long keeperRank;
-  private long lastKeeperRank;
+  private long lastKeeperRank = SHARING;
 
   LinkSeat(String self, SeatKeeper seats) {
     this.self = self;
@@ -45,19 +45,15 @@ final class LinkSeat {
     }
     lastKeeperRank = Math.max(lastKeeperRank, keeperRank);
     wanted |= leftUs(nowUs) > 0;
-    boolean alone = machines.count() == 1;
-    if (claim != null && (!wanted || alone != (rank == ALONE))) {
+    // One that hears few of the others must not unseat a keeper whom the rest still hear.
+    long sharing = 2 * (heard.size() + 1) >= machines.count() ? lastKeeperRank + 1 : SHARING;
+    rank = machines.count() == 1 ? ALONE : hasFloor ? sharing : 0;
+    if (wanted) {
+      claim = claim == null ? seats.claimLink(machines.site(), nowUs) : claim;
+      claim.rankAs(rank);
+    } else if (claim != null) {
       seats.drop(claim);
       claim = null;
-    }
-    if (wanted && claim == null) {
-      // One that hears few of the others must not unseat a keeper whom the rest still hear.
-      boolean withMost = 2 * (heard.size() + 1) >= machines.count();
-      rank = alone ? ALONE : Math.max(SHARING, withMost ? lastKeeperRank + 1 : 0);
-      claim = seats.claimLink(machines.site(), rank, nowUs);
-    }
-    if (claim != null) {
-      claim.watchedUntil(alone || hasFloor ? Long.MAX_VALUE : nowUs);
     }
   }
 

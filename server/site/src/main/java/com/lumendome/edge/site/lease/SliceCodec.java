@@ -53,6 +53,7 @@ final class SliceCodec {
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),
+                in.readLong(),
                 rate(in),
                 rate(in),
                 in.readBoolean());
@@ -67,6 +68,7 @@ final class SliceCodec {
     out.writeByte(LEASE);
     out.writeLong(lease.keeper());
     out.writeLong(lease.holder());
+    out.writeLong(lease.issuedUs());
     out.writeLong(lease.echoUs());
     out.writeLong(lease.lifeUs());
     out.writeDouble(lease.rate());
@@ -80,6 +82,7 @@ final class SliceCodec {
     out.writeLong(report.sentUs());
     out.writeLong(report.holding().echoUs());
     out.writeLong(report.holding().keeper());
+    out.writeLong(report.holding().issuedUs());
     out.writeBoolean(report.holding().lends());
     out.writeDouble(report.holding().floor());
     out.writeBoolean(report.candidacy().reachesRegistrars());
@@ -100,7 +103,7 @@ final class SliceCodec {
     return new Report(
         in.readLong(),
         in.readLong(),
-        new Holding(in.readLong(), in.readLong(), in.readBoolean(), rate(in)),
+        new Holding(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), rate(in)),
         new Candidacy(in.readBoolean(), in.readBoolean(), in.readLong()),
         new LinkDemand(in.readInt(), rate(in), rate(in)),
         rate(in),

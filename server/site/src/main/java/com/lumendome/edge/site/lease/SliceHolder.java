@@ -22,7 +22,7 @@ final class SliceHolder {
 
   private final long incarnation;
   private final ArrayDeque<Arrival> waiting = new ArrayDeque<>();
-  private Lease held = new Lease(0, 0, LONG_AGO, 0, 0, 0, false);
+  private Lease held = new Lease(0, 0, 0, LONG_AGO, 0, 0, 0, false);
   private double floor;
   private long lendsUntilUs = LONG_AGO;
 
@@ -43,9 +43,7 @@ final class SliceHolder {
   void startTick(long fromUs) {
     while (!waiting.isEmpty() && waiting.element().atUs <= fromUs) {
       Lease lease = waiting.remove().lease;
-      boolean newer =
-          lease.echoUs() > held.echoUs()
-              || (lease.echoUs() == held.echoUs() && lease.seated() && !held.seated());
+      boolean newer = lease.echoUs() > held.echoUs();
       // A floor that is lent to one keeper must not be counted on by another.
       if (newer && (lease.keeper() == held.keeper() || fromUs >= lendsUntilUs)) {
         held = lease;
@@ -73,7 +71,7 @@ final class SliceHolder {
   }
 
   Holding holding(long nowUs) {
-    return new Holding(held.echoUs(), held.keeper(), nowUs < lendsUntilUs, floor);
+    return new Holding(held.echoUs(), held.keeper(), held.issuedUs(), nowUs < lendsUntilUs, floor);
   }
 
   private boolean lastsUntil(long untilUs) {

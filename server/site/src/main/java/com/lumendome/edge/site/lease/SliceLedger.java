@@ -16,14 +16,12 @@ import java.util.TreeMap;
  * on {@link SliceHolder}; slices.pml models both.
  */
 final class SliceLedger {
-  private record Issued(Lease lease, long atUs) {}
-
   private final long keeper;
   private final Map<String, Account> accounts = new TreeMap<>();
 
   private static final class Account {
     /** The leases that the machine may hold or yet take, oldest first. */
-    final List<Issued> open = new ArrayList<>();
+    final List<Lease> open = new ArrayList<>();
 
     /** Until then it uses no more than one of those gives it, even if that is below its floor. */
     long lendsUntilUs = Long.MIN_VALUE;
@@ -31,9 +29,8 @@ final class SliceLedger {
     /** The most that it may use at any time from now until then. */
     double most(double floor, long nowUs, long untilUs) {
       double most = untilUs <= lendsUntilUs ? 0 : floor;
-      for (Issued each : open) {
-        Lease lease = each.lease;
-        boolean ended = nowUs >= each.atUs + lease.lifeUs();
+      for (Lease lease : open) {
+        boolean ended = nowUs >= lease.issuedUs() + lease.lifeUs();
         most = Math.max(most, ended ? Math.min(lease.rate(), lease.floor()) : lease.rate());
       }
       return most;
@@ -51,23 +48,16 @@ final class SliceLedger {
     }
     Holding holding = report.holding();
     account.open.removeIf(
-        it -> it.lease.holder() == report.incarnation() && it.lease.echoUs() < holding.echoUs());
-    account.lendsUntilUs = Long.MIN_VALUE;
-    if (holding.lends() && holding.keeper() == keeper) {
-      account.open.stream()
-          .filter(
-              it ->
-                  it.lease.holder() == report.incarnation()
-                      && it.lease.echoUs() == holding.echoUs())
-          .findFirst()
-          .ifPresent(
-              it -> account.lendsUntilUs = it.atUs + SeatMap.trusted(SliceHolder.LENDING_US));
-    }
+        it -> it.holder() == report.incarnation() && it.echoUs() < holding.echoUs());
+    account.lendsUntilUs =
+        holding.lends() && holding.keeper() == keeper
+            ? holding.issuedUs() + SeatMap.trusted(SliceHolder.LENDING_US)
+            : Long.MIN_VALUE;
   }
 
   void forgetEnded(long nowUs) {
     for (Account account : accounts.values()) {
-      account.open.removeIf(it -> nowUs - it.atUs > SliceHolder.LENDING_US);
+      account.open.removeIf(it -> nowUs - it.issuedUs() > SliceHolder.LENDING_US);
     }
     accounts.values().removeIf(account -> account.open.isEmpty());
   }
@@ -89,18 +79,15 @@ final class SliceLedger {
     return sum;
   }
 
-  /** One lease answers one report, so that an echo names a lease. */
+  /** A machine takes only one answer to each of its reports. */
   boolean hasAnswered(String machine, Report report) {
     Account account = accounts.get(machine);
     return account != null
         && account.open.stream()
-            .anyMatch(
-                it ->
-                    it.lease.holder() == report.incarnation()
-                        && it.lease.echoUs() >= report.sentUs());
+            .anyMatch(it -> it.holder() == report.incarnation() && it.echoUs() >= report.sentUs());
   }
 
-  void issued(String machine, Lease lease, long nowUs) {
-    accounts.computeIfAbsent(machine, _ -> new Account()).open.add(new Issued(lease, nowUs));
+  void issued(String machine, Lease lease) {
+    accounts.computeIfAbsent(machine, _ -> new Account()).open.add(lease);
   }
 }

@@ -27,12 +27,20 @@ sealed interface SliceMessage {
    *
    * @param keeper the keeper's incarnation
    * @param holder the machine's
+   * @param issuedUs on the keeper's clock
    * @param echoUs the {@code sentUs} of the report that it answers, from which its life counts
    * @param floor the most that the machine may keep when the lease has ended
    * @param seated whether the keeper has the link's seat. If not, the rate is for the base layer
    */
   record Lease(
-      long keeper, long holder, long echoUs, long lifeUs, double rate, double floor, boolean seated)
+      long keeper,
+      long holder,
+      long issuedUs,
+      long echoUs,
+      long lifeUs,
+      double rate,
+      double floor,
+      boolean seated)
       implements SliceMessage {}
 
   /**
@@ -40,10 +48,11 @@ sealed interface SliceMessage {
    *
    * @param echoUs of the lease that it took last. It uses none with a lower echo ever again
    * @param keeper from whom it has that lease
+   * @param issuedUs of that lease, since two may have one echo
    * @param lends whether it keeps to that lease's rate, below its floor, for {@link
    *     SliceHolder#LENDING_US} from when it took it
    */
-  record Holding(long echoUs, long keeper, boolean lends, double floor) {}
+  record Holding(long echoUs, long keeper, long issuedUs, boolean lends, double floor) {}
 
   /**
    * A machine's part in choosing the keeper.

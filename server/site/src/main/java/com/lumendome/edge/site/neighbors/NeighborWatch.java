@@ -49,6 +49,7 @@ public final class NeighborWatch {
   private final Map<String, Watched> sites = new TreeMap<>();
   private Set<String> neighbors = Set.of();
   private Set<String> far = Set.of();
+  private List<String> siblings = List.of();
   private long reportAtUs;
   private long tickedAtUs;
   private long heldUpUs;
@@ -126,6 +127,10 @@ public final class NeighborWatch {
   void change(Set<String> latest) {
     neighbors = Set.copyOf(latest);
     latest.forEach(this::watched);
+  }
+
+  void changeSiblings(List<String> latest) {
+    siblings = latest;
   }
 
   /** Takes the sites that are not its neighbors, and whose neighbor it is not. */
@@ -243,6 +248,11 @@ public final class NeighborWatch {
   /** The sites that have had this viewer lately. */
   public List<String> lateSitesOf(String viewer) {
     return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(viewer)));
+  }
+
+  /** Whether another machine of this same site has had the viewer lately. */
+  public boolean comesFromSibling(String viewer) {
+    return !siblings.isEmpty() && lateSitesOf(viewer).stream().anyMatch(siblings::contains);
   }
 
   public boolean anyInTrouble(List<String> ids) {

@@ -48,6 +48,7 @@ public final class SiteLists {
 
   public void changeSiblings(List<String> latest) {
     siblings = latest;
+    watch.changeSiblings(latest);
   }
 
   /** Takes all other sites but the neighbors, the best first. */

@@ -1,0 +1,210 @@
+package com.lumendome.edge.site.lease;
+
+import static com.lumendome.edge.site.lease.LinkRig.LINK;
+import static com.lumendome.edge.site.lease.LinkRig.REGISTRARS;
+import static com.lumendome.edge.site.lease.LinkRig.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.lumendome.edge.site.link.LinkDemand;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Of four machines, each has a floor of 12% of the link, and "a" is the first keeper. */
+class LinkLeaseTest {
+  private static final LinkTerms FOUR = file(LINK, "a", "b", "c", "d");
+  private static final LinkTerms TWO = file(LINK, "a", "b");
+  private static final LinkTerms ONE = file(LINK, "a");
+
+  private final LinkRig rig = new LinkRig(1);
+
+  @AfterEach
+  void theLinkWasNeverOverbooked() {
+    assertThat(rig.peak()).isLessThanOrEqualTo(LINK);
+  }
+
+  private void start(LinkTerms file) {
+    rig.start(file);
+    rig.run(2);
+  }
+
+  private void viewers(String id, int count, double price) {
+    rig.demands.put(id, new LinkDemand(count, count * 1e5, price));
+  }
+
+  private void assertSlice(String id, double share, boolean leased) {
+    assertThat(rig.share(id).slice() / LINK).as(id).isCloseTo(share, within(0.005));
+    assertThat(rig.share(id).leased()).as(id).isEqualTo(leased);
+  }
+
+  @Test
+  void slicesFollowTheViewersAndEmptyMachinesLendTheirFloors() {
+    start(FOUR);
+    viewers("b", 75, 1);
+    viewers("c", 25, 1);
+    rig.run(0.25);
+    assertSlice("a", 0.03, true);
+    assertSlice("b", 0.705, true);
+    assertSlice("c", 0.235, true);
+    assertThat(rig.share("c").elsewhere().viewers()).isEqualTo(75);
+  }
+
+  @Test
+  void crowdsThatValueTheLinkDifferentlyComeToNearlyOnePrice() {
+    start(TWO);
+    for (int step = 0; step < 100; step++) {
+      viewers("a", 50, 3 * Math.pow(rig.share("a").slice() / LINK, -2));
+      viewers("b", 50, Math.pow(rig.share("b").slice() / LINK, -2));
+      rig.run(0.05);
+    }
+    assertThat(rig.demands.get("a").price() / rig.demands.get("b").price()).isBetween(0.9, 1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "d"})
+  void aMachineThatIsCutOffKeepsItsFloorAndTheOthersGetTheRest(String lost) {
+    start(FOUR);
+    rig.cutOff(lost, FOUR.machines().ids());
+    rig.cutOff(lost, REGISTRARS);
+    rig.run(1.5);
+    assertSlice(lost, 0.12, false);
+    assertSlice("b", 0.88 / 3, true);
+
+    rig.cuts.clear();
+    rig.run(2);
+    assertSlice(lost, 0.25, true);
+  }
+
+  @Test
+  void aMachineThatHearsOnlyTheRegistrarsDoesNotUnseatTheKeeper() {
+    start(FOUR);
+    rig.cutOff("d", FOUR.machines().ids());
+    for (int step = 0; step < 200; step++) {
+      rig.run(0.025);
+      assertThat(rig.share("b").leased()).isTrue();
+    }
+    assertSlice("d", 0.12, false);
+  }
+
+  @Test
+  void withoutRegistrarsTheMachinesPoolTheirFloorsEvenFromAColdStart() {
+    REGISTRARS.forEach(rig::crash);
+    viewers("c", 100, 0);
+    start(FOUR);
+    assertSlice("c", 0.48 - 3 * 0.03, false);
+
+    REGISTRARS.forEach(rig::startRegistrar);
+    rig.run(3);
+    assertSlice("c", 0.91, true);
+  }
+
+  @Test
+  void aSiteOfOneMachineHasItsWholeLinkForTheBaseLayerWithoutRegistrars() {
+    REGISTRARS.forEach(rig::crash);
+    rig.start(ONE);
+    rig.run(0.4);
+    assertSlice("a", 1, false);
+  }
+
+  @Test
+  void aNewMachineWaitsUntilTheRunningOneHasTheNewFile() {
+    start(ONE);
+    rig.start("b", TWO);
+    rig.run(5);
+    assertSlice("a", 1, true);
+    assertSlice("b", 0, false);
+
+    rig.edit(TWO, "a");
+    for (int step = 0; step < 20; step++) {
+      rig.run(0.025);
+      assertThat(rig.share("a").leased()).isTrue();
+    }
+    assertSlice("b", 0.5, true);
+  }
+
+  @Test
+  void aMachineWhoseOldFileGivesItTheWholeLinkSendsNothing() {
+    start(TWO);
+    rig.crash("a");
+    rig.run(0.5);
+    rig.start("a", ONE);
+    rig.run(5);
+    assertSlice("a", 0, false);
+    assertSlice("b", 0.64, true);
+  }
+
+  @Test
+  void aRemovedMachineThatStartsOnItsOldFileSendsNothing() {
+    start(TWO);
+    rig.crash("b");
+    rig.edit(ONE, "a");
+    rig.run(2);
+    rig.cutOff("b", REGISTRARS);
+    rig.start("b", TWO);
+    rig.run(5);
+    assertSlice("a", 1, true);
+    assertSlice("b", 0, false);
+  }
+
+  @Test
+  void aFloorFromBeforeTheSiteGrewIsKeptByKeepersThatNeverHeardItsMachine() {
+    start(TWO);
+    rig.cutOff("b", FOUR.machines().ids());
+    rig.cutOff("b", REGISTRARS);
+    rig.edit(FOUR, "a");
+    List.of("c", "d").forEach(id -> rig.start(id, FOUR));
+    rig.run(3);
+    rig.start("a", FOUR);
+    rig.run(4);
+    assertSlice("b", 0.36, false);
+    assertSlice("a", 0.64 / 3, true);
+  }
+
+  @Test
+  void theLinkFallsWithTheFirstFileAndRisesWithTheLast() {
+    start(TWO);
+    LinkTerms half = file(LINK / 2, "a", "b");
+    rig.edit(half, "b");
+    rig.run(0.25);
+    assertSlice("a", 0.25, true);
+
+    rig.edit(half, "a");
+    rig.edit(TWO, "b");
+    rig.run(2);
+    assertSlice("b", 0.25, true);
+    rig.edit(TWO, "a");
+    rig.run(0.25);
+    assertSlice("b", 0.5, true);
+  }
+
+  @Test
+  void aDeadMachineDoesNotHoldTheLinkDown() {
+    start(file(LINK / 2, "a", "b"));
+    rig.crash("b");
+    rig.run(2);
+    rig.edit(TWO, "a");
+    rig.run(0.25);
+    assertSlice("a", 0.64, true);
+  }
+
+  @Test
+  void aSiteOfOneMachineFollowsItsLinkBothWays() {
+    start(ONE);
+    rig.edit(file(LINK / 4, "a"), "a");
+    rig.run(0.025);
+    assertSlice("a", 0.25, true);
+    rig.edit(ONE, "a");
+    rig.run(0.05);
+    assertSlice("a", 1, true);
+  }
+
+  @Test
+  void aLinkWhoseFloorsCouldServeNobodyIsRefused() {
+    assertThatThrownBy(() -> file(160_000, "a", "b", "c", "d"))
+        .hasMessageContaining("at least 1.34");
+  }
+}
