@@ -100,6 +100,34 @@ class WarmIT {
   }
 
   @Test
+  void anOrderOutlastsItsCommandAndRefillsAWipedSite() throws Exception {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+
+    lumen(0, "warm", "encore", "--no-wait");
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
+
+    started.removeLast().close();
+    Folders.delete(folder.resolve("data/s1"));
+    startSite();
+    await().atMost(WAIT).until(() -> segments(show) == 10);
+  }
+
+  @Test
+  void aSlowWarmingIsListedUntilItIsCancelled() throws IOException {
+    start(100, "");
+    publish("encore", 10, 1);
+    assertThat(lumen(2, "warm", "encore", "--mbps=0")).contains("--mbps");
+    assertThat(lumen(2, "warm", "encore", "--by=2001-01-01T00:00Z")).contains("is past");
+
+    lumen(0, "warm", "encore", "--no-wait", "--mbps=0.001");
+    await().atMost(WAIT).until(() -> lumen(0, "warm").matches("(?s).*encore +10% +under way.*"));
+
+    lumen(0, "warm", "encore", "--cancel");
+    await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
+  }
+
+  @Test
   void anEmptiedCacheIsNotListedAsWarm() throws IOException {
     start(100, "");
     String show = publish("encore", 3, 1);

@@ -2,17 +2,31 @@ package com.lumendome.bench.nginx;
 
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
+import com.lumendome.edge.cache.machine.placement.PlacementJob;
+import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.server.shows.NodeSource;
+import com.lumendome.edge.server.shows.PeerRoutes;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.fleet.FleetMap;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A real, empty cache, asked at each tick for what a site with a showing would ask of it. */
 final class ColdSite implements AutoCloseable {
@@ -25,13 +39,19 @@ final class ColdSite implements AutoCloseable {
   /** A viewer's turn comes once in so many ticks. */
   private static final int TURNS = 4;
 
-  /** Viewers join at random within {@code spreadMs}, and play from the show's start. */
+  /**
+   * Viewers join at random within {@code spreadMs}, and play from the show's start. A site with
+   * none is to be warmed.
+   */
   record Audience(Digest show, int viewers, int spreadMs, double byteScale) {}
 
   private final StoreSources http = new StoreSources();
   private final List<ColdViewer> played = new ArrayList<>();
   private final Cache cache;
   private final Digest show;
+  private final long tickBytes;
+  private @Nullable Node node;
+  private long bookedMs;
   private int ticks;
 
   ColdSite(Path folder, List<URI> stores, URI origin, Audience audience, ColdViewer.Shown shown) {
@@ -43,17 +63,49 @@ final class ColdSite implements AutoCloseable {
       played.add(new ColdViewer(random, joinsAtMs, audience.viewers() / count, shown));
     }
     double linkBytesPerSecond = 1.25e9 * audience.byteScale();
+    tickBytes = (long) (linkBytesPerSecond * LinkBudget.PAYLOAD_SHARE * LinkBudget.TICK_US / 1e6);
+    long diskBytes = audience.viewers() == 0 ? 1L << 40 : DISK_BYTES;
     long memoryBytes = (long) (400e6 * audience.byteScale()) + (16 << 20);
     cache =
         new Cache(
             List.of(folder),
-            new CacheLimits(memoryBytes, 8 << 20, DISK_BYTES, 2_000, linkBytesPerSecond),
+            new CacheLimits(memoryBytes, 8 << 20, diskBytes, 2_000, linkBytesPerSecond),
             Runnable::run,
             new SimpleMeterRegistry(),
             new HealthPort() {});
-    cache.useShare(() -> linkBytesPerSecond / audience.viewers());
+    cache.useShare(() -> linkBytesPerSecond / Math.max(1, audience.viewers()));
     cache.useStores(http.sources(stores));
     cache.useOrigins(Map.of("origin", http.source(origin)));
+  }
+
+  /**
+   * Makes it a node of the cluster, which fetches from the others and feeds them, as an edge does.
+   */
+  void join(Path clusterFile, String id, double byteScale) throws IOException {
+    node = new Node(clusterFile, id, Role.EDGE);
+    ClusterFile cluster = node.cluster();
+    FeedingFleet fleet =
+        FeedingFleet.of(id, FleetMap.of(cluster), edge -> cluster.site(edge).linkMbps(), byteScale);
+    new PeerRoutes(cache).addTo(node.routes());
+    node.start();
+    cache.useSites(fleet, NodeSource.all(node.client(), fleet.otherNodes(), false));
+  }
+
+  /** Completes with why it has failed, if it has. */
+  CompletableFuture<Optional<Answer.Failed>> warm() {
+    CompletableFuture<Optional<Answer.Failed>> ended = new CompletableFuture<>();
+    cache.place(
+        new PlacementJob(
+            show, PlacementJob.Kind.ORDERED, 0, Double.POSITIVE_INFINITY, ended::complete));
+    return ended;
+  }
+
+  /** Viewers are taken to buy all that they can, which leaves other sites the least. */
+  void bookLink(long ms) {
+    long bytes = tickBytes * (ms - bookedMs) * 1_000 / LinkBudget.TICK_US;
+    bookedMs = ms;
+    long leftBytes = bytes - cache.peerShare().takeBeforeSale(bytes);
+    cache.peerShare().takeUnsold(played.isEmpty() ? leftBytes : 0);
   }
 
   /** {@code ms} counts from the first join. */
@@ -74,6 +126,9 @@ final class ColdSite implements AutoCloseable {
 
   @Override
   public void close() {
+    if (node != null) {
+      node.close();
+    }
     cache.close();
     http.close();
   }

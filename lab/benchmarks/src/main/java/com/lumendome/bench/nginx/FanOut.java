@@ -1,12 +1,17 @@
 package com.lumendome.bench.nginx;
 
 import com.lumendome.bench.Bench;
+import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.net.StoreLink;
 import com.lumendome.lab.run.os.LocalNginx;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.Digest;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.origin.Publisher;
 import java.io.IOException;
 import java.net.URI;
@@ -15,7 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,19 +42,33 @@ public final class FanOut implements Callable<Integer> {
   private static final int STORE_PORT = 7000;
   private static final int ORIGIN_PORT = 7001;
   private static final int FIRST_CACHE_PORT = 7200;
+  private static final int FIRST_NODE_PORT = 8000;
+
+  private static final Pattern SITE_ID = Pattern.compile("(?m)^( *)- id: \"?s([0-9]+)\"?$");
 
   /** What stands between the sites and the store. */
   enum Tier {
     NONE,
     CACHE,
-    CACHE_WITHOUT_LOCK
+    CACHE_WITHOUT_LOCK,
+    /** The sites feed each other. */
+    OWNERS
   }
 
   @Option(names = "--sites", split = ",", description = "How many; a row for each.")
   private List<Integer> siteCounts = List.of(120);
 
   @Option(names = "--tiers", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-  private List<Tier> tiers = List.of(Tier.NONE, Tier.CACHE);
+  private List<Tier> tiers = List.of(Tier.CACHE, Tier.OWNERS);
+
+  @Option(names = "--regions", description = "Among which the owners are spread.")
+  private int regions = 12;
+
+  @Option(names = "--minio", description = "The store is a MinIO bucket, and not a web server.")
+  private boolean minio;
+
+  @Option(names = "--warm", description = "Times the warming of every site, in place of a showing.")
+  private boolean warm;
 
   @Option(names = "--caches", description = "Each is an nginx of its own.")
   private int caches = 1;
@@ -84,11 +106,17 @@ public final class FanOut implements Callable<Integer> {
     }
     StoreLink link = new StoreLink(STORE_PORT);
     Path scratch = Files.createTempDirectory("lumen-fan-out");
-    try {
+    try (LocalBucket bucket =
+        minio ? new LocalBucket(scratch.resolve("minio"), STORE_PORT) : null) {
       Path shows = scratch.resolve("shows");
       Digest show = new Publisher(shows).publish("bench", 1, seconds, byteScale, _ -> {}).id();
+      if (bucket != null) {
+        bucket.fill(shows);
+      }
       // Unprinted, so that the first row does not meet a cold compiler.
-      play(new Row(8, Tier.CACHE, 500, Math.min(seconds, 8)), shows, show, link);
+      for (Tier tier : tiers) {
+        play(new Row(8, tier, 500, Math.min(seconds, 8)), shows, show, link);
+      }
       for (int sites : siteCounts) {
         for (Tier tier : tiers) {
           for (double rate : storeRates) {
@@ -111,24 +139,46 @@ public final class FanOut implements Callable<Integer> {
     List<LocalNginx> servers = new ArrayList<>();
     List<ColdSite> sites = new ArrayList<>();
     try {
-      servers.add(new LocalNginx(folder.resolve("store"), STORE_PORT, storeAndOrigin(shows)));
+      if (!minio) {
+        servers.add(new LocalNginx(folder.resolve("store"), STORE_PORT, store(shows)));
+      }
+      boolean owners = row.tier() == Tier.OWNERS;
+      if (!owners) {
+        servers.add(new LocalNginx(folder.resolve("origin"), ORIGIN_PORT, origin()));
+      }
+      URI origin = URI.create(url(owners ? STORE_PORT : ORIGIN_PORT) + LocalBucket.PATH);
       List<URI> stores = new ArrayList<>();
-      while (row.tier() != Tier.NONE && stores.size() < caches) {
+      while (row.tier() != Tier.NONE && !owners && stores.size() < caches) {
         int port = FIRST_CACHE_PORT + stores.size();
         servers.add(new LocalNginx(folder.resolve("cache" + port), port, cache(row.tier(), port)));
         stores.add(url(port));
       }
       while (sites.size() < row.sites()) {
-        int count = viewers.get(sites.size() % viewers.size());
+        int count = warm ? 0 : viewers.get(sites.size() % viewers.size());
         ColdSite.Audience audience = new ColdSite.Audience(show, count, spreadMs, byteScale);
         Path own = folder.resolve("s" + sites.size());
-        sites.add(new ColdSite(own, stores, url(ORIGIN_PORT), audience, shown));
+        sites.add(new ColdSite(own, stores, origin, audience, shown));
+      }
+      if (owners) {
+        join(sites, folder);
       }
       Thread.sleep(SETTLE);
+      long sentBefore = link.sentBytes();
+      if (warm) {
+        double tookS = warm(sites);
+        return "%d sites, %s, rate %.1f: warm after %.1f s; the store sent %.2f copies"
+            .formatted(
+                row.sites(),
+                row.tier(),
+                row.storeRate(),
+                tookS,
+                (double) (link.sentBytes() - sentBefore) / showBytes);
+      }
       long startNs = System.nanoTime();
       long endMs = spreadMs + ColdViewer.lastsMs(row.seconds());
       for (long ms = 0; ms < endMs; ms = (System.nanoTime() - startNs) / 1_000_000) {
         for (ColdSite site : sites) {
+          site.bookLink(ms);
           site.tick(ms, row.seconds());
         }
         Thread.sleep(TICK);
@@ -138,7 +188,7 @@ public final class FanOut implements Callable<Integer> {
               row.sites(),
               row.tier(),
               row.storeRate(),
-              (double) link.sentBytes() / showBytes,
+              (double) (link.sentBytes() - sentBefore) / showBytes,
               (double) sites.stream().mapToLong(ColdSite::fetchedBytes).sum() / showBytes,
               shown.lateBases,
               shown.bases,
@@ -152,22 +202,64 @@ public final class FanOut implements Callable<Integer> {
     }
   }
 
-  /** The second server stands for an origin: it answers pings, and passes the rest to the store. */
-  private static String storeAndOrigin(Path shows) {
+  private void join(List<ColdSite> sites, Path folder) throws IOException {
+    ClusterFile local = LocalCluster.of(Settings.defaults(folder), sites.size(), FIRST_NODE_PORT);
+    Path file = Files.createDirectories(folder).resolve("cluster.yaml");
+    local.write(file);
+    KeyMaker.issueMissing(local);
+    Files.writeString(
+        file,
+        SITE_ID
+            .matcher(Files.readString(file))
+            .replaceAll(it -> "$0\n$1  region: r" + Integer.parseInt(it.group(2)) % regions));
+    for (int i = 0; i < sites.size(); i++) {
+      sites.get(i).join(file, local.sites().get(i).id(), byteScale);
+    }
+  }
+
+  /** Returns the seconds until the last site holds the whole show. */
+  private static double warm(List<ColdSite> sites) throws InterruptedException {
+    long startNs = System.nanoTime();
+    List<CompletableFuture<Optional<Answer.Failed>>> jobs =
+        sites.stream().map(ColdSite::warm).toList();
+    while (!jobs.stream().allMatch(CompletableFuture::isDone)) {
+      long ms = (System.nanoTime() - startNs) / 1_000_000;
+      sites.forEach(site -> site.bookLink(ms));
+      Thread.sleep(TICK);
+    }
+    jobs.forEach(
+        job ->
+            job.join()
+                .ifPresent(
+                    failed -> {
+                      throw new IllegalStateException(failed.cause());
+                    }));
+    return (double) (System.nanoTime() - startNs) / 1e9;
+  }
+
+  private static String store(Path shows) {
     return """
         keepalive_requests 1000000;
-        server { listen 127.0.0.1:%1$d backlog=4096; root %3$s; sendfile on; log_not_found off; }
+        server { listen 127.0.0.1:%d backlog=4096; root %s; sendfile on; log_not_found off; }
+        """
+        .formatted(STORE_PORT, shows.getParent());
+  }
+
+  /** It stands for an origin: it answers pings, and passes the rest to the store. */
+  private static String origin() {
+    return """
+        keepalive_requests 1000000;
         server {
-          listen 127.0.0.1:%2$d backlog=4096;
-          location = /ping { return 204; }
-          location / { proxy_pass http://127.0.0.1:%1$d; proxy_buffering off; }
+          listen 127.0.0.1:%d backlog=4096;
+          location = /shows/ping { return 204; }
+          location / { proxy_pass http://127.0.0.1:%d; proxy_buffering off; }
         }
         """
-        .formatted(STORE_PORT, ORIGIN_PORT, shows);
+        .formatted(ORIGIN_PORT, STORE_PORT);
   }
 
   private String cache(Tier tier, int port) throws IOException {
-    return LocalNginx.cacheConfiguration(root, port, STORE_PORT, "/")
+    return LocalNginx.cacheConfiguration(root, port, STORE_PORT, LocalBucket.PATH + "/")
         .replace("lock on", tier == Tier.CACHE ? "lock on" : "lock off");
   }
 

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +89,13 @@ public final class Simulation {
 
   /** Also notes what one site's cache gives out and fetches. */
   public Report measure(String site, CacheTraffic traffic) {
+    return measure(world -> world.cacheTraffic().put(site, traffic));
+  }
+
+  /** {@code prepare} is given the world before anything has started. */
+  Report measure(Consumer<World> prepare) {
     World world = new World(scenario, settings, assets, null);
-    world.cacheTraffic().put(site, traffic);
+    prepare.accept(world);
     Played played = play(world, invite(world, Collections.nCopies(lanes(), null)));
     return Report.of(played.facts(), played.scores(), null);
   }

@@ -3,6 +3,8 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.placement.PlacementJob;
+import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
@@ -192,12 +194,18 @@ public final class Cache implements TileSource, AutoCloseable {
             machine.recheckDisk(checked, () -> waiter.done().accept(machine.showBytesOnDisk())));
   }
 
-  /** How many segments of a show that has just been warmed are on disk now, with every tile. */
-  public CompletableFuture<Integer> wholeSegmentsOnDisk(Digest id) {
-    return ask(
-        waiter ->
-            machine.recheckDisk(
-                List.of(id), () -> waiter.done().accept(machine.wholeSegmentsOnDisk(id))));
+  public void place(PlacementJob job) {
+    thread.execute(() -> machine.place(job));
+  }
+
+  /** See {@link CacheMachine#useCatalogue}. */
+  public void useCatalogue(List<Placer.Listed> catalogue) {
+    thread.execute(() -> machine.useCatalogue(catalogue));
+  }
+
+  /** See {@link CacheMachine#takeWatchedSeconds}. */
+  public CompletableFuture<Map<Digest, Long>> takeWatchedSeconds() {
+    return ask(waiter -> waiter.done().accept(machine.takeWatchedSeconds()));
   }
 
   /** See {@link CacheMachine#reserveDisk}. */

@@ -3,23 +3,30 @@ package com.lumendome.cli.shows;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Bitrates;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.ops.Table;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.WarmOrder;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,11 +55,14 @@ public final class WarmCommand implements Callable<Integer> {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
   private static final Duration STALL = Duration.ofSeconds(30);
 
+  /** A command that waits begins the warming itself, once it has seen what each site holds. */
+  private static final Duration HEAD_START = Duration.ofSeconds(5);
+
   /** A site's answer, in segments. */
   record Warming(int done, int total) {}
 
   /** A show that a site has warmed, and how much of it is still there. */
-  record Held(String id, String title, Instant warmed, int percent) {}
+  record Held(String id, String title, Instant warmed, int percent, @Nullable Boolean underWay) {}
 
   @Mixin private ClusterArgument clusterFile;
 
@@ -69,6 +79,32 @@ public final class WarmCommand implements Callable<Integer> {
       description = "May push out shows that were warmed in the last 12 hours.")
   private boolean replace;
 
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "When sites begin, such as 2027-03-01T02:00Z. The command then only gives the order.")
+  private @Nullable OffsetDateTime at;
+
+  @Option(
+      names = "--by",
+      paramLabel = "TIME",
+      description =
+          "When the show is wanted. The earliest goes first, and an order holds until 12 hours later.")
+  private @Nullable OffsetDateTime by;
+
+  @Option(
+      names = "--mbps",
+      paramLabel = "RATE",
+      description = "The most that each site fetches. By default, all that viewers leave.")
+  private @Nullable Double mbps;
+
+  @Option(names = "--no-wait", description = "Only gives the order. The list shows its progress.")
+  private boolean noWait;
+
+  @Option(names = "--cancel", description = "Ends the show's warming at every site.")
+  private boolean cancel;
+
   @Parameters(index = "2..*", paramLabel = "SITE", description = "The sites; by default, all.")
   private List<String> only = new ArrayList<>();
 
@@ -76,6 +112,7 @@ public final class WarmCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    checkOptions();
     ClusterFile cluster = clusterFile.read();
     List<SiteSpec> specs =
         only.isEmpty()
@@ -86,14 +123,84 @@ public final class WarmCommand implements Callable<Integer> {
       if (show == null) {
         return list(client, sites);
       }
-      int status = ExitStatus.OK;
-      List<String> newestFirst = versions(cluster, client, show);
-      // If not all fit, the one on sale must be the one that stays.
-      for (String id : replace ? newestFirst.reversed() : newestFirst) {
-        status = Math.max(status, warmAll(client, sites, id, newestFirst));
+      try (ControlClient log = new ControlClient(cluster)) {
+        int status = ExitStatus.OK;
+        List<String> newestFirst = versions(cluster, client, show);
+        // If not all fit, the one on sale must be the one that stays.
+        for (String id : replace ? newestFirst.reversed() : newestFirst) {
+          status =
+              Math.max(
+                  status,
+                  cancel
+                      ? cancel(log, client, sites, id)
+                      : give(log, client, sites, order(id, sites), newestFirst));
+        }
+        return status;
       }
-      return status;
     }
+  }
+
+  private void checkOptions() {
+    boolean shapesOrder = at != null || by != null || mbps != null || noWait;
+    if (show == null && (shapesOrder || cancel)) {
+      throw new BadInputException("name the show; the list takes no such option");
+    }
+    if (cancel && (shapesOrder || replace || !only.isEmpty())) {
+      throw new BadInputException("--cancel takes only the show");
+    }
+    if (mbps != null && !(mbps >= 0.001 && mbps <= WarmOrder.MAX_MBPS)) {
+      throw new BadInputException("--mbps: a rate is 0.001 to 1,000,000, not " + mbps);
+    }
+    if (by != null && (by.toInstant().isBefore(Instant.now()) || (at != null && by.isBefore(at)))) {
+      throw new BadInputException("--by: " + by + " is past, or before --at");
+    }
+  }
+
+  private WarmOrder order(String id, List<Member> sites) {
+    long nowMs = System.currentTimeMillis();
+    long fromMs =
+        at != null ? at.toInstant().toEpochMilli() : noWait ? 0 : nowMs + HEAD_START.toMillis();
+    return new WarmOrder(
+        id,
+        only.isEmpty() ? List.of() : sites.stream().map(Member::id).toList(),
+        nowMs,
+        fromMs,
+        by == null ? Math.max(nowMs, fromMs) : by.toInstant().toEpochMilli(),
+        mbps == null ? 0 : mbps,
+        replace);
+  }
+
+  /** Sites that are asked directly need no log, so the command warms them without one too. */
+  private int give(
+      ControlClient log,
+      OperatorClient client,
+      List<Member> sites,
+      WarmOrder order,
+      List<String> wanted) {
+    CompletableFuture<Outcome> kept = PlacementState.order(log, order);
+    if (noWait || at != null) {
+      kept.join().orThrow();
+      spec.commandLine().getOut().println("The sites will warm show " + order.show() + ".");
+      return ExitStatus.OK;
+    }
+    int status = warmAll(client, sites, order, wanted);
+    if (!(kept.join() instanceof Outcome.Committed)) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "lumen: the control log has not confirmed the order, so a site that starts later may not follow it");
+    }
+    return status;
+  }
+
+  private int cancel(ControlClient log, OperatorClient client, List<Member> sites, String id) {
+    CompletableFuture<Outcome> ended = PlacementState.cancel(log, id);
+    // A site that this misses learns it from the log.
+    NodePoll.ask(
+        sites, site -> client.post(site, PATH + "/" + id + "/cancel", Map.of(), Boolean.class));
+    ended.join().orThrow();
+    spec.commandLine().getOut().println("The warming of show " + id + " is cancelled.");
+    return ExitStatus.OK;
   }
 
   private List<String> versions(ClusterFile cluster, OperatorClient client, String idOrTitle)
@@ -105,19 +212,20 @@ public final class WarmCommand implements Callable<Integer> {
     FolderStorage.Show found =
         FolderStorage.find(holdings.versions(), idOrTitle)
             .orElseThrow(() -> OriginClient.unknown(idOrTitle));
+    List<String> ids = new ArrayList<>(List.of(found.id()));
     if (holdings.current() && !found.id().equalsIgnoreCase(idOrTitle)) {
       try (ControlClient log = new ControlClient(cluster)) {
-        Optional<ShowEntry> newest =
-            new CatalogueClient(log)
-                .named(idOrTitle).stream().filter(ShowEntry::sellable).findFirst();
+        List<ShowEntry> sellable =
+            new CatalogueClient(log).named(idOrTitle).stream().filter(ShowEntry::sellable).toList();
+        Optional<ShowEntry> newest = sellable.stream().findFirst();
+        newest.ifPresent(it -> ids.addAll(ShowCatalogue.inOtherCodecs(it, sellable)));
         if (newest.filter(show -> !show.id().equals(found.id())).isPresent()) {
           throw new IOException("no origin lists the title's newest version, " + newest.get().id());
         }
       }
     }
-    List<String> ids = new ArrayList<>(List.of(found.id()));
     for (SoldVersion sold : SoldVersion.among(holdings.versions(), survey.join())) {
-      if (sold.title().equals(idOrTitle)) {
+      if (sold.title().equals(idOrTitle) && !ids.contains(sold.id())) {
         spec.commandLine().getErr().println("lumen: " + sold.notice() + ". It is warmed too");
         ids.add(sold.id());
       }
@@ -134,7 +242,9 @@ public final class WarmCommand implements Callable<Integer> {
             answer.node().id(),
             held.title,
             held.percent + "%",
-            held.warmed.truncatedTo(ChronoUnit.SECONDS).toString(),
+            Boolean.TRUE.equals(held.underWay)
+                ? "under way"
+                : held.warmed.truncatedTo(ChronoUnit.SECONDS).toString(),
             held.id);
       }
     }
@@ -142,8 +252,19 @@ public final class WarmCommand implements Callable<Integer> {
     return printFailures(answers) == 0 ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
-  private int warmAll(OperatorClient client, List<Member> sites, String id, List<String> wanted) {
-    String path = PATH + "/" + id + (replace ? "" : "?spare_recent=1");
+  private int warmAll(
+      OperatorClient client, List<Member> sites, WarmOrder order, List<String> wanted) {
+    String path =
+        PATH
+            + "/"
+            + order.show()
+            + "?given_ms="
+            + order.givenMs()
+            + "&by_ms="
+            + order.byMs()
+            + "&mbps="
+            + order.mbps()
+            + (replace ? "" : "&spare_recent=1");
     Map<String, Integer> done = new ConcurrentHashMap<>();
     List<NodePoll.Answer<List<String>>> answers;
     try (Progress progress = new Progress("Warming")) {
@@ -216,9 +337,12 @@ public final class WarmCommand implements Callable<Integer> {
     }
   }
 
-  private static void warm(
-      OperatorClient client, String site, String path, Consumer<Warming> watcher)
+  private void warm(OperatorClient client, String site, String path, Consumer<Warming> watcher)
       throws IOException, InterruptedException {
+    // At a low rate, one segment takes long.
+    Duration stall =
+        STALL.plusMillis(
+            mbps == null ? 0 : (long) (Bitrates.FULL_SIZE.segmentBytes() * 8 / 1e3 / mbps));
     int done = -1;
     long movedNs = System.nanoTime();
     while (true) {
@@ -240,8 +364,9 @@ public final class WarmCommand implements Callable<Integer> {
       if (state.done() != done) {
         done = state.done();
         movedNs = System.nanoTime();
-      } else if (System.nanoTime() - movedNs > STALL.toNanos()) {
-        throw new IOException(site + " is stuck at " + done + " of " + state.total() + " segments");
+      } else if (System.nanoTime() - movedNs > stall.toNanos()) {
+        throw new IOException(
+            site + " is stuck at " + done + " of " + state.total() + " segments, and keeps trying");
       }
       Thread.sleep(POLL_PERIOD);
     }

@@ -15,6 +15,7 @@ import com.lumendome.edge.server.port.ViewerPort;
 import com.lumendome.edge.server.rehearsal.WarmUp;
 import com.lumendome.edge.server.shows.NodeSource;
 import com.lumendome.edge.server.shows.PeerRoutes;
+import com.lumendome.edge.server.shows.SitePlacement;
 import com.lumendome.edge.server.shows.UnpublishedShows;
 import com.lumendome.edge.server.shows.WarmedShows;
 import com.lumendome.edge.server.shows.Warmer;
@@ -123,8 +124,13 @@ public final class EdgeServer {
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
-    new Warmer(cache, new WarmedShows(node.dataFolder().resolve("warmed.json")))
-        .addTo(node.routes());
+    Warmer warmer =
+        new Warmer(
+            cache,
+            new WarmedShows(node.dataFolder().resolve("warmed.json")),
+            () -> node.cluster().site(node.id()).machines().count());
+    warmer.addTo(node.routes());
+    node.own(new SitePlacement(node.id(), access.log(), cache, warmer));
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());

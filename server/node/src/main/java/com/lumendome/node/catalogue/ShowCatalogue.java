@@ -105,6 +105,15 @@ public final class ShowCatalogue implements ControlPart {
         .filter(twin -> !twin.id().equals(show.id()));
   }
 
+  /** The ids of the same film among its title's versions. */
+  public static List<String> inOtherCodecs(ShowEntry show, List<ShowEntry> versions) {
+    return Stream.of(VideoCodec.values())
+        .flatMap(codec -> sameFilm(show, codec, versions).stream())
+        .map(ShowEntry::id)
+        .filter(id -> !id.equals(show.id()))
+        .toList();
+  }
+
   private static Optional<ShowEntry> sameFilm(
       ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
     return Optional.ofNullable(show.film())

@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.AccessState;
 import java.util.List;
@@ -10,6 +11,6 @@ public final class ControlParts {
   private ControlParts() {}
 
   public static List<PartKind<?>> all() {
-    return List.of(AccessState.KIND, ShowCatalogue.KIND, Showings.KIND);
+    return List.of(AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND);
   }
 }

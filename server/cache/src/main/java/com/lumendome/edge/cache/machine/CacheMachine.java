@@ -3,12 +3,13 @@ package com.lumendome.edge.cache.machine;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
-import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.Memory;
 import com.lumendome.edge.cache.machine.peers.PeerDesk;
 import com.lumendome.edge.cache.machine.peers.PeerOutbox;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.placement.PlacementJob;
+import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
@@ -18,7 +19,6 @@ import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.show.BaseBackfill;
 import com.lumendome.edge.cache.machine.show.CachedShow;
 import com.lumendome.edge.cache.machine.show.MissRelay;
-import com.lumendome.edge.cache.machine.show.PieceLoader;
 import com.lumendome.edge.cache.machine.show.SegmentWarming;
 import com.lumendome.edge.cache.machine.show.ShowLoader;
 import com.lumendome.edge.cache.machine.show.ShowTable;
@@ -33,6 +33,7 @@ import com.lumendome.node.fill.Urgency;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -63,6 +64,8 @@ public final class CacheMachine implements TileSource {
   private final BaseBackfill backfill;
   private final PeerOutbox outbox;
   private final PeerDesk peers;
+  private final Placer placer;
+  private final ShowLoader.Tools tools;
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
   // What the site has asked for lately of shows that are not open. A race only repeats a wish.
@@ -83,7 +86,7 @@ public final class CacheMachine implements TileSource {
     linkBytesPerSecond = limits.linkBytesPerSecond();
     memory = new Memory(limits, ports.slabs(), time, ports.meters());
     reads = new DiskReads(limits, ports.slabs(), ports.meters());
-    ShowLoader.Tools tools =
+    tools =
         new ShowLoader.Tools(
             new MissRelay.Misses(ports.meters()),
             ports,
@@ -97,6 +100,7 @@ public final class CacheMachine implements TileSource {
     shows = new ShowTable(tools);
     outbox = new PeerOutbox(limits, time, inbox);
     peers = new PeerDesk(shows, tools, outbox);
+    placer = new Placer(limits, shows, tools);
     backfill = new BaseBackfill(limits, tools, shows::loaders);
   }
 
@@ -118,6 +122,7 @@ public final class CacheMachine implements TileSource {
     fetcher.tick(shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum());
     backfill.tick();
     peers.tick();
+    placer.tick();
   }
 
   /** Sets where to fetch from. It may be called again when the cluster changes. */
@@ -207,15 +212,24 @@ public final class CacheMachine implements TileSource {
 
   /** Puts one whole segment on disk, and tells its size. */
   public void warm(Digest id, int segment, Waiter<Long> waiter) {
-    PieceLoader pieces = shows.loader(id).pieces;
-    Consumer<CachedSegment> store =
-        cached -> {
-          if (segment == 0) {
-            disk.store(cached.show.catalog());
-          }
-          new SegmentWarming(cached, pieces, disk, time, waiter).fetch();
-        };
-    segment(id, segment, Need.SOME_TIME, waiter.after(store));
+    ShowLoader loader = shows.loader(id);
+    loader.open(
+        Need.SOME_TIME,
+        waiter.after(_ -> SegmentWarming.start(loader, segment, true, tools, waiter)));
+  }
+
+  public void place(PlacementJob job) {
+    placer.start(job);
+  }
+
+  /** Sets what is placed with spare capacity: the shows on sale, the most watched first. */
+  public void useCatalogue(List<Placer.Listed> catalogue) {
+    placer.useCatalogue(catalogue);
+  }
+
+  /** The seconds that this site's viewers have watched of each show since the last call. */
+  public Map<Digest, Long> takeWatchedSeconds() {
+    return shows.takeWatchedSeconds();
   }
 
   /** How much each show takes on disk. */
@@ -231,10 +245,6 @@ public final class CacheMachine implements TileSource {
   /** For a site that is about to stop. */
   public void saveDiskIndexes() {
     disk.saveIndexes();
-  }
-
-  public int wholeSegmentsOnDisk(Digest id) {
-    return disk.wholeOf(id).cardinality();
   }
 
   /** Finds out which of these shows' files are still there. */
@@ -266,11 +276,6 @@ public final class CacheMachine implements TileSource {
   /** From all remote sources, since the start. Any thread may ask. */
   public long fetchedBytes() {
     return fetcher.fetchedBytes();
-  }
-
-  private void segment(Digest id, int segment, Need need, Waiter<CachedSegment> waiter) {
-    ShowLoader loader = shows.loader(id);
-    loader.open(need, waiter.after(_ -> loader.segment(segment, need, waiter)));
   }
 
   private void wish(Wish wish) {

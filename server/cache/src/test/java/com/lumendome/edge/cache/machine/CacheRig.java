@@ -94,6 +94,7 @@ final class CacheRig implements SourcePort, HealthPort {
   final List<Wanted> diskReads = new ArrayList<>();
   final Map<String, String> failing = new TreeMap<>();
   final CacheMachine cache;
+  final CachePorts ports;
   boolean stopped;
   long diskDelayMs = 1;
 
@@ -122,12 +123,11 @@ final class CacheRig implements SourcePort, HealthPort {
     }
     DiskPort diskPort = disk.open((_, done) -> after(diskDelayMs, done), diskReads::add);
     Consumer<Runnable> inbox = task -> after(1, task);
+    ports =
+        new CachePorts(this, List.of(diskPort), SlabsDoor.open(inbox::accept), inbox, this, meters);
     cache =
         new CacheMachine(
-            new CacheLimits(1 << 26, 1 << 24, diskBytes, 2_000, linkBytesPerSecond),
-            new CachePorts(
-                this, List.of(diskPort), SlabsDoor.open(inbox::accept), inbox, this, meters),
-            0);
+            new CacheLimits(1 << 26, 1 << 24, diskBytes, 2_000, linkBytesPerSecond), ports, 0);
     cache.useOrigins(List.of("o1", "o2"));
     cache.useSites(TestShow.BESIDE_A_SITE_THAT_OWNS_NOTHING);
   }

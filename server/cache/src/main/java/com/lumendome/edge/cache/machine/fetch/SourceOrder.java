@@ -1,7 +1,10 @@
 package com.lumendome.edge.cache.machine.fetch;
 
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Owners;
+import com.lumendome.edge.cache.machine.source.RefusalBackoff;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import java.util.List;
@@ -34,7 +37,8 @@ final class SourceOrder {
     for (Owners.Hop hop : route()) {
       if (hop.rank().isAbove(fetch.need.rank())
           && suits.test(hop.site())
-          && !goesRound(hop.site())) {
+          && !goesRound(hop.site(), nowMs)
+          && (hop.rank() == OwnerRank.SITE || !isOneViewersOwn())) {
         return hop.site();
       }
     }
@@ -47,6 +51,20 @@ final class SourceOrder {
   /** Few base layers are ever so near, and a newcomer's start is worth more than their copies. */
   private boolean skipsOwners(long nowMs) {
     return !fetch.sharp && fetch.need.dueAtMs() - nowMs <= NEWCOMER_MS && !remotes.areNarrow();
+  }
+
+  /** Such tiles are seldom wanted elsewhere, so an owner would only make them late. */
+  private boolean isOneViewersOwn() {
+    return fetch.sharp
+        && fetch.need.hasDeadline()
+        && !fetch.need.rank().isAbove(OwnerRank.SITE)
+        && !isForCrowd()
+        && !remotes.areNarrow();
+  }
+
+  private boolean isForCrowd() {
+    SegmentKey key = SegmentKey.of(fetch.wanted);
+    return remotes.owners.hasCrowd(key.show(), key.segment(), fetch.sharp);
   }
 
   /** Whether a viewer has come to need what an owner was told that it could take its time with. */
@@ -83,10 +101,20 @@ final class SourceOrder {
     return source.isSite() && source.connections >= MOST_CONNECTIONS;
   }
 
-  private boolean goesRound(Remote owner) {
-    return fetch.need.hasDeadline()
-        ? owner.isFull(fetch.sharp) || isSwamped(owner)
-        : owner.isFull(fetch.sharp) && leavesBusyOwner();
+  /** A site of version 0.5.0 refuses a list of tiles as missing. */
+  void failedAt(Remote site, Answer.Reason reason, long nowMs) {
+    if (reason == Answer.Reason.REFUSED || (reason == Answer.Reason.MISSING && fetch.sharp)) {
+      refusals(site).refused(nowMs);
+    }
+  }
+
+  private RefusalBackoff refusals(Remote site) {
+    return site.refusals(isForCrowd(), fetch.sharp);
+  }
+
+  private boolean goesRound(Remote owner, long nowMs) {
+    boolean full = refusals(owner).holds(nowMs);
+    return fetch.need.hasDeadline() ? full || isSwamped(owner) : full && leavesBusyOwner();
   }
 
   private List<Owners.Hop> route() {

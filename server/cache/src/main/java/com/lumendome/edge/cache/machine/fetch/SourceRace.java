@@ -178,6 +178,7 @@ public final class SourceRace {
     int grace = fetch.sharp || !fetch.need.hasDeadline() ? OWNER_GRACE : 1;
     long sinceMs = time.nowMs() - grace * (OWNER_SILENCE_MS + source.delay.roundTripMs());
     return source.isSite()
+        && awaitedRank != OwnerRank.LAST_RESORT
         && askedAtMs < sinceMs
         && source.isSilentSince(sinceMs)
         && !time.wasHeldUpSince(sinceMs);
@@ -441,6 +442,9 @@ public final class SourceRace {
   }
 
   private void note(Remote remote, Failed failed) {
+    if (remote.isSite()) {
+      order.failedAt(remote, failed.reason(), time.nowMs());
+    }
     lastFailure = remote.name + ": " + failed.cause();
     if (failed.reason() == Reason.MISSING && !remote.isSite() && !deniers.contains(remote)) {
       deniers.add(remote);

@@ -59,6 +59,8 @@ final class SourceRequests {
     remote.connections += connections;
     boolean background = fetch.classAt(askedAtMs) == FetchClass.BACKGROUND;
     int own = fetch.need.isRelayed() ? 0 : 1;
+    int writeOffs = remote.writeOffs;
+    unanswered += own;
     count(remote, fetch, own);
     remote.owedBytes += fetch.bytes;
     sources.ask(
@@ -68,7 +70,8 @@ final class SourceRequests {
         fetch.urgency(askedAtMs, rank),
         given -> {
           remote.connections -= connections;
-          count(remote, fetch, -own);
+          unanswered -= own;
+          count(remote, fetch, writeOffs == remote.writeOffs ? -own : 0);
           remote.owedBytes -= fetch.bytes;
           Answer answer = checked(fetch, given);
 
@@ -111,9 +114,11 @@ final class SourceRequests {
             && isLate(remote, fetch, askedAtMs));
   }
 
-  /** {@code sign} is 1 for a request that begins, -1 for one that ends, and 0 if it is relayed. */
+  /**
+   * {@code sign} is 1 for a request that begins, -1 for one that ends, and 0 if it does not count.
+   */
   private void count(Remote remote, Fetch<?> fetch, int sign) {
-    unanswered += sign;
+
     remote.flyingBytes += (long) sign * fetch.bytes;
     remote.flyingSharpBytes += fetch.sharp ? (long) sign * fetch.bytes : 0;
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));

@@ -202,7 +202,10 @@ public final class PeerDesk {
     }
 
     private boolean isForCrowd() {
-      return remotes.owners.hasCrowd(request.show(), request.segment());
+      return remotes.owners.hasCrowd(
+          request.show(),
+          request.segment(),
+          request instanceof PeerRequest.ForPieces it && it.which().sharp());
     }
 
     @Override

@@ -11,6 +11,7 @@ final class Playheads {
   private NavigableMap<Integer, Integer> counted = new TreeMap<>();
   private NavigableMap<Integer, Integer> counting = new TreeMap<>();
   private long second;
+  private long watchedSeconds;
 
   Playheads(CacheTime time) {
     this.time = time;
@@ -19,6 +20,14 @@ final class Playheads {
   void playing(int segment) {
     roll();
     counting.merge(segment, 1, Integer::sum);
+    watchedSeconds++;
+  }
+
+  /** That have been watched since the last call. */
+  long takeSeconds() {
+    long seconds = watchedSeconds;
+    watchedSeconds = 0;
+    return seconds;
   }
 
   /** How many came to each segment in the last whole second. */

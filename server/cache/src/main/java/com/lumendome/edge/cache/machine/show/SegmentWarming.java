@@ -23,36 +23,50 @@ public final class SegmentWarming {
   private final DiskTier disk;
   private final CacheTime time;
   private final Waiter<Long> waiter;
+  private final boolean ordered;
   private long mostHeld;
 
-  public SegmentWarming(
+  private SegmentWarming(
       CachedSegment segment,
       PieceLoader pieces,
-      DiskTier disk,
-      CacheTime time,
+      boolean ordered,
+      ShowLoader.Tools tools,
       Waiter<Long> waiter) {
     this.segment = segment;
     this.pieces = pieces;
-    this.disk = disk;
-    this.time = time;
+    this.ordered = ordered;
+    disk = tools.disk();
+    time = tools.time();
     this.waiter = waiter;
     mostHeld = held();
   }
 
-  public void fetch() {
+  /** Tells the segment's size. Unless it is {@code ordered}, it is the first to be evicted. */
+  public static void start(
+      ShowLoader loader, int number, boolean ordered, ShowLoader.Tools tools, Waiter<Long> waiter) {
+    loader.segment(
+        number,
+        Need.SOME_TIME,
+        waiter.after(
+            segment -> new SegmentWarming(segment, loader.pieces, ordered, tools, waiter).fetch()));
+  }
+
+  private void fetch() {
     pieces.load(segment, Pieces.ALL, Need.SOME_TIME, new Waiter<>(this::store, this::failed));
   }
 
   private void store(List<Payload> all) {
-    disk.complete(
-        segment.show.catalog(),
-        segment.wanted(Pieces.ALL),
-        all,
+    Waiter<Long> written =
         waiter.after(
             bytes -> {
               pieces.lookAtDisk(segment);
               waiter.done().accept(bytes);
-            }));
+            });
+    if (ordered) {
+      disk.complete(segment.show.catalog(), segment.wanted(Pieces.ALL), all, written);
+    } else {
+      disk.place(segment.show.catalog(), segment.wanted(Pieces.ALL), all, written);
+    }
   }
 
   private void failed(Failed failure) {

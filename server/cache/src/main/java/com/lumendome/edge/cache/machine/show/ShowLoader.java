@@ -141,7 +141,7 @@ public final class ShowLoader {
   }
 
   /** Offers a segment's index and base layer to the disk, and takes no memory for them. */
-  void storeBase(int number, Runnable ended) {
+  public void storeBase(int number, Runnable ended) {
     CachedSegment cached = show == null || closed ? null : show.segments.get(number);
     if (cached != null && cached.has(Pieces.BASE)) {
       Payload base = tools.memory().copy(cached, Pieces.BASE);

@@ -62,6 +62,14 @@ public final class ShowTable {
     return loaders.values();
   }
 
+  /** Of each show that has been watched since the last call. */
+  public Map<Digest, Long> takeWatchedSeconds() {
+    Map<Digest, Long> seconds = new HashMap<>();
+    loaders.forEach((id, loader) -> seconds.put(id, loader.playheads.takeSeconds()));
+    seconds.values().removeIf(count -> count == 0);
+    return seconds;
+  }
+
   boolean wasDenied(Digest id) {
     return deniedAtMs.containsKey(id);
   }

@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine.source;
 
 import com.lumendome.edge.cache.machine.port.CacheTime;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.FleetEdge;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
@@ -31,10 +32,13 @@ public final class Owners {
   /** Viewers buy tiles for so many segments ahead. */
   private static final int CROWD_SEGMENTS = 4;
 
+  /** Base layers are read further ahead. */
+  private static final int CROWD_BASE_SEGMENTS = 32;
+
   private static final long CROWD_PERIOD_MS = 1_500;
 
   /** The machines of a site split shows by the disk's extents. */
-  private static final int SEGMENTS_A_MACHINE = 32;
+  private static final int SEGMENTS_A_MACHINE = ExtentName.SEGMENTS;
 
   private static final int LAST_RESORTS = 3;
 
@@ -80,6 +84,26 @@ public final class Owners {
     site = region.stream().filter(it -> it.edge.site().equals(self.site())).toList();
   }
 
+  /** Whether this edge owns the segment for its site or its region, whoever is down. */
+  public boolean owns(Digest show, int segment, OwnerRank as) {
+    return (as == OwnerRank.SITE
+            ? winner(site, key(show, segment / SEGMENTS_A_MACHINE), true)
+            : winner(region, key(show, segment), true))
+        == null;
+  }
+
+  /** The lower it is, the likelier that other sites want the segment from this one. */
+  public double ownLot(Digest show, int segment) {
+    return fleet.size() < 2 ? segment : fleet.getFirst().lot(key(show, segment));
+  }
+
+  /** About how much of each show this edge owns there. */
+  public double shareOfRegion() {
+    return region.isEmpty()
+        ? 1
+        : region.getFirst().edge.mbps() / region.stream().mapToDouble(it -> it.edge.mbps()).sum();
+  }
+
   /** A viewer has come to this segment. */
   public void playing(Digest show, int segment) {
     arrivals.merge(key(show, segment), 1, Integer::sum);
@@ -88,7 +112,7 @@ public final class Owners {
   /** Groups a segment's sharp pieces by whom this site would ask first. */
   public Collection<List<Integer>> split(
       Digest show, int segment, List<Integer> pieces, OwnerRank asked) {
-    if (fleet.size() < 2 || !hasCrowd(show, segment)) {
+    if (fleet.size() < 2 || !hasCrowd(show, segment, true)) {
       return List.of(pieces);
     }
     Map<Optional<Remote>, List<Integer>> groups = new LinkedHashMap<>();
@@ -132,7 +156,7 @@ public final class Owners {
     if (fleet.size() < 2) {
       return List.of();
     }
-    boolean byTile = piece != Pieces.BASE && hasCrowd(show, segment);
+    boolean byTile = piece != Pieces.BASE && hasCrowd(show, segment, true);
     long segmentKey = key(show, segment);
     long tileKey = segmentKey + ((1L + Pieces.firstTile(piece)) << Integer.SIZE);
     List<Hop> hops = new ArrayList<>();
@@ -175,11 +199,11 @@ public final class Owners {
     return winner;
   }
 
-  /** Whether many of this site's viewers are about to play the segment. */
-  public boolean hasCrowd(Digest show, int segment) {
+  /** Whether many of this site's viewers want the segment: its tiles, or its base layer. */
+  public boolean hasCrowd(Digest show, int segment, boolean forTiles) {
     int lately = 0;
     int earlier = 0;
-    for (int behind = 0; behind <= CROWD_SEGMENTS; behind++) {
+    for (int behind = 0; behind <= (forTiles ? CROWD_SEGMENTS : CROWD_BASE_SEGMENTS); behind++) {
       lately += arrivals.getOrDefault(key(show, segment - behind), 0);
       earlier += earlierArrivals.getOrDefault(key(show, segment - behind), 0);
     }

@@ -1,19 +1,19 @@
 package com.lumendome.edge.cache.machine.source;
 
 /** How long a site that has had no room is left alone. Each refusal delays what was asked for. */
-final class RefusalBackoff {
+public final class RefusalBackoff {
   private static final long FIRST_MS = 500;
   private static final long LONGEST_MS = 16_000;
 
   private long pauseMs = FIRST_MS;
   private long untilMs;
 
-  boolean holds(long nowMs) {
+  public boolean holds(long nowMs) {
     return nowMs < untilMs;
   }
 
   /** The pause doubles if the site refuses again soon after the last one. */
-  void refused(long nowMs) {
+  public void refused(long nowMs) {
     if (!holds(nowMs)) {
       pauseMs = nowMs - untilMs < FIRST_MS + pauseMs ? Math.min(LONGEST_MS, 2 * pauseMs) : FIRST_MS;
       untilMs = nowMs + pauseMs;

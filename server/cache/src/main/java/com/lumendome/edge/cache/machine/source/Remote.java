@@ -44,6 +44,9 @@ public final class Remote {
   /** The part of {@link #flyingBytes} which is sharp tiles. */
   public long flyingSharpBytes;
 
+  /** How often those two were set to 0 with requests under way. */
+  public int writeOffs;
+
   private final CacheTime time;
   private final Counter fetches;
   private final Counter bytes;
@@ -55,8 +58,10 @@ public final class Remote {
   private volatile boolean outrun;
 
   private int refusals;
-  private final RefusalBackoff forBase = new RefusalBackoff();
-  private final RefusalBackoff forSharp = new RefusalBackoff();
+  // A site that has no room for lone viewers may well have some for a crowd.
+  private final RefusalBackoff forLone = new RefusalBackoff();
+  private final RefusalBackoff forCrowdsBase = new RefusalBackoff();
+  private final RefusalBackoff forCrowdsTiles = new RefusalBackoff();
   private long heardAtMs;
   private long keptUpAtMs;
   private long pongAtMs;
@@ -96,9 +101,9 @@ public final class Remote {
     return failing || unreachable || outrun;
   }
 
-  /** Whether it is a site that has lately refused such a fetch. */
-  public boolean isFull(boolean sharp) {
-    return forBase.holds(time.nowMs()) || (sharp && forSharp.holds(time.nowMs()));
+  /** Of a site's refusals of such fetches. */
+  public RefusalBackoff refusals(boolean forCrowd, boolean sharp) {
+    return !forCrowd ? forLone : sharp ? forCrowdsTiles : forCrowdsBase;
   }
 
   /** Whether it has answered neither a fetch nor a ping. */
@@ -118,14 +123,7 @@ public final class Remote {
         || failed.reason() == Reason.CROWDED_OUT
         || (failed.reason() == Reason.REFUSED && isSite())) {
       served(0);
-      // A site of version 0.5.0 answers 404 to a list of tiles.
-      if (isSite() && failed.reason() != Reason.CROWDED_OUT) {
-        if (wanted instanceof Wanted.Tiles tiles && tiles.which().sharp()) {
-          forSharp.refused(time.nowMs());
-        } else if (failed.reason() == Reason.REFUSED) {
-          forBase.refused(time.nowMs());
-        }
-      }
+
     } else if (failed.reason() == Reason.UNREACHABLE && isSite()) {
       // It may only be waiting for the same origins. Its ping says whether it is failing itself.
       letDown(askedAtMs);
@@ -141,6 +139,12 @@ public final class Remote {
 
   /** It has kept a fetch waiting, and has answered nothing else. */
   public void fellSilent() {
+    if (isSite()) { // Its fetches go elsewhere, and what it has lost must not hold the window shut
+      // once it is back.
+      flyingBytes = 0;
+      flyingSharpBytes = 0;
+      writeOffs++;
+    }
     countFailure();
     unreachable = true;
   }

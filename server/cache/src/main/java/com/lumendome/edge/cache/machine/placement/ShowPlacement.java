@@ -1,0 +1,172 @@
+package com.lumendome.edge.cache.machine.placement;
+
+import com.lumendome.edge.cache.machine.fetch.Need;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.show.CachedShow;
+import com.lumendome.edge.cache.machine.show.SegmentWarming;
+import com.lumendome.edge.cache.machine.show.ShowLoader;
+import com.lumendome.edge.cache.machine.show.ShowTable;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.edge.cache.machine.source.Owners;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.SegmentIndex;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Carries out one {@link PlacementJob}: a single pass over its segments, at its pace. */
+final class ShowPlacement {
+  /** Sites go through so many segments in orders of their own, so that every owner is busy. */
+  private static final int BLOCK_SEGMENTS = 128;
+
+  private static final long RETRY_MS = 250;
+
+  /** A busy site drops what nobody waits for, so one failure says little. */
+  private static final int TRIES_IF_MISSING = 20;
+
+  /** These sit out 25 s of throttling. */
+  private static final int TRIES = 100;
+
+  final PlacementJob job;
+  private final ShowTable shows;
+  private final ShowLoader.Tools tools;
+  private final Queue<Integer> waiting = new ArrayDeque<>();
+  private final BitSet own = new BitSet();
+  private double segmentBytes;
+  private double nextAtMs;
+  private int underWay;
+
+  ShowPlacement(PlacementJob job, ShowTable shows, ShowLoader.Tools tools) {
+    this.job = job;
+    this.shows = shows;
+    this.tools = tools;
+    this.<CachedShow>persist(
+        waiter -> shows.loader(job.show).open(Need.SOME_TIME, waiter), this::plan, 1);
+  }
+
+  /** What the segments that are under way may take of the heap. */
+  double heldBytes() {
+    return underWay * segmentBytes;
+  }
+
+  int underWay() {
+    return underWay;
+  }
+
+  /** Starts on the next segment, if there is one and the pace allows. */
+  boolean step() {
+    long nowMs = tools.time().nowMs();
+    if (job.hasEnded() || waiting.isEmpty() || (double) nowMs < nextAtMs) {
+      return false;
+    }
+    int segment = waiting.remove();
+    if (!tools.disk().stored(job.show, segment).isWhole()) {
+      nextAtMs =
+          Math.max(nextAtMs, (double) (nowMs - RETRY_MS)) + segmentBytes * 1e3 / job.bytesPerSecond;
+    }
+    underWay++;
+    this.<Long>persist(
+        waiter -> place(segment, waiter),
+        _ -> {
+          underWay--;
+          job.done.incrementAndGet();
+          endIfDone();
+        },
+        1);
+    return true;
+  }
+
+  private void plan(CachedShow show) {
+    Manifest manifest = show.catalog().manifest();
+    Owners owners = tools.remotes().owners;
+    boolean bases = job.kind == PlacementJob.Kind.OWNED_BASES;
+    segmentBytes =
+        SegmentIndex.BYTES
+            + (bases ? manifest.bitrates().baseBytes() : manifest.bitrates().segmentBytes());
+    IntStream.range(0, manifest.segments())
+        .filter(it -> owners.owns(job.show, it, bases ? OwnerRank.REGION : OwnerRank.SITE))
+        .forEach(own::set);
+    // An order goes over what is there too, or the rest of its show could push that out.
+    BitSet held =
+        switch (job.kind) {
+          case ORDERED -> new BitSet();
+          case OWNED_BASES -> tools.disk().basesOf(job.show);
+          case POPULAR -> tools.disk().wholeOf(job.show);
+        };
+    own.stream()
+        .filter(it -> !held.get(it))
+        .boxed()
+        .sorted(
+            Comparator.<Integer>comparingInt(it -> it / BLOCK_SEGMENTS)
+                .thenComparingDouble(it -> owners.ownLot(job.show, it)))
+        .forEach(waiting::add);
+    job.done.set(manifest.segments() - waiting.size());
+    // Half of the free room is left to what viewers will ask for.
+    if (job.kind == PlacementJob.Kind.POPULAR
+        && waiting.size() * segmentBytes > tools.disk().freeBytes() / 2.0) {
+      job.fail(new Answer.Failed(Answer.Reason.DISK_FULL, "the disk has no spare room"));
+      return;
+    }
+    if (!waiting.isEmpty()) {
+      tools.disk().store(show.catalog());
+    }
+    endIfDone();
+  }
+
+  private void place(int segment, Waiter<Long> waiter) {
+    ShowLoader loader = shows.loader(job.show);
+    if (job.kind == PlacementJob.Kind.OWNED_BASES) {
+      // One that fails is left to the next pass.
+      loader.storeBase(segment, () -> waiter.done().accept(0L));
+    } else {
+      SegmentWarming.start(loader, segment, job.kind == PlacementJob.Kind.ORDERED, tools, waiter);
+    }
+  }
+
+  private <T> void persist(Consumer<Waiter<T>> work, Consumer<T> done, int attempt) {
+    if (job.hasEnded()) {
+      return;
+    }
+    work.accept(
+        new Waiter<>(
+            done,
+            failed -> {
+              if (attempt < (failed.reason() == Answer.Reason.MISSING ? TRIES_IF_MISSING : TRIES)) {
+                tools.time().after(RETRY_MS, () -> persist(work, done, attempt + 1));
+              } else {
+                job.fail(failed);
+              }
+            }));
+  }
+
+  private void endIfDone() {
+    if (!waiting.isEmpty() || underWay > 0) {
+      return;
+    }
+    if (job.kind == PlacementJob.Kind.ORDERED) {
+      tools.disk().recheck(List.of(job.show), this::count);
+    } else {
+      job.end(Optional.empty());
+    }
+  }
+
+  /** Each segment has been written, but the later ones may have pushed the earlier ones out. */
+  private void count() {
+    BitSet kept = tools.disk().wholeOf(job.show);
+    kept.and(own);
+    if (!kept.equals(own)) {
+      job.fail(
+          new Answer.Failed(
+              Answer.Reason.DISK_FULL,
+              "its disk kept only %d of the show's %d segments. Make room on it, or raise cache_disk_mb"
+                  .formatted(kept.cardinality(), own.cardinality())));
+    }
+    job.end(Optional.empty());
+  }
+}

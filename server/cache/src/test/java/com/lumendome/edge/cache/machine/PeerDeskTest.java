@@ -1,0 +1,101 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.cache.machine.peers.PeerReply;
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.node.fill.FetchClass;
+import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.Urgency;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a site sends to others over the viewers' link. */
+class PeerDeskTest {
+  private static final Urgency BACKGROUND =
+      new Urgency(FetchClass.BACKGROUND, 0, 0, OwnerRank.FLEET.ordinal());
+  private static final Urgency DUE =
+      new Urgency(FetchClass.BASE_DUE, 0, 0, OwnerRank.FLEET.ordinal());
+
+  private final CacheRig rig = new CacheRig(true);
+
+  private static final class Asker implements PeerReply {
+    final List<Answer> answers = new ArrayList<>();
+    long bytes;
+
+    @Override
+    public void begin(Answer answer) {
+      answers.add(answer);
+    }
+
+    @Override
+    public void allow(long more) {
+      bytes += more;
+    }
+  }
+
+  PeerDeskTest() {
+    rig.cache.useSites(new FeedingFleet(new FleetEdge("s1", "s1", "r", 1), false, List.of()));
+  }
+
+  private Asker ask(int segment, Urgency urgency) {
+    Asker asker = new Asker();
+    rig.cache.serve(new PeerRequest.ForHead(ID, segment, true), urgency, asker);
+    rig.pass(30);
+    return asker;
+  }
+
+  @Test
+  void noByteLeavesBeforeATickHasBookedItAndWhatIsDueGoesFirst() {
+    Asker later = ask(1, BACKGROUND);
+    Asker due = ask(2, DUE);
+    assertThat(due.bytes).isZero();
+
+    assertThat(rig.cache.peerShare().takeBeforeSale(100_000)).isEqualTo(3_000);
+    rig.pass(2);
+    assertThat(due.bytes).isEqualTo(3_000 - SendQueue.HEAD_BYTES);
+    assertThat(later.bytes).isZero();
+
+    long booked = 3_000 + rig.cache.peerShare().takeUnsold(1_000_000);
+    rig.pass(2);
+    assertThat(due.bytes + later.bytes).isEqualTo(booked - 2 * SendQueue.HEAD_BYTES);
+    assertThat(later.bytes).isEqualTo(later.answers.getFirst().bytes());
+  }
+
+  @Test
+  void aSiteWhoseViewersLeaveTooLittleRefusesAtOnce() {
+    for (int tick = 0; tick < 200; tick++, rig.pass(25)) {
+      rig.cache.peerShare().takeBeforeSale(5_000);
+    }
+
+    assertThat(ask(1, DUE).answers).singleElement().asString().contains("REFUSED");
+    assertThat(ask(1, BACKGROUND).answers).singleElement().asString().contains("CROWDED_OUT");
+  }
+
+  @Test
+  void aSiteThatIsAskedByTheOwnerItWaitsForGoesToAnOrigin() {
+    CacheRig cold = new CacheRig(false);
+    cold.cache.useSites(
+        new FeedingFleet(
+            new FleetEdge("s1", "s1", "r", 1e3),
+            true,
+            List.of(new FleetEdge("s2", "s2", "r", 1e12))));
+    cold.neighbor.hangsOn = _ -> true;
+    cold.open().hasBase(7, 60_000_000);
+    cold.pass(50);
+    assertThat(cold.neighbor.asked).contains(new Wanted.Head(ID, 7));
+
+    Asker owner = new Asker();
+    cold.cache.serve(new PeerRequest.ForHead(ID, 7, true), BACKGROUND, owner);
+    cold.pass(100);
+
+    assertThat(owner.answers).singleElement().isInstanceOf(Answer.Head.class);
+  }
+}

@@ -1,0 +1,107 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.cache.machine.placement.PlacementJob;
+import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.SegmentIndex;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rig's show has 100 segments of about 0.2 MB. */
+class PlacerTest {
+  private final List<Optional<Answer.Failed>> ends = new ArrayList<>();
+
+  private PlacementJob order(CacheRig rig, double bytesPerSecond) {
+    PlacementJob job =
+        new PlacementJob(ID, PlacementJob.Kind.ORDERED, 0, bytesPerSecond, ends::add);
+    rig.cache.place(job);
+    return job;
+  }
+
+  private static long storedBytes(CacheRig rig) {
+    return rig.cache.showBytesOnDisk().getOrDefault(ID, 0L);
+  }
+
+  @Test
+  void anOrderKeepsToItsRate() {
+    CacheRig rig = new CacheRig(false);
+    PlacementJob job = order(rig, 1e6);
+
+    rig.pass(10_000);
+    assertThat(rig.cache.fetchedBytes()).isBetween(9_000_000L, 11_000_000L);
+    assertThat(job.done()).isBetween(45, 55);
+
+    rig.pass(12_000);
+    assertThat(ends).containsExactly(Optional.empty());
+  }
+
+  @Test
+  void aCancelledOrderFetchesNoMore() {
+    CacheRig rig = new CacheRig(false);
+    PlacementJob job = order(rig, 1e6);
+    rig.pass(2_000);
+    job.cancel();
+    rig.pass(20_000);
+
+    assertThat(rig.cache.fetchedBytes()).isBetween(1L, 3_000_000L);
+  }
+
+  @Test
+  void anOrderSitsOutAnOutageOfEverySource() {
+    CacheRig rig = new CacheRig(false);
+    PlacementJob job = order(rig, 4e6);
+    rig.pass(1_000);
+    rig.sources.values().forEach(source -> source.dead = true);
+    rig.pass(20_000);
+    assertThat(ends).isEmpty();
+
+    rig.sources.values().forEach(CacheRig.Far::mend);
+    rig.pass(20_000);
+    assertThat(ends).containsExactly(Optional.empty());
+  }
+
+  @Test
+  void theEmptySitesOfARegionTakeEachBaseLayerOnceAndNoSharpTile() {
+    List<FleetEdge> region =
+        Stream.of("s1", "s2").map(id -> new FleetEdge(id, id, "r", 1)).toList();
+    List<Wanted> fetched = new ArrayList<>();
+    for (List<FleetEdge> selfFirst : List.of(region, region.reversed())) {
+      CacheRig rig = new CacheRig(false);
+      rig.sources.put("s1", rig.neighbor);
+      rig.cache.useSites(
+          new FeedingFleet(selfFirst.getFirst(), false, List.of(selfFirst.getLast())));
+      rig.cache.useCatalogue(List.of(new Placer.Listed(ID, 2e6, false)));
+      rig.pass(70_000);
+      assertThat(storedBytes(rig)).isGreaterThan(30L * SegmentIndex.BYTES);
+      fetched.addAll(rig.fromOrigins());
+    }
+    fetched.removeIf(Wanted.ShowFiles.class::isInstance);
+
+    assertThat(fetched)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 100).mapToObj(it -> new Wanted.Head(ID, it)).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100})
+  void aPopularShowIsPlacedWholeOnlyInSpareRoom(int diskMb) {
+    CacheRig rig = new CacheRig(false, (long) diskMb << 20);
+    rig.cache.useCatalogue(List.of(new Placer.Listed(ID, 2e6, true)));
+    rig.pass(80_000);
+
+    assertThat(storedBytes(rig) > 18_000_000).isEqualTo(diskMb == 100);
+    assertThat(rig.cache.heldShares()).containsEntry(ID, 1.0);
+  }
+}

@@ -1,0 +1,142 @@
+package com.lumendome.edge.server.shows;
+
+import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.media.Bitrates;
+import com.lumendome.media.Digest;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.Background;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.WarmOrder;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Has a site hold what the control log calls for: the operator's orders, the shows of coming
+ * showings, and the catalogue by popularity. So a site that is new, wiped or was down fills by
+ * itself. It also tells the log what this site's viewers watch.
+ */
+public final class SitePlacement implements AutoCloseable {
+  /** It spans a night, when links are idle. */
+  private static final Duration SHOWING_LEAD = Duration.ofHours(24);
+
+  /** The log then takes less than one change a second from 120 sites. */
+  private static final Duration REPORT_EVERY = Duration.ofMinutes(3);
+
+  private static final Duration CATALOGUE_EVERY = Duration.ofSeconds(30);
+
+  /** Of all that the fleet watches. Other shows are left to come on demand. */
+  private static final double POPULAR_SHARE = 0.01;
+
+  /** A show must also have been watched so many times over, or placing it would save nothing. */
+  private static final int POPULAR_VIEWINGS = 30;
+
+  private final ScheduledExecutorService timer = Background.timer("placement");
+  private final ControlLog log;
+  private final Cache cache;
+
+  public SitePlacement(String edge, ControlLog log, Cache cache, Warmer warmer) {
+    this.log = log;
+    this.cache = cache;
+    every(
+        Duration.ofSeconds(1), () -> warmer.follow(orders(log, edge, System.currentTimeMillis())));
+    every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
+    every(REPORT_EVERY, this::report);
+  }
+
+  /** Those that hold now. */
+  static List<WarmOrder> orders(ControlLog log, String edge, long nowMs) {
+    ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
+    List<WarmOrder> orders = new ArrayList<>(log.part(PlacementState.KIND).orders());
+    Set<String> shown = new HashSet<>();
+    for (Showing showing : log.part(Showings.KIND).toPlace()) {
+      long fromMs = showing.startMs() - SHOWING_LEAD.toMillis();
+      ShowEntry show = catalogue.listing(showing.show());
+      if (fromMs <= nowMs
+          && nowMs < showing.startMs() + 1_000L * show.seconds()
+          && shown.add(show.id())) {
+        Stream.concat(Stream.of(show), catalogue.twinOf(show).stream())
+            .forEach(
+                it ->
+                    orders.add(
+                        new WarmOrder(
+                            it.id(), List.of(), fromMs, fromMs, showing.startMs(), 0, false)));
+      }
+    }
+    orders.removeIf(it -> !it.holdsFor(edge, nowMs) || catalogue.listing(it.show()).unpublished());
+    return orders;
+  }
+
+  /**
+   * The newest version of each title with its twin, and whatever is watched; the most watched
+   * first.
+   */
+  static List<Placer.Listed> catalogue(ControlLog log) {
+    ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
+    Map<String, Double> watched = new HashMap<>();
+    log.part(PlacementState.KIND).watched().forEach(it -> watched.put(it.show(), it.seconds()));
+    double leastSeconds = POPULAR_SHARE * watched.values().stream().mapToDouble(it -> it).sum();
+    List<ShowEntry> sellable = catalogue.all().stream().filter(ShowEntry::sellable).toList();
+    Stream<ShowEntry> onSale =
+        sellable.stream()
+            .map(ShowEntry::title)
+            .distinct()
+            .flatMap(title -> catalogue.onSale(title).stream())
+            .flatMap(it -> Stream.concat(Stream.of(it), catalogue.twinOf(it).stream()));
+    return Stream.concat(onSale, sellable.stream().filter(it -> watched.containsKey(it.id())))
+        .distinct()
+        .sorted(Comparator.comparingDouble(it -> -watched.getOrDefault(it.id(), 0.0)))
+        .map(
+            it ->
+                new Placer.Listed(
+                    Digest.parse(it.id()),
+                    it.seconds()
+                        * (SegmentIndex.BYTES + Bitrates.FULL_SIZE.baseBytes() * it.byteScale()),
+                    watched.getOrDefault(it.id(), 0.0)
+                        > Math.max(leastSeconds, POPULAR_VIEWINGS * it.seconds())))
+        .toList();
+  }
+
+  /** A report that is lost only leaves the counts a little low. */
+  private void report() {
+    cache
+        .takeWatchedSeconds()
+        .thenAccept(
+            seconds -> {
+              if (!seconds.isEmpty()) {
+                PlacementState.report(log, seconds, System.currentTimeMillis());
+              }
+            });
+  }
+
+  private void every(Duration period, Runnable task) {
+    timer.scheduleWithFixedDelay(
+        () -> {
+          if (log.caughtUp()) {
+            task.run();
+          }
+        },
+        period.toMillis(),
+        period.toMillis(),
+        TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+}

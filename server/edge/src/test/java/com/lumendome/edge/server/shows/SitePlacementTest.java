@@ -1,0 +1,117 @@
+package com.lumendome.edge.server.shows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.WarmOrder;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SitePlacementTest {
+  private static final long HOUR_MS = 3_600_000;
+  private static final long NOW_MS = 1_000 * HOUR_MS;
+
+  private final MemoryLog log = new MemoryLog();
+  private final Digest gala = publish("gala");
+  private final Digest encore = publish("encore");
+
+  private Digest publish(String title) {
+    Digest id = Digest.of(new byte[title.length()]);
+    new CatalogueClient(log)
+        .commit(
+            new CatalogueChange.Publish(
+                new CatalogueChange.Copy(
+                    id.toString(), title, 100, 1, Instant.EPOCH, id.toString(), null),
+                false));
+    return id;
+  }
+
+  private List<WarmOrder> orders(String edge, int afterHours) {
+    return SitePlacement.orders(log, edge, NOW_MS + afterHours * HOUR_MS);
+  }
+
+  @Test
+  void anOrderHoldsAtItsSitesFromItsTimeUntilItIsOverOrCancelled() {
+    WarmOrder order =
+        new WarmOrder(
+            gala.toString(),
+            List.of("s1"),
+            NOW_MS,
+            NOW_MS + HOUR_MS,
+            NOW_MS + 2 * HOUR_MS,
+            50,
+            false);
+    PlacementState.order(log, order).join().orThrow();
+
+    assertThat(orders("s1", 0)).isEmpty();
+    assertThat(orders("s1", 1)).containsExactly(order);
+    assertThat(orders("s2", 1)).isEmpty();
+    assertThat(orders("s1", 14)).containsExactly(order);
+    assertThat(orders("s1", 15)).isEmpty();
+
+    PlacementState.cancel(log, gala.toString()).join().orThrow();
+    assertThat(orders("s1", 1)).isEmpty();
+  }
+
+  @Test
+  void aShowingIsPlacedEverywhereFromTheDayBefore() {
+    Showing showing =
+        new Showing("premiere", gala.toString(), NOW_MS + 30 * HOUR_MS, "origin1", 600, false);
+    Showings.schedule(log, showing, Instant.ofEpochMilli(NOW_MS)).join().orThrow();
+
+    assertThat(orders("any", 5)).isEmpty();
+    assertThat(orders("any", 6))
+        .extracting(WarmOrder::show, WarmOrder::byMs)
+        .containsExactly(tuple(gala.toString(), showing.startMs()));
+    assertThat(orders("any", 31)).isEmpty();
+  }
+
+  @Test
+  void whatWasWatchedWeeksAgoGivesWayToWhatIsWatchedNow() throws IOException {
+    PlacementState.report(log, Map.of(gala, 100_000L, encore, 500L), NOW_MS).join().orThrow();
+    assertThat(SitePlacement.catalogue(log))
+        .extracting(Placer.Listed::show, Placer.Listed::popular)
+        .containsExactly(tuple(gala, true), tuple(encore, false));
+
+    for (int day = 1; day <= 14; day++) {
+      PlacementState.report(log, Map.of(encore, 2_000L), NOW_MS + day * 24L * HOUR_MS)
+          .join()
+          .orThrow();
+    }
+    assertThat(SitePlacement.catalogue(log))
+        .extracting(Placer.Listed::show, Placer.Listed::popular)
+        .containsExactly(tuple(encore, true), tuple(gala, false));
+  }
+
+  @Test
+  void aSnapshotKeepsOrdersAndPopularity() throws IOException {
+    PlacementState.order(log, new WarmOrder(gala.toString(), List.of(), NOW_MS, 0, NOW_MS, 0, true))
+        .join()
+        .orThrow();
+    PlacementState.report(log, Map.of(encore, 500L), NOW_MS).join().orThrow();
+    PlacementState saved = log.part(PlacementState.KIND);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    saved.save(new DataOutputStream(bytes));
+
+    PlacementState loaded = new PlacementState();
+    loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+
+    assertThat(loaded.orders()).hasSize(1).isEqualTo(saved.orders());
+    assertThat(loaded.watched()).hasSize(1).isEqualTo(saved.watched());
+  }
+}

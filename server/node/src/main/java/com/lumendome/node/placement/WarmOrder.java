@@ -1,0 +1,50 @@
+package com.lumendome.node.placement;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.node.http.Json;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * An order to hold a whole show. Times are on the wall clock, in ms since 1970.
+ *
+ * @param edges the ids of those that it is for; none for all, also those that are added later
+ * @param givenMs when it was given, by which a site knows one that it has carried out
+ * @param fromMs when sites may begin
+ * @param byMs when the show is wanted. The earliest goes first
+ * @param mbps the most that each site fetches for it, or 0 for no limit
+ * @param replace whether it may push out shows that were warmed lately
+ */
+public record WarmOrder(
+    String show,
+    List<String> edges,
+    long givenMs,
+    long fromMs,
+    long byMs,
+    double mbps,
+    boolean replace) {
+  /**
+   * A show that was warmed within this time has yet to be shown, as a rule. Last night's may go.
+   */
+  public static final Duration RECENT = Duration.ofHours(12);
+
+  public static final double MAX_MBPS = 1_000_000;
+
+  public WarmOrder {
+    Json.requirePresent(show, edges);
+    Digest.parse(show);
+    edges = List.copyOf(edges);
+    if (!(mbps >= 0 && mbps <= MAX_MBPS)) {
+      throw new BadInputException("a warming's rate is at most 1,000,000 Mbps, and not negative");
+    }
+  }
+
+  public boolean holdsFor(String edge, long nowMs) {
+    return nowMs >= fromMs && !isOver(nowMs) && (edges.isEmpty() || edges.contains(edge));
+  }
+
+  boolean isOver(long nowMs) {
+    return nowMs - RECENT.toMillis() > byMs;
+  }
+}
