@@ -38,7 +38,7 @@ final class SourceOrder {
       if (hop.rank().isAbove(fetch.need.rank())
           && suits.test(hop.site())
           && !goesRound(hop.site(), nowMs)
-          && (hop.rank() == OwnerRank.SITE || !isOneViewersOwn())) {
+          && (hop.rank() == OwnerRank.SITE || !isForFewViewers())) {
         return hop.site();
       }
     }
@@ -53,13 +53,18 @@ final class SourceOrder {
     return !fetch.sharp && fetch.need.dueAtMs() - nowMs <= NEWCOMER_MS && !remotes.areNarrow();
   }
 
-  /** Such tiles are seldom wanted elsewhere, so an owner would only make them late. */
-  private boolean isOneViewersOwn() {
-    return fetch.sharp
-        && fetch.need.hasDeadline()
+  /**
+   * What a few viewers want is seldom wanted elsewhere, and would only cost the owner's viewers.
+   */
+  private boolean isForFewViewers() {
+    boolean few =
+        fetch.need.hasDeadline()
+            ? !isForCrowd()
+            : !fetch.sharp && remotes.owners.hasFewViewers(fetch.wanted.show());
+    return few
         && !fetch.need.rank().isAbove(OwnerRank.SITE)
-        && !isForCrowd()
-        && !remotes.areNarrow();
+        && !remotes.areNarrow()
+        && !remotes.isCutOff();
   }
 
   private boolean isForCrowd() {

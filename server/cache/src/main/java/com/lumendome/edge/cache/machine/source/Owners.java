@@ -41,6 +41,7 @@ public final class Owners {
   private static final int SEGMENTS_A_MACHINE = ExtentName.SEGMENTS;
 
   private static final int LAST_RESORTS = 3;
+  private static final int ANY_SEGMENT = Integer.MIN_VALUE;
 
   private static final List<OwnerRank> FROM_THE_TOP =
       List.of(OwnerRank.FLEET, OwnerRank.TILE, OwnerRank.REGION, OwnerRank.SITE);
@@ -107,6 +108,7 @@ public final class Owners {
   /** A viewer has come to this segment. */
   public void playing(Digest show, int segment) {
     arrivals.merge(key(show, segment), 1, Integer::sum);
+    arrivals.merge(key(show, ANY_SEGMENT), 1, Integer::sum);
   }
 
   /** Groups a segment's sharp pieces by whom this site would ask first. */
@@ -208,6 +210,13 @@ public final class Owners {
       earlier += earlierArrivals.getOrDefault(key(show, segment - behind), 0);
     }
     return Math.max(lately, earlier) >= CROWD;
+  }
+
+  /** Whether the show is being watched here, but by less than a crowd. */
+  public boolean hasFewViewers(Digest show) {
+    long key = key(show, ANY_SEGMENT);
+    int count = Math.max(arrivals.getOrDefault(key, 0), earlierArrivals.getOrDefault(key, 0));
+    return count > 0 && count < CROWD;
   }
 
   private void beginPeriod() {
