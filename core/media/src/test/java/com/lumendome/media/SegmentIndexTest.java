@@ -26,6 +26,9 @@ class SegmentIndexTest {
       int tile = i % Grid.TILES;
       int level = i / Grid.TILES;
       Digest leaf = new Digest(i, 1, 2, 3);
+      ByteBuffer written = ByteBuffer.allocate(HashTree.depth(Grid.TILES) * Digest.BYTES);
+      HashTree.write(read.proof(tile, level), written);
+      assertThat(Digest.of(written.array())).isEqualTo(Digest.of(INDEX.proof(tile, level)));
       assertThat(read.size(tile, level)).isEqualTo(1 + 7 * i);
       assertThat(read.mse(tile, level)).isEqualTo((float) Grid.mse((2_000 + i) / 100.0));
       assertThat(read.coarsePsnrs()[i]).isEqualTo((byte) Math.round((2_000 + i) / 25.0));

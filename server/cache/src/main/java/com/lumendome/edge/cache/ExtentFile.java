@@ -46,8 +46,8 @@ final class ExtentFile implements Closeable {
 
   ExtentFile(Path path, int slot, int columns) throws IOException {
     this.slot = slot;
-    row = ByteBuffer.allocate(columns * ENTRY_BYTES);
     file = new RandomReader(path);
+    row = file.scratch(columns * ENTRY_BYTES);
     try {
       file.fill(rowOffset(slot), row);
     } catch (IOException e) {

@@ -96,6 +96,11 @@ final class RandomReader implements Closeable {
     return count == wanted;
   }
 
+  /** Zeros that the kernel can fill without a copy, and that last until the file is closed. */
+  ByteBuffer scratch(int bytes) {
+    return arena.allocate(bytes).asByteBuffer();
+  }
+
   private long read(MemorySegment vector, MemorySegment[] parts, long offset) {
     try {
       return (long) PREADV.invokeExact(errno, file, vector, parts.length, offset);

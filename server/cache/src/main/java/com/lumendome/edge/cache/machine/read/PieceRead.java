@@ -82,7 +82,9 @@ final class PieceRead {
   /** Returns whether it needs no more ticks. */
   synchronized boolean tick() {
     boolean withDisk = state == State.READING || state == State.GIVEN_UP;
-    window.late |= withDisk && ++readingTicks >= LATE_TICKS;
+    if (withDisk && ++readingTicks >= LATE_TICKS) {
+      window.late(size);
+    }
     if (++unusedTicks < UNUSED_TICKS) {
       return state == State.OVER;
     }

@@ -14,6 +14,9 @@ final class ReadWindow {
   /** On a thin link one base layer weighs many ticks, and must not fill the window alone. */
   private static final double THIN_LINK_BYTES = 4 << 20;
 
+  /** Of the window. Less than this is a reader that lost its core, and not a queue. */
+  private static final double LATE_SHARE = 0.125;
+
   private static final double SHRINKS_A_TICK = 0.8;
 
   /** It is back from a tenth within a second, so a passing delay costs little. */
@@ -29,8 +32,8 @@ final class ReadWindow {
   private final double mostBytes;
   private volatile double bytes;
 
-  /** Whether this tick has found a read late. The machine's thread only. */
-  boolean late;
+  /** What this tick has found late. The machine's thread only. */
+  private long lateBytes;
 
   ReadWindow(double linkBytesPerSecond) {
     mostBytes =
@@ -50,9 +53,13 @@ final class ReadWindow {
     unreadBytes.addAndGet(-Math.max(pieceBytes, PAGE_BYTES));
   }
 
+  void late(int pieceBytes) {
+    lateBytes += Math.max(pieceBytes, PAGE_BYTES);
+  }
+
   void tick() {
-    double next = bytes * (late ? SHRINKS_A_TICK : GROWS_A_TICK);
+    double next = bytes * (lateBytes > LATE_SHARE * bytes ? SHRINKS_A_TICK : GROWS_A_TICK);
     bytes = Math.clamp(next, mostBytes * LEAST_SHARE, mostBytes);
-    late = false;
+    lateBytes = 0;
   }
 }
