@@ -11,18 +11,23 @@ final class EdgeCpu {
   /** The cores are shared out anew this often. */
   private static final long SLICE_US = 1_000;
 
+  /** The serving threads' CPU is measured over this long, as a real edge's is. */
+  private static final long MEASURE_US = 100_000;
+
   final CpuCosts costs;
+  final int cores;
   final Threads site;
   final Threads serving;
   final Threads handshaking;
 
   private final Threads compiler;
   private final Host host;
-  private final int cores;
   private final List<Threads> all;
   private boolean running;
   private boolean visited;
   private double usedUs;
+  private long measuredAtUs;
+  private double servingCores;
 
   private record Job(long queuedAtUs, double costUs, Runnable done) {}
 
@@ -34,6 +39,7 @@ final class EdgeCpu {
     /** What the first job has had so far. */
     private double spentUs;
 
+    private double unmeasuredUs;
     private boolean held;
 
     private Threads(int count) {
@@ -96,6 +102,7 @@ final class EdgeCpu {
     this.host = host;
     this.cores = cores;
     this.costs = costs;
+    measuredAtUs = host.lane().nowUs();
     site = new Threads(shards);
     serving = new Threads(cores);
     handshaking = new Threads(cores);
@@ -109,6 +116,18 @@ final class EdgeCpu {
       visited = true;
       compiler.run(costs.compileUs() / cores, () -> {});
     }
+  }
+
+  /** How many cores the site's threads and the writers have used lately. */
+  double servingCores() {
+    long sinceUs = host.lane().nowUs() - measuredAtUs;
+    if (sinceUs >= MEASURE_US) {
+      servingCores = (site.unmeasuredUs + serving.unmeasuredUs) / sinceUs;
+      site.unmeasuredUs = 0;
+      serving.unmeasuredUs = 0;
+      measuredAtUs += sinceUs;
+    }
+    return servingCores;
   }
 
   double usedUs() {
@@ -134,7 +153,9 @@ final class EdgeCpu {
       double shareUs = Math.min(threadUs, unusedUs / busyThreads());
       threadUs -= shareUs;
       for (Threads threads : all.stream().filter(it -> !it.idle()).toList()) {
-        unusedUs -= threads.work(shareUs * threads.count);
+        double workedUs = threads.work(shareUs * threads.count);
+        threads.unmeasuredUs += workedUs;
+        unusedUs -= workedUs;
       }
     }
     usedUs += (double) cores * SLICE_US - unusedUs;

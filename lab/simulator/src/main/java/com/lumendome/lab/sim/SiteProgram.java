@@ -238,6 +238,7 @@ final class SiteProgram implements Program, SiteLog {
       public void tick(long nowUs) {
         if (cores.site.idle()) {
           driven.writesBehind(cores.serving.behindUs());
+          driven.coresInUse(cores.servingCores(), cores.cores);
           driven.wireBehind(plan.backlogUs(host.lane().nowUs()));
           cores.site.run(cores.costs.viewerTickUs() * driven.viewers(), () -> {});
           driven.tick(nowUs);

@@ -150,6 +150,8 @@ public final class EdgeServer {
                 tickets,
                 ViewerLimits.standard(config.usualShow(), config.capacity()),
                 meters));
+    shards.onHelpers(driver.serving::includeThisThread);
+    port.onServingThreads(driver.serving::includeThisThread);
     TickPriority priority =
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),

@@ -4,7 +4,7 @@ import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.load.Capacity;
-import com.lumendome.edge.site.load.Workload;
+import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
@@ -56,7 +56,7 @@ final class Admission {
   private final Roster roster;
   private final NeighborWatch watch;
   private final Capacity figure;
-  private final Workload workload;
+  private final CpuGovernor cpu;
   private final double usualBaseRate;
   private int capacity;
   private int reserve;
@@ -79,9 +79,9 @@ final class Admission {
   private long reviewAtUs = Long.MIN_VALUE;
 
   Admission(
-      SiteConfig config, Roster roster, NeighborWatch watch, Capacity figure, Workload workload) {
+      SiteConfig config, Roster roster, NeighborWatch watch, Capacity figure, CpuGovernor cpu) {
     this.figure = figure;
-    this.workload = workload;
+    this.cpu = cpu;
     this.roster = roster;
     this.watch = watch;
     usualBaseRate = BaseRates.nominal(config.usualShow());
@@ -122,7 +122,7 @@ final class Admission {
 
   /** Whether it takes nobody for now, however many places it has. */
   boolean isOverworked() {
-    return workload.full()
+    return cpu.full()
         || (others() >= capacity + reserve && unserved >= Math.max(MIN_UNSERVED, capacity / 2));
   }
 
@@ -235,7 +235,7 @@ final class Admission {
 
   /** How many more displaced viewers fit before overload. No other kind uses this room up. */
   int room() {
-    if (workload.full()) {
+    if (cpu.full()) {
       return 0;
     }
     int byCount = capacity + reserve - elsewhere - residents - displaced;
@@ -252,7 +252,7 @@ final class Admission {
   }
 
   private Room roomOffered() {
-    if (workload.full() || !fits(usualBaseRate)) {
+    if (cpu.full() || !fits(usualBaseRate)) {
       return Room.NOBODY;
     }
     return others() < capacity && spares(usualBaseRate) ? Room.NEWCOMERS : Room.DISPLACED;

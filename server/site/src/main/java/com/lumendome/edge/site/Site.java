@@ -13,9 +13,8 @@ import com.lumendome.edge.site.link.SiteMeter;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;
 import com.lumendome.edge.site.load.Capacity;
-import com.lumendome.edge.site.load.HandshakeWait;
+import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.load.PortRule;
-import com.lumendome.edge.site.load.Workload;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.Agenda;
@@ -105,8 +104,7 @@ public final class Site implements PeerMachine {
   private final Capacity capacity;
   private final NetworkRate network;
   private final OwnCondition condition;
-  private final Workload workload = new Workload();
-  private final HandshakeWait callers = new HandshakeWait();
+  private final CpuGovernor cpu = new CpuGovernor();
   private final DrainGrace grace = new DrainGrace();
   private final SiteMeter meter = new SiteMeter();
   private LinkSupply supply;
@@ -118,7 +116,6 @@ public final class Site implements PeerMachine {
   private boolean reachesRegistrars = true;
 
   private boolean warming;
-  private long behindUs;
   private long clearedAtUs;
   private long bookedUs;
 
@@ -130,17 +127,17 @@ public final class Site implements PeerMachine {
     supply = (_, _, _, _) -> whole;
     share = whole;
     budget = new LinkBudget(config.wireBytesPerSecond());
-    capacity = new Capacity(budget.bytesPerSecond());
+    capacity = new Capacity(budget.bytesPerSecond(), cpu);
     network = new NetworkRate(nowUs);
     seats = new SeatKeeper(config.id(), config.incarnation(), config.seats(), ports.peers(), nowUs);
     int withReserve = (int) (config.capacity() * (1 + SiteSpec.FAILOVER_RESERVE));
     relay = new TraceRelay(config.traceGroups(), ports.peers(), withReserve);
     traces = new TraceDesk(relay);
-    roster = new Roster(budget, seats);
+    roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
     watch = new NeighborWatch(ports.peers(), nowUs);
     siteLists = new SiteLists(config.neighbors(), watch);
     condition = new OwnCondition(roster);
-    admission = new Admission(config, roster, watch, capacity, workload);
+    admission = new Admission(config, roster, watch, capacity, cpu);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
     base = new BaseSchedule(budget);
@@ -325,8 +322,7 @@ public final class Site implements PeerMachine {
 
   /** What the viewer port should do with new connections until the next tick. */
   public PortRule portRule() {
-    return workload.portRule(
-        shortOfCpu() && watch.steadyRoomForNewcomers(), callers.lateUs(clearedAtUs) > 0);
+    return cpu.portRule(shortOfCpu() && watch.steadyRoomForNewcomers());
   }
 
   /** While its code is still being compiled, a site invites nobody from another. */
@@ -360,12 +356,17 @@ public final class Site implements PeerMachine {
 
   /** Says, before a tick, how long the oldest burst that is not yet written has waited for CPU. */
   public void writesBehind(long waitedUs) {
-    behindUs = waitedUs;
+    cpu.writesBehind(waitedUs);
+  }
+
+  /** Says how many of the machine's cores the site's thread, its shards and its writers use. */
+  public void coresInUse(double serving, int cores) {
+    cpu.coresInUse(serving, cores);
   }
 
   /** Says how long a caller with a valid ticket has waited for its handshake to begin. */
   public void callerWaited(long queuedUs, long nowUs) {
-    callers.waited(queuedUs, nowUs);
+    cpu.callerWaited(queuedUs, nowUs);
   }
 
   @Override
@@ -411,14 +412,9 @@ public final class Site implements PeerMachine {
     admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
-    workload.tick(behindUs, nowUs - clearedAtUs, failover);
-    capacity.ticked(nowUs - clearedAtUs);
+    cpu.tick(nowUs - clearedAtUs, budget.lostUs(), capacity.sentShare(), failover, nowUs);
     clearedAtUs = nowUs;
-    capacity.tick(
-        Math.max(behindUs, callers.lateUs(nowUs)),
-        bookedUs,
-        network.bytesPerSecond(),
-        clearing.baseBytesPerSecond() + supplied);
+    capacity.tick(bookedUs, network.bytesPerSecond(), clearing.baseBytesPerSecond() + supplied);
     if (draining) {
       roster.askToLeave(drainStep());
     }
@@ -481,13 +477,13 @@ public final class Site implements PeerMachine {
     claims.tick(nowUs);
     relay.tick(nowUs);
     if (watch.tick(nowUs)) {
-      long lateUs = Math.max(behindUs, watch.heldUpUs());
+      long lateUs = Math.max(cpu.writesLateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
       watch.report(condition.report(admission.offer(), draining, cutOff, lateUs, nowUs), nowUs);
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
-    network.tick(roster::paths, clearing.baseBytesPerSecond(), nowUs);
+    network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     line.tick(nowUs);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, nowUs);
@@ -521,7 +517,7 @@ public final class Site implements PeerMachine {
         shards.sum(shard -> shard.counts().baseMisses()),
         arrivals.refused(),
         clearing.droppedTiles(),
-        capacity.shortTicks(),
+        cpu.shortTicks(),
         (int) roster.sessions().stream().filter(session -> session.bid() == null).count(),
         standbys.size(),
         standbys.refused(),

@@ -78,6 +78,25 @@ class ShortOfCpuTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1.9, false", "2.1, true"})
+  void onFourCoresTheyGiveWayOnlyIfServingTakesMoreThanTwo(double serving, boolean giveWay) {
+    rig.site.coresInUse(serving, 4);
+    callersWait(400, 1_000);
+
+    assertThat(rig.site.status().shortTicks() > 0).isEqualTo(giveWay);
+  }
+
+  @Test
+  void aSiteWhoseOwnThreadIsFullSaysThatItIsShortOfCpu() {
+    for (int tick = 0; tick < 60; tick++) {
+      rig.nowUs += 15_000;
+      rig.run(25);
+    }
+
+    assertThat(rig.site.shortOfCpu()).isTrue();
+  }
+
+  @ParameterizedTest
   @CsvSource({"40, 5000", "3000, 150"})
   void aShortWaitOrTheQueueThatAPauseLeavesCostsNothing(int waitMs, int forMs) {
     callersWait(waitMs, forMs);

@@ -19,6 +19,9 @@ import java.util.function.Function;
 /** Runs a site's ticks on the node's loop, between its {@link Intake} and its writers. */
 public final class SiteDriver implements PeerMachine {
 
+  public final ServingCores serving = new ServingCores();
+
+  private final int cores = Runtime.getRuntime().availableProcessors();
   private final WriteDispatcher outbox;
   private final SiteFigures figures;
   private final Site site;
@@ -69,6 +72,7 @@ public final class SiteDriver implements PeerMachine {
     figures.startTick(site.viewers() > 0, dueUs);
     outbox.naps.ticked(dueUs);
     site.writesBehind(outbox.behindUs(dueUs));
+    site.coresInUse(serving.inUse(dueUs), cores);
     site.wireBehind(outbox.bookedUs(dueUs));
 
     intake.takeIn();

@@ -37,6 +37,7 @@ public final class LinkBudget {
   private long phaseUs;
   private long fromUs;
   private long untilUs;
+  private long lostUs;
   private long left;
   private long owed;
   private long repaid;
@@ -70,6 +71,7 @@ public final class LinkBudget {
     }
     openedAtUs = nowUs;
     fromUs = Math.max(untilUs, nowUs - MAX_BACKDATE_US);
+    lostUs = fromUs - untilUs;
     untilUs = phaseUs + Math.ceilDiv(nowUs + MIN_LEFT_US - phaseUs, TICK_US) * TICK_US;
     left = 0;
     return true;
@@ -135,6 +137,11 @@ public final class LinkBudget {
 
   public double bytesPerSecond() {
     return bytesPerSecond;
+  }
+
+  /** The gap between the last tick and this one. */
+  public long lostUs() {
+    return lostUs;
   }
 
   public long fromUs() {

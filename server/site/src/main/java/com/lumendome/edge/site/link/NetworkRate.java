@@ -43,6 +43,9 @@ public final class NetworkRate {
   /** Fewer paths than this may all be poor by chance. */
   private static final int LEAST_PATHS = 8;
 
+  /** A round over so many takes the site's thread 2 ms, so a larger site looks at a sample. */
+  private static final int MOST_PATHS = 2_500;
+
   /** An audience that grows by this factor in a round is a rush. */
   private static final double RUSH = 1.05;
 
@@ -134,12 +137,18 @@ public final class NetworkRate {
     firstFullAtUs = nowUs;
   }
 
-  public void tick(Supplier<List<ViewerPath>> viewersPaths, double baseBytesPerSecond, long nowUs) {
+  /** A site of this capacity looks at one path in so many. */
+  public static int sampleStride(int capacity) {
+    return Math.max(1, Math.ceilDiv(capacity, MOST_PATHS));
+  }
+
+  public void tick(
+      Supplier<List<ViewerPath>> sample, int audience, double baseBytesPerSecond, long nowUs) {
     if (nowUs - roundAtUs < ROUND_US - LinkBudget.TICK_US / 2) {
       return;
     }
     Tally tally = new Tally();
-    List<ViewerPath> paths = viewersPaths.get();
+    List<ViewerPath> paths = sample.get();
     for (ViewerPath path : paths) {
       tally.add(
           path.flow, requireNonNullElse(path.lastReading(), CLEAR), path.sentBytesAtReading());
@@ -147,7 +156,8 @@ public final class NetworkRate {
     tally.queued = pathQueues.countOver(LONG_QUEUE_US, tally.readings);
     round = (round + 1) % MEMORY_ROUNDS;
     long sinceUs = nowUs - roundAtUs;
-    recentBytesPerSecond[round] = tally.deliveredBytes * 1e6 / sinceUs;
+    recentBytesPerSecond[round] =
+        tally.deliveredBytes * 1e6 / sinceUs * ((double) audience / Math.max(1, paths.size()));
     roundAtUs = nowUs;
     double recent = Arrays.stream(recentBytesPerSecond).average().orElseThrow();
     boolean wasFull = full;
@@ -155,8 +165,8 @@ public final class NetworkRate {
     // The few viewers who were here before a crowd came may all have had poor links.
     clearUs += (long) (sinceUs * Math.max(1, (double) tally.paths / fullPaths));
     // Newcomers have nothing in hand, and a queue slows their TCP's start, so a rush cannot wait.
-    boolean rush = paths.size() > RUSH * viewers && queues(tally);
-    viewers = paths.size();
+    boolean rush = audience > RUSH * viewers && queues(tally);
+    viewers = audience;
     if (!full || !(wasFull || rush)) {
       return;
     }

@@ -30,6 +30,8 @@ public final class Roster {
   private final SeatKeeper seats;
   private final Map<String, Session> byViewer = new HashMap<>();
   private final List<Session> sessions = new ArrayList<>();
+  private final int sampleStride;
+  private final List<Session> sampled = new ArrayList<>();
   private final List<MediaSession> streams = new ArrayList<>();
   private final LinkedHashMap<String, Allowances> allowances = new LinkedHashMap<>();
   private final HeldGoodbyes goodbyes = new HeldGoodbyes();
@@ -37,7 +39,9 @@ public final class Roster {
 
   public record Allowances(BaseAllowance base, UploadAllowance uploads) {}
 
-  public Roster(LinkBudget budget, SeatKeeper seats) {
+  /** One viewer in {@code sampleStride} is among the {@link #sampledPaths}. */
+  public Roster(LinkBudget budget, SeatKeeper seats, int sampleStride) {
+    this.sampleStride = sampleStride;
     this.budget = budget;
     this.seats = seats;
   }
@@ -53,6 +57,9 @@ public final class Roster {
   public void add(Session session) {
     byViewer.put(session.viewer, session);
     sessions.add(session);
+    if (session.viewer.hashCode() % sampleStride == 0) {
+      sampled.add(session);
+    }
     session.visitBy(Long.MIN_VALUE);
   }
 
@@ -166,8 +173,9 @@ public final class Roster {
     return sessions;
   }
 
-  public List<ViewerPath> paths() {
-    return sessions().stream().map(session -> session.path).toList();
+  public List<ViewerPath> sampledPaths() {
+    tidy();
+    return sampled.stream().map(session -> session.path).toList();
   }
 
   public List<MediaSession> streams() {
@@ -207,6 +215,7 @@ public final class Roster {
 
   private void tidy() {
     if (untidy) {
+      sampled.removeIf(session -> !session.open());
       sessions.removeIf(session -> !session.open());
       streams.removeIf(stream -> !stream.session.open());
       untidy = false;

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class CapacityTest {
   private static final double LINK = 1e6;
 
-  private final Capacity capacity = new Capacity(LINK);
+  private final CpuGovernor cpu = new CpuGovernor();
+  private final Capacity capacity = new Capacity(LINK, cpu);
   private double demandShare = 1;
 
   @Test
@@ -18,23 +19,23 @@ class CapacityTest {
     play(4, 40_000);
 
     assertThat(capacity.bytesPerSecond()).isEqualTo(LINK);
-    assertThat(capacity.shortTicks()).isZero();
+    assertThat(cpu.shortTicks()).isZero();
   }
 
   @Test
   void onePauseOfAnyLengthIsNoShortageButSkippedTicksThatGoOnAre() {
-    capacity.ticked(60_000_000);
+    tickAfter(60_000_000);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
 
     for (int cycle = 0; cycle < 20; cycle++) {
-      capacity.ticked(275_000);
-      capacity.ticked(LinkBudget.TICK_US);
+      tickAfter(275_000);
+      tickAfter(LinkBudget.TICK_US);
     }
     assertThat(capacity.limit()).isEqualTo(Limit.CPU);
     assertThat(capacity.share()).isBetween(0.15, 0.35);
 
     for (int tick = 0; tick < 160; tick++) {
-      capacity.ticked(LinkBudget.TICK_US);
+      tickAfter(LinkBudget.TICK_US);
     }
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
   }
@@ -79,7 +80,7 @@ class CapacityTest {
 
   @Test
   void slowSourcesLowerTheFigureButHoldBackNothingThatIsAtHand() {
-    capacity.tick(0, 0, POSITIVE_INFINITY, 300);
+    capacity.tick(0, POSITIVE_INFINITY, 300);
 
     assertThat(capacity.bytesPerSecond()).isEqualTo(300);
     assertThat(capacity.limit()).isEqualTo(Limit.SOURCES);
@@ -88,15 +89,21 @@ class CapacityTest {
 
   @Test
   void aWireThatIsBookedAheadIsLeftPartOfTheTick() {
-    capacity.tick(0, 30_000, POSITIVE_INFINITY, POSITIVE_INFINITY);
+    capacity.tick(30_000, POSITIVE_INFINITY, POSITIVE_INFINITY);
 
     assertThat(capacity.wireShare()).isEqualTo(0.5);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
   }
 
+  private void tickAfter(long sinceUs) {
+    cpu.tick(sinceUs, sinceUs - LinkBudget.TICK_US, capacity.sentShare(), false, 0);
+  }
+
   private void play(int ticks, long lateUs) {
     for (int i = 0; i < ticks; i++) {
-      capacity.tick(lateUs, 0, POSITIVE_INFINITY, POSITIVE_INFINITY);
+      cpu.writesBehind(lateUs);
+      tickAfter(LinkBudget.TICK_US);
+      capacity.tick(0, POSITIVE_INFINITY, POSITIVE_INFINITY);
       capacity.sent(
           (long) (Math.min(demandShare, capacity.tickShare()) * LINK * LinkBudget.TICK_US / 1e6));
     }
