@@ -53,6 +53,12 @@ final class Admission {
   /** A displaced viewer's old seat takes several times as long to lapse. */
   private static final long REVIEW_EVERY_US = 250_000;
 
+  /** To count more viewers takes over a millisecond, and somebody leaves them in most ticks. */
+  private static final int MOST_RECOUNTED = 5_000;
+
+  /** So a few of their places may stay booked until the next review. */
+  private static final int UNCOUNTED_ONE_IN = 200;
+
   private final Roster roster;
   private final NeighborWatch watch;
   private final Capacity figure;
@@ -202,8 +208,10 @@ final class Admission {
    * Counts the places anew if somebody has left, or it is time, and moves each to its best ground.
    */
   void review(long nowUs) {
-    if (nowUs < reviewAtUs
-        && roster.size() == residents + displaced + stranded + unconfirmed + guests) {
+    int uncounted =
+        Math.abs(residents + displaced + stranded + unconfirmed + guests - roster.size());
+    int tolerated = roster.size() > MOST_RECOUNTED ? roster.size() / UNCOUNTED_ONE_IN : 0;
+    if (nowUs < reviewAtUs && uncounted <= tolerated) {
       return;
     }
     reviewAtUs = nowUs + REVIEW_EVERY_US;

@@ -26,27 +26,12 @@ final class Shard {
   final List<Session> finished = new ArrayList<>();
 
   private final BaseSchedule base;
-  private final List<Session> heard = new ArrayList<>();
 
   Shard(Session.Shared shared, BaseSchedule base, Dispatch dispatch) {
     this.shared = shared;
     this.base = base;
     this.dispatch = dispatch;
     filler = new BufferFiller(shared.budget(), shared.baseDemand());
-  }
-
-  /** The session has taken a message, which {@link #appraise} has yet to weigh. */
-  void heard(Session session) {
-    heard.add(session);
-  }
-
-  void appraise(long nowUs) {
-    for (Session session : heard) {
-      if (session.open()) {
-        session.review(nowUs);
-      }
-    }
-    heard.clear();
   }
 
   /** Brings up to the tick the sessions that have news or a deadline. */

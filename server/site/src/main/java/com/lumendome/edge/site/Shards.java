@@ -35,8 +35,12 @@ public final class Shards {
   }
 
   /** All of a viewer's sessions are in one shard, since they share its account and allowances. */
+  int indexOf(String viewer) {
+    return Math.floorMod(viewer.hashCode(), all.size());
+  }
+
   Shard of(String viewer) {
-    return all.get(Math.floorMod(viewer.hashCode(), all.size()));
+    return all.get(indexOf(viewer));
   }
 
   void step(Consumer<Shard> work) {

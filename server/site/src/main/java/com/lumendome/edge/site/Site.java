@@ -50,11 +50,10 @@ import com.lumendome.protocol.ViewerMessage.Upload;
 import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -116,6 +115,7 @@ public final class Site implements PeerMachine {
   private boolean reachesRegistrars = true;
 
   private boolean warming;
+  private boolean cpuOnlyForBase;
   private long clearedAtUs;
   private long bookedUs;
 
@@ -207,12 +207,6 @@ public final class Site implements PeerMachine {
   }
 
   public void receive(Session opened, ViewerMessage message, long nowUs) {
-    note(opened, message, nowUs);
-    shards.of(opened.viewer).appraise(nowUs);
-  }
-
-  /** The cheap half of taking a message. {@link #appraise} must follow before the next tick. */
-  public void note(Session opened, ViewerMessage message, long nowUs) {
     Session session = opened.inUse();
     if (!session.open()) {
       return;
@@ -241,13 +235,25 @@ public final class Site implements PeerMachine {
       case Bid bid -> session.take(bid, !hasCpuOnlyForBase(), nowUs);
     }
     if (session.open() && !(message instanceof Upload)) {
-      shards.of(session.viewer).heard(session);
+      session.review(nowUs);
     }
   }
 
-  /** Has the shards weigh all the messages that have been noted. */
-  public void appraise(long nowUs) {
-    shards.step(shard -> shard.appraise(nowUs));
+  /** Whether a message changes nothing outside its session's shard, as is true of most. */
+  public static boolean staysInShard(Session opened, ViewerMessage message) {
+    Session session = opened.inUse();
+    return message instanceof Bid bid
+        && session.hasClaimedSeat()
+        && bid.number() > session.bidNumber();
+  }
+
+  /** Runs work in all shards at once. Each may {@link #receive} what {@link #staysInShard}. */
+  public void inShards(IntConsumer work) {
+    ports.runner().run(shardCount(), work);
+  }
+
+  public int shardOf(String viewer) {
+    return shards.indexOf(viewer);
   }
 
   public int shardCount() {
@@ -336,7 +342,7 @@ public final class Site implements PeerMachine {
 
   /** Whether the site is so short of CPU that it sells no sharp tiles. */
   public boolean hasCpuOnlyForBase() {
-    return shortOfCpu() && clearing.sharpBytesPerSecond() == 0;
+    return cpuOnlyForBase;
   }
 
   public boolean isDraining() {
@@ -429,6 +435,7 @@ public final class Site implements PeerMachine {
       }
     }
     clearing.run(nowUs);
+    cpuOnlyForBase = shortOfCpu() && clearing.sharpBytesPerSecond() == 0;
     meter.record(budget);
     logTick();
     boolean onTime = !shortOfCpu();
@@ -437,20 +444,16 @@ public final class Site implements PeerMachine {
 
   /** It comes before any of the tick's bursts is sent. */
   private void logTick() {
-    List<Session> holders = new ArrayList<>();
     for (Shard shard : shards.all()) {
       for (Session session : shard.visited()) {
         if (session.outbox.granted()) {
-          holders.add(session);
+          SiteMessage.Grant grant = session.outbox.grant();
+          ports
+              .log()
+              .grant(
+                  session.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
         }
       }
-    }
-    holders.sort(Comparator.comparingLong(holder -> holder.outbox.grantNumber()));
-    for (Session holder : holders) {
-      SiteMessage.Grant grant = holder.outbox.grant();
-      ports
-          .log()
-          .grant(holder.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
     }
     ports
         .log()

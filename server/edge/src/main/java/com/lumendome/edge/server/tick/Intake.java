@@ -18,13 +18,15 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings what viewers send from the network threads to the site. The site's thread takes it in a
  * batch at a time, and the rest at each tick. So most bids are appraised before the clearing that
  * they wait for, and a quiet site wakes only to tick. A connection has one {@link Mailbox} in the
- * queue.
+ * queue. Nearly all bids go straight to their shards, and cost the site's own thread nothing.
  */
 final class Intake implements SiteInbox {
   /**
@@ -32,31 +34,62 @@ final class Intake implements SiteInbox {
    */
   private static final int BATCH = 32;
 
-  private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queued = new AtomicInteger();
+  private final Backlog<Runnable> events = new Backlog<>();
+  private final List<Backlog<QueuedVisit>> bidders;
+
+  /** Whose mailbox holds more than its shard could take. */
+  private final Queue<QueuedVisit> unfinished = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger posted = new AtomicInteger();
   private final Site site;
   private final MachineLoop loop;
   private final WriteDispatcher outbox;
   private final Runnable dropped;
   private final UploadTurns uploads; // the site's thread only
 
+  /**
+   * A queue that is emptied only as far as it was filled, so that a flood cannot hold up a tick.
+   */
+  private static final class Backlog<T> {
+    private final Queue<T> queue = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger uncounted = new AtomicInteger();
+
+    void add(T item) {
+      queue.add(item);
+      uncounted.incrementAndGet();
+    }
+
+    /** How many have come since the last count. */
+    int count() {
+      return uncounted.getAndSet(0);
+    }
+
+    void take(int count, Consumer<T> taker) {
+      for (int i = 0; i < count; i++) {
+        taker.accept(queue.remove());
+      }
+    }
+  }
+
   Intake(Site site, MachineLoop loop, WriteDispatcher outbox, MeterRegistry meters) {
     this.site = site;
+    bidders = Stream.generate(Backlog<QueuedVisit>::new).limit(site.shardCount()).toList();
     this.loop = loop;
     this.outbox = outbox;
     dropped = meters.counter("lumen.edge.dropped.messages")::increment;
     uploads = new UploadTurns(dropped);
   }
 
-  /** On the site's thread. What comes meanwhile waits, so that a flood cannot hold up a tick. */
+  /** On the site's thread. A connection's last messages come before its end. */
   void takeIn() {
-    int count = queued.getAndSet(0);
-    for (int i = 0; i < count; i++) {
-      queue.remove().run();
+    posted.set(0);
+    int earlier = events.count();
+    site.inShards(
+        shard -> bidders.get(shard).take(bidders.get(shard).count(), QueuedVisit::runInShard));
+    for (QueuedVisit visit = unfinished.poll(); visit != null; visit = unfinished.poll()) {
+      visit.run();
     }
-    if (count > 0) {
-      site.appraise(nowUs());
-    }
+    events.take(earlier, Runnable::run);
   }
 
   /** On the site's thread, once a tick. */
@@ -71,7 +104,7 @@ final class Intake implements SiteInbox {
 
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
-    QueuedVisit visit = new QueuedVisit();
+    QueuedVisit visit = new QueuedVisit(site.shardOf(viewer));
     post(() -> visit.session = site.open(link, viewer, show, hello, nowUs()));
     return visit;
   }
@@ -82,19 +115,34 @@ final class Intake implements SiteInbox {
   }
 
   private void post(Runnable event) {
-    queue.add(event);
-    if (queued.incrementAndGet() == BATCH * site.shardCount()) {
+    events.add(event);
+    wakeForBatch();
+  }
+
+  private void wakeForBatch() {
+    if (posted.incrementAndGet() == BATCH * site.shardCount()) {
       loop.execute(_ -> takeIn());
     }
   }
 
   private final class QueuedVisit implements Visit, Runnable {
     private final Mailbox mailbox = new Mailbox(dropped);
-    private @Nullable Session session;
+    private final int shard;
+    private volatile @Nullable Session session;
+
+    QueuedVisit(int shard) {
+      this.shard = shard;
+    }
 
     @Override
     public void receive(ViewerMessage message) {
-      if (mailbox.add(message)) {
+      if (!mailbox.add(message)) {
+        return;
+      }
+      if (message instanceof ViewerMessage.Bid && session != null) {
+        bidders.get(shard).add(this);
+        wakeForBatch();
+      } else {
         post(this);
       }
     }
@@ -113,6 +161,15 @@ final class Intake implements SiteInbox {
           });
     }
 
+    void runInShard() {
+      ViewerMessage bid = mailbox.takeOnly(message -> Site.staysInShard(session(), message));
+      if (bid == null) {
+        unfinished.add(this);
+      } else {
+        site.receive(session(), bid, nowUs());
+      }
+    }
+
     /** Empties the mailbox. */
     @Override
     public void run() {
@@ -121,9 +178,9 @@ final class Intake implements SiteInbox {
       long nowUs = nowUs();
       for (ViewerMessage message : messages) {
         if (message instanceof ViewerMessage.Upload(byte[] chunk)) {
-          uploads.add(this, chunk.length, atUs -> site.note(session(), message, atUs), nowUs);
+          uploads.add(this, chunk.length, atUs -> site.receive(session(), message, atUs), nowUs);
         } else {
-          site.note(session(), message, nowUs);
+          site.receive(session(), message, nowUs);
         }
       }
     }

@@ -4,6 +4,8 @@ import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one viewer has sent and the site has not taken in yet. A network thread fills it and the
@@ -72,6 +74,13 @@ final class Mailbox {
     List<ViewerMessage> taken = messages;
     messages = new ArrayList<>(2);
     return taken;
+  }
+
+  /** Empties it if it holds one message, which passes the test. */
+  synchronized @Nullable ViewerMessage takeOnly(Predicate<ViewerMessage> test) {
+    return messages.size() == 1 && turns == 0 && test.test(messages.getFirst())
+        ? messages.removeLast()
+        : null;
   }
 
   private static Bid urgent(Bid bid) {

@@ -363,6 +363,10 @@ public final class Session {
     return stream;
   }
 
+  public boolean hasClaimedSeat() {
+    return seat != null;
+  }
+
   @Nullable Seat seat() {
     return seat;
   }
