@@ -59,6 +59,54 @@ They went in together. A full site's crowd then took 2.9 cores on the kernel net
 To compare each copy with the first byte for byte would be exact, but would hold up to a gigabyte and read it from memory; the checksums read what has just been decrypted.
 What is left is spread thinly over scoring, prediction, TLS and the kernel.
 
+## Trying for a third of the cost
+
+The goal was a crowd three times cheaper, with every byte checked and the same scores. **It was missed: the crowd is about a tenth cheaper, which is near the noise of these runs.**
+
+A profile of `scenarios/full-site.yaml` on the kernel network, at 2.5 cores:
+
+| Work | Share |
+|---|---|
+| The kernel: receiving, acknowledging, and carrying bids to the edge | 19% |
+| TLS, of which AES is 3% | 12% |
+| The two checksums | 2% |
+| Netty's collecting of WebSocket frames | 7% |
+| The player's messages and proofs | 11% |
+| 60,000 frames a second: pose, forecast, score and record | 28% |
+| The collector and its barriers | 7% |
+
+The first three rows are the floor for viewers with real sockets, and are already a third. So the goal would need players that cost nothing.
+No method of the rest has over 5%. A frame takes about 12 microseconds, spread over some 150 objects, and trivial methods rank high, which points to cache misses.
+
+These are the crowd's cores from second 10 to 20 of that scenario, with all viewers in by second 4, on five cores beside an edge on three. The machine was shared, and each row is one run.
+
+| Build | Cores | In the collector's threads |
+|---|---|---|
+| Before | 2.61 | 0.13 |
+| Before, an hour later | 2.75 | 0.23 |
+| 1. Frames are checked where they were decrypted | 2.72 | 0.26 |
+| 2. Also, proofs are hashed in place, and a frame needs no trigonometry | 2.23 | 0.15 |
+| 3. Also, base tiles are made only when shown | 2.20 | 0.04 |
+| The same with a newer edge, right after the second row | 2.63 | 0.14 |
+
+In profiles, which vary less, the first change took reading from 35% of the crowd to 28%. The second removed the copies that each hash of a tree made, which were 31% of all allocation.
+Real Java players get the second and third. A simulated report of `scenarios/on-demand.yaml` is the same to the byte.
+
+| Tried and dropped | Against | Cores | Why not |
+|---|---|---|---|
+| Generational Shenandoah, huge pages and compact headers | 2.61 | 2.51 | Within the noise. The guess that TLB misses ruled was not borne out |
+| The same with one generation | 2.20 | 2.54 | No gain |
+| The parallel collector, likewise | 2.61 | 2.28 | Its pauses of 40 to 70 ms would be scored as late regrants |
+| Touching all of a viewer's objects before its frame, so that their misses overlap | 2.20 | 2.51 | The loop took 4%, and frames were no cheaper |
+| Nine viewers in ten are not scored, and play three frames at a time | 2.63 | 2.13 | Their bids are up to 67 ms late, and the longest regrant is then that of a tenth. That is too much to pay for a fifth |
+
+Not tried: viewers that replay recorded bids with no player. They could come near the floor, but could not fail over, and would say nothing of the promises.
+
+### A large site
+
+With a fifth of the bytes, 9,600 viewers took 6.7 cores in two crowds, while their edge filled half its link, and the checker took 4 s. Crowds used to leave a third of their cores to the nodes even when the edges
+had their own. That would give 20,000 viewers ten threads for over 14 cores of work, so they now leave one core in that case. An edge needs a file for each viewer, so `ulimit -Hn` must be above their number.
+
 ## The crowd in version 0.4.0
 
 Each viewer is the real player, with its own TLS connection, and every tile is checked: a crowd hashes

@@ -49,3 +49,18 @@ The profile looked flat, with no method over 7% of the samples. So `compare` pla
 21 of 32 simulations and changes no table. With many cores a run may start before that is known; it is then stopped, and left out, so the files do not depend on the threads.
 That gained little, and [compare-speed.md](compare-speed.md) has what did.
 
+
+## Lone viewers, from disk
+
+```sh
+./lumen bench nginx --lone --servers nginx,edge --networks kernel --tls true --ways packed_pipelined,tiles_pipelined --seconds 6 --edge-seconds 22 --workers 7
+```
+
+Both serve 2,000 viewers who are scattered over the same two [pooled shows](large-catalogues.md), from the page cache. nginx answers a range of an origin's pack for each tile, since a file for each tile would be
+three million files a show. Its settings are those of the rows above, and were not tuned again. One run on 14 cores of a shared machine:
+
+| Server | Gbps | Cores for 10 Gbps |
+|---|---|---|
+| nginx, a request for each tile | 9.81 | 3.67 |
+| nginx, with the base layer in one request | 9.73 | 2.53 |
+| The edge, 15 s after its first viewer | 9.38 | 2.98 |
