@@ -14,6 +14,9 @@ import com.lumendome.node.fleet.FleetMap;
 import com.lumendome.node.fleet.HeldShows;
 import com.lumendome.node.fleet.SiteLoad;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.TicketAlgorithm;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.TicketOffice;
@@ -22,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +60,9 @@ final class TicketRush implements Callable<Integer> {
   @Option(names = "--origin-cores", required = true, description = "As for taskset, such as 0-7.")
   String cores = "";
 
+  @Option(names = "--algorithm", description = "Of the ticket key.")
+  TicketAlgorithm algorithm = TicketAlgorithm.RS256;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("lumen-rush");
@@ -68,6 +75,8 @@ final class TicketRush implements Callable<Integer> {
             .matcher(Files.readString(file))
             .replaceAll(_ -> "$0\n$1location: " + anywhere(random)));
     ClusterFile cluster = ClusterFile.read(file);
+    new TicketKeys(new Keys(cluster.settings().keys()), InstantSource.system())
+        .add(Duration.ZERO, algorithm);
     new Publisher(cluster.settings().shows()).publish("bench", 1, 1, 1, _ -> {});
     List<Process> processes = new ArrayList<>();
     List<Node> fleet = new ArrayList<>();

@@ -1,6 +1,5 @@
 package com.lumendome.origin;
 
-import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -113,9 +112,7 @@ public final class TicketOffice {
   }
 
   private Signing readKeys(SigningSchedule schedule) {
-    TicketIssuer issuer =
-        new TicketIssuer(
-            node.keys(), InstantSource.system(), AmazonCorrettoCryptoProvider.INSTANCE);
+    TicketIssuer issuer = new TicketIssuer(node.keys(), InstantSource.system());
     return new Signing(issuer, issuer.passSecrets(), schedule);
   }
 

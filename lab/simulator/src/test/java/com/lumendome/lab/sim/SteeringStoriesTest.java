@@ -51,8 +51,9 @@ class SteeringStoriesTest {
     Report report = play(story);
 
     assertThat(report.steering().moves())
-        .as("five out, and back until it is nearly even")
-        .isBetween(9L, 10L);
+        .as("five out, or six, which is just past the margin; and back until it is nearly even")
+        .isBetween(9L, 12L);
+    assertThat(report.steering().viewersAtEnd().get("A")).isBetween(11, 12);
     assertThat(report.steering().mostForOneViewer()).isEqualTo(2);
     assertThat(report.steering().grantGapMs().max()).isLessThan(100);
     assertThat(report.promises().get("one_site").undecided()).isZero();

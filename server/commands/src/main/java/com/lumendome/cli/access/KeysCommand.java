@@ -12,6 +12,7 @@ import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.keys.TicketAlgorithm;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessClient;
 import java.io.IOException;
@@ -82,9 +83,17 @@ public final class KeysCommand {
               paramLabel = "SECONDS",
               description =
                   "How long origins hold it before they sign with it, so that it reaches every edge first; default ${DEFAULT-VALUE}.")
-          int afterS)
+          int afterS,
+      @Option(
+              names = "--algorithm",
+              paramLabel = "RS256|ES256",
+              description =
+                  "ES256 signs far faster, but no node of 0.5.0 can read its keys. By default, that of the last key.")
+          @Nullable TicketAlgorithm algorithm)
       throws IOException {
-    String id = ticketKeys(clusterFile.read()).add(seconds("--after-s", afterS));
+    TicketKeys keys = ticketKeys(clusterFile.read());
+    Duration delay = seconds("--after-s", afterS);
+    String id = algorithm == null ? keys.add(delay) : keys.add(delay, algorithm);
     spec.commandLine()
         .getOut()
         .println("Origins sign with ticket key " + id + " " + afterS + " s after it reaches them.");

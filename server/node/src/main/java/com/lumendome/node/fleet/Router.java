@@ -35,14 +35,17 @@ public final class Router {
   /** A site that is farther than this beyond the nearest open one is no choice at any price. */
   private static final double MAX_DETOUR_MS = 60;
 
-  /** A site that lacks the show counts as dearer by this share. */
-  private static final double LACKS_SHOW = 1;
+  /** An empty site counts as dearer than one that holds the show by this share, as for 24 ms. */
+  private static final double LACKS_SHOW = 0.1;
+
+  /** With so many other shows, a new one is taken to displace them, and doubles the site's cost. */
+  private static final double CROWDED_SHOWS = 3;
 
   /**
-   * And by up to this much more if it has other shows, by a draw that is the same at every node. So
-   * nodes that have not heard of each other's choices still open a show at the same few sites.
+   * That is multiplied by up to this much, by a draw that is the same at every node. So nodes that
+   * have not heard of each other's choices still open a show at the same few sites.
    */
-  private static final double NOT_ITS_SHOW = 8;
+  private static final double NOT_ITS_SHOW = 9;
 
   /** From a choice until the site's news counts the viewer. */
   private static final long ARRIVAL_US = 250_000;
@@ -227,11 +230,11 @@ public final class Router {
               shows.share(show),
               sent.get(number).anyOf(show, nowUs - LISTING_US) ? HeldShows.ONLY_WATCHED : 0);
       double draw =
-          shows.count() + coming == 0
-              ? 0
-              : new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)
-                  .nextDouble();
-      double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + NOT_ITS_SHOW * draw);
+          new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)
+              .nextDouble(1, NOT_ITS_SHOW);
+      int others = shows.count() - (holds > 0 ? 1 : 0) + Math.min(1, coming);
+      double crowded = Math.clamp(others / CROWDED_SHOWS, 0, 1);
+      double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
       // Past the limit, a millisecond outweighs any price.
       double cost =

@@ -5,19 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSSigner;
-import com.nimbusds.jose.crypto.RSASSASigner;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import java.security.GeneralSecurityException;
-import java.security.Key;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
-import java.security.Provider;
-import java.security.Security;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -29,16 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs tickets. Needs the private ticket keys, which origins hold. Any thread may use it. */
 public final class TicketIssuer {
+  private record Signer(JWSHeader header, JWSSigner key) {}
+
   private final List<JWK> keys;
-  private final Map<String, JWSSigner> signers = new HashMap<>();
+  private final Map<String, Signer> signers = new HashMap<>();
   private final InstantSource wallClock;
 
-  /** One that signs with the JDK's own RSA. */
   public TicketIssuer(Keys folder, InstantSource wallClock) {
-    this(folder, wallClock, Security.getProvider("SunRsaSign"));
-  }
-
-  public TicketIssuer(Keys folder, InstantSource wallClock, Provider rsa) {
     this.keys = folder.ticketSigningKeys().getKeys();
     this.wallClock = wallClock;
     if (keys.isEmpty()) {
@@ -46,13 +35,11 @@ public final class TicketIssuer {
     }
     try {
       for (JWK key : keys) {
-        // A provider would otherwise convert the key anew for each signature.
-        Key own = KeyFactory.getInstance("RSA", rsa).translateKey(key.toRSAKey().toPrivateKey());
-        RSASSASigner signer = new RSASSASigner((PrivateKey) own);
-        signer.getJCAContext().setProvider(rsa);
-        signers.put(key.getKeyID(), signer);
+        TicketAlgorithm algorithm = TicketAlgorithm.of(key);
+        signers.put(
+            key.getKeyID(), new Signer(algorithm.header(key.getKeyID()), algorithm.signer(key)));
       }
-    } catch (JOSEException | GeneralSecurityException e) {
+    } catch (JOSEException e) {
       throw new BadInputException(
           folder.folder() + ": a ticket key is unusable: " + e.getMessage(), e);
     }
@@ -85,7 +72,7 @@ public final class TicketIssuer {
   }
 
   public String sign(Ticket ticket) {
-    JWSSigner signer = signers.get(ticket.keyId());
+    Signer signer = signers.get(ticket.keyId());
     if (signer == null) {
       throw new BadInputException("the ticket's key is retired");
     }
@@ -93,7 +80,7 @@ public final class TicketIssuer {
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(ticket.keyId()).build(),
+            signer.header,
             new JWTClaimsSet.Builder()
                 .subject(ticket.viewer())
                 .claim(Tickets.SHOW_CLAIM, ticket.show().toString())
@@ -115,7 +102,7 @@ public final class TicketIssuer {
                 .claim(Tickets.TWIN_CLAIM, extras.twin().map(Digest::toString).orElse(null))
                 .build());
     try {
-      jwt.sign(signer);
+      jwt.sign(signer.key);
     } catch (JOSEException e) {
       throw new IllegalStateException("cannot sign a ticket", e);
     }
@@ -129,7 +116,7 @@ public final class TicketIssuer {
   public Map<String, Digest> passSecrets() {
     Map<String, Digest> secrets = new HashMap<>();
     for (JWK key : keys) {
-      String text = "lumen pass " + key.toRSAKey().getPrivateExponent();
+      String text = "lumen pass " + TicketAlgorithm.of(key).privatePart(key);
       secrets.put(key.getKeyID(), Digest.of(text.getBytes(UTF_8)));
     }
     return secrets;

@@ -7,8 +7,6 @@ import com.lumendome.node.files.AtomicFiles;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.RSAKey;
-import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +48,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
   }
 
   void create() throws IOException {
-    write(List.of(), List.of(newKey(1, Duration.ZERO)));
+    write(List.of(), List.of(newKey(1, Duration.ZERO, TicketAlgorithm.RS256)));
   }
 
   /** Makes the public file again from the origins' folder. */
@@ -69,8 +67,13 @@ public record TicketKeys(Keys keys, InstantSource clock) {
    * edge. Returns its id.
    */
   public String add(Duration delay) throws IOException {
+    return add(delay, TicketAlgorithm.of(keys.ticketSigningKeys().getKeys().getLast()));
+  }
+
+  /** The same, whatever the algorithm of the last key is. */
+  public String add(Duration delay, TicketAlgorithm algorithm) throws IOException {
     List<JWK> signing = new ArrayList<>(keys.ticketSigningKeys().getKeys());
-    signing.add(newKey(number(signing.getLast().getKeyID()) + 1, delay));
+    signing.add(newKey(number(signing.getLast().getKeyID()) + 1, delay, algorithm));
     write(passesOnly(), signing);
     return signing.getLast().getKeyID();
   }
@@ -97,10 +100,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
       } else {
         retired.add(id);
         signing.remove(key);
-        passesOnly.add(
-            new RSAKey.Builder(key.toRSAKey())
-                .expirationTime(Date.from(now.plus(Ticket.VIEWING)))
-                .build());
+        passesOnly.add(TicketAlgorithm.of(key).expiring(key, now.plus(Ticket.VIEWING)));
       }
     }
     if (dropped || !retired.isEmpty()) {
@@ -130,10 +130,11 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     return keys.ticketKeys().getKeys().stream().filter(TicketKeys::isPassesOnly).toList();
   }
 
-  private JWK newKey(int number, Duration delay) throws IOException {
+  private JWK newKey(int number, Duration delay, TicketAlgorithm algorithm) throws IOException {
     Instant now = clock.instant();
     try {
-      return new RSAKeyGenerator(2048)
+      return algorithm
+          .generator()
           .keyID(number + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt()))
           .issueTime(Date.from(now))
           .notBeforeTime(Date.from(now.plus(delay)))

@@ -3,10 +3,8 @@ package com.lumendome.node.keys;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSVerifier;
-import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -38,7 +36,9 @@ public final class Tickets {
   static final String START_CLAIM = "start_ms";
   public static final String TWIN_CLAIM = "twin";
 
-  private final Map<String, RSASSAVerifier> verifiers = new HashMap<>();
+  private record Checker(TicketAlgorithm algorithm, JWSVerifier key) {}
+
+  private final Map<String, Checker> verifiers = new HashMap<>();
   private final Set<String> passesOnly = new HashSet<>();
   private final InstantSource wallClock;
 
@@ -46,7 +46,8 @@ public final class Tickets {
     this.wallClock = wallClock;
     try {
       for (JWK key : keys.ticketKeys().getKeys()) {
-        verifiers.put(key.getKeyID(), new RSASSAVerifier(key.toRSAKey()));
+        TicketAlgorithm algorithm = TicketAlgorithm.of(key);
+        verifiers.put(key.getKeyID(), new Checker(algorithm, algorithm.verifier(key)));
         if (TicketKeys.isPassesOnly(key)) {
           passesOnly.add(key.getKeyID());
         }
@@ -96,9 +97,9 @@ public final class Tickets {
     String claims = "{\"sub\":\"v\",\"show\":\"" + Digest.ZERO + "\",\"exp\":1800000000}";
     verifiers.forEach(
         (keyId, verifier) -> {
-          byte[] signature = new byte[verifier.getPublicKey().getModulus().bitLength() / 8];
+          byte[] signature = new byte[verifier.algorithm.signatureBytes()];
           Arrays.fill(signature, (byte) 1);
-          JWSHeader header = new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(keyId).build();
+          JWSHeader header = verifier.algorithm.header(keyId);
           String forged =
               header.toBase64URL()
                   + "."
@@ -107,7 +108,7 @@ public final class Tickets {
                   + Base64URL.encode(signature);
           try {
             SignedJWT signed = SignedJWT.parse(forged);
-            signed.verify(verifier);
+            signed.verify(verifier.key);
             signed.getJWTClaimsSet();
           } catch (ParseException | JOSEException e) {
             throw new IllegalStateException("the forged ticket is malformed", e);
@@ -123,15 +124,15 @@ public final class Tickets {
     try {
       SignedJWT signed = SignedJWT.parse(jwt);
       String keyId = Objects.requireNonNullElse(signed.getHeader().getKeyID(), "");
-      JWSVerifier verifier = verifiers.get(keyId);
+      Checker verifier = verifiers.get(keyId);
       if (verifier == null) {
         if (isNewer(keyId)) {
           throw new NewerKeyException(keyId);
         }
         throw new BadInputException("the ticket's key is unknown or retired");
       }
-      if (!JWSAlgorithm.RS256.equals(signed.getHeader().getAlgorithm())
-          || !signed.verify(verifier)) {
+      if (!verifier.algorithm.name().equals(signed.getHeader().getAlgorithm().getName())
+          || !signed.verify(verifier.key)) {
         throw new BadInputException("the ticket's signature is wrong");
       }
       JWTClaimsSet claims = signed.getJWTClaimsSet();

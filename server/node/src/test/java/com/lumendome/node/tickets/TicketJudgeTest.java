@@ -11,6 +11,7 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.TicketAlgorithm;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.keys.Tickets;
@@ -366,6 +367,29 @@ class TicketJudgeTest {
         .join()
         .orThrow();
     assertDenied(ticket, Kind.TICKET, "cancelled");
+  }
+
+  @Test
+  void ticketsAndPassesOutliveAChangeOfAlgorithmEitherWayAndNoneCanBeAltered() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
+    String rsa = issue("ann", Ticket.OPEN);
+    ticketKeys.add(Duration.ZERO, TicketAlgorithm.ES256);
+    shareSecrets();
+    String elliptic = issue("bob", Ticket.OPEN);
+    String pass = pass(elliptic);
+    String other = issue("eve", Ticket.OPEN);
+
+    assertThat(elliptic).hasSizeLessThan(rsa.length() - 200);
+    assertThat(judge().admit(rsa).ticket().viewer()).isEqualTo("ann");
+    assertDenied(
+        other.substring(0, other.lastIndexOf('.')) + elliptic.substring(elliptic.lastIndexOf('.')),
+        Kind.TICKET,
+        "signature");
+
+    ticketKeys.add(Duration.ZERO, TicketAlgorithm.RS256);
+    ticketKeys.retire(Duration.ZERO, _ -> false);
+    assertDenied(elliptic, Kind.TICKET, "retired");
+    assertThat(judge().admit(pass).ticket().viewer()).isEqualTo("bob");
   }
 
   private void list(long serial, boolean unpublished) {
