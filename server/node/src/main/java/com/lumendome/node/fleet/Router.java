@@ -23,6 +23,11 @@ public final class Router {
   /** At this price a viewer gets 48 Mbps of the reference show, and more would hardly show. */
   public static final double AMPLE_PRICE = 1.0 / 40;
 
+  /**
+   * Up to this price rate matters little, so it may be given up to keep viewers with their shows.
+   */
+  public static final double COMFORTABLE_PRICE = 2 * AMPLE_PRICE;
+
   /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
   public static final double FACTOR_A_DETOUR_MS = 1.004;
 
@@ -236,11 +241,14 @@ public final class Router {
       double crowded = Math.clamp(others / CROWDED_SHOWS, 0, 1);
       double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
+      double felt = price * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
+      // Past the comfortable price, quality soon outweighs the show.
+      double scarcity = Math.max(1, felt / COMFORTABLE_PRICE);
       // Past the limit, a millisecond outweighs any price.
       double cost =
           detourMs > MAX_DETOUR_MS
               ? detourMs
-              : Math.min(MAX_DETOUR_MS, price * forShow * Math.pow(FACTOR_A_DETOUR_MS, detourMs));
+              : Math.min(MAX_DETOUR_MS, felt * scarcity * scarcity * scarcity * forShow);
       return new SiteChoice(site.id(), state, load.viewers(), coming, detourMs, price, holds, cost);
     }
   }

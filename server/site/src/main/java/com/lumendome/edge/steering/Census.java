@@ -14,7 +14,6 @@ import java.util.TreeMap;
  *
  * @param staying oldest first
  * @param guests among those staying, by their homes
- * @param weakened whether the site can send much less than its link carries
  * @param price counts the viewers that are on their way here
  */
 record Census(
@@ -23,8 +22,7 @@ record Census(
     List<Steerable> staying,
     Map<String, List<Steerable>> guests,
     Set<Digest> shows,
-    LinkPrice price,
-    boolean weakened) {
+    LinkPrice price) {
 
   /**
    * Walks the viewers.
@@ -50,8 +48,7 @@ record Census(
         mode == SteeringMode.LOAD
             ? new LinkPrice(staying.size(), site.linkRate())
             : LinkPrice.of(staying, rate);
-    return new Census(
-        mode, nowUs, staying, guests, shows, price.with(arriving), rate < 0.9 * site.linkRate());
+    return new Census(mode, nowUs, staying, guests, shows, price.with(arriving));
   }
 
   int guestCount() {

@@ -192,7 +192,7 @@ final class MovePlan {
   }
 
   private double showFactor(Option option, Steerable viewer) {
-    if (viewer.wasRouted() && !census.weakened()) {
+    if (viewer.wasRouted() && priceHere() <= Router.COMFORTABLE_PRICE) {
       return ROUTED_FACTOR;
     }
     Details details = option.route().quote.details();
