@@ -43,7 +43,7 @@ record SoundTrack(Path file, String errors) {
    */
   static SoundTrack encode(SourceVideo video, SourceSound sound, int mix, int maxSeconds, Path work)
       throws IOException {
-    Path file = work.resolve("sound" + mix);
+    Path file = work.resolve(mix == 0 ? "sound" : "depth");
     String errors;
     try (Ffmpeg decoder = decoder(video, sound, mix, maxSeconds).start(work);
         Ffmpeg encoder = encoder(file).start(work)) {
