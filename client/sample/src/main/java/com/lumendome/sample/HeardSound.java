@@ -25,14 +25,12 @@ final class HeardSound {
   private static final AudioFormat STEREO =
       new AudioFormat(VideoFormat.SAMPLE_RATE, Short.SIZE, 2, true, true);
 
-  private final OpusDecoder stereo = new OpusDecoder(VideoFormat.SAMPLE_RATE, 2);
-  private final OpusDecoder depth = new OpusDecoder(VideoFormat.SAMPLE_RATE, 2);
+  private final OpusDecoder stereo = decoder();
+  private final OpusDecoder depth = decoder();
   private final ByteArrayOutputStream heard = new ByteArrayOutputStream();
 
-  HeardSound() throws OpusException {}
-
   /** Adds the next second. {@code head} says where the head points at a time. */
-  void add(SegmentMedia second, LongFunction<Pose> head) throws OpusException {
+  void add(SegmentMedia second, LongFunction<Pose> head) {
     Iterator<MediaSample> depths = second.soundDepth().iterator();
     for (MediaSample packet : second.sound()) {
       float[] ears = decode(stereo, packet);
@@ -59,11 +57,23 @@ final class HeardSound {
         wave.toFile());
   }
 
-  private static float[] decode(OpusDecoder decoder, MediaSample packet) throws OpusException {
+  private static OpusDecoder decoder() {
+    try {
+      return new OpusDecoder(VideoFormat.SAMPLE_RATE, 2);
+    } catch (OpusException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static float[] decode(OpusDecoder decoder, MediaSample packet) {
     byte[] bytes = new byte[packet.bytes().remaining()];
     packet.bytes().duplicate().get(bytes);
     short[] levels = new short[2 * PACKET_SAMPLES];
-    decoder.decode(bytes, 0, bytes.length, levels, 0, PACKET_SAMPLES, false);
+    try {
+      decoder.decode(bytes, 0, bytes.length, levels, 0, PACKET_SAMPLES, false);
+    } catch (OpusException e) {
+      throw new IllegalStateException("the sound cannot be decoded", e);
+    }
     float[] samples = new float[levels.length];
     for (int i = 0; i < samples.length; i++) {
       samples[i] = levels[i];

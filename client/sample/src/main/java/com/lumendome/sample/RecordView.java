@@ -11,7 +11,6 @@ import com.lumendome.player.headset.SegmentMedia;
 import com.lumendome.player.headset.ShowInfo;
 import com.lumendome.player.headset.VideoClip;
 import com.lumendome.player.headset.Viewing;
-import io.github.jaredmdobson.concentus.OpusException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,11 +38,11 @@ public final class RecordView {
   private final HeardSound sound = new HeardSound();
   private int heardSeconds;
 
-  private RecordView(HeadsetPlayer player) throws OpusException {
+  private RecordView(HeadsetPlayer player) {
     this.player = player;
   }
 
-  public static void main(String[] args) throws IOException, InterruptedException, OpusException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     Viewing viewing = new Viewing(args[0], args[1]).trust(Path.of(args[2]));
     viewing.codecs(VideoCodec.values()).twoEyes();
     viewing.decoders(3, 960); // A Snapdragon 865's frames.
@@ -53,7 +52,7 @@ public final class RecordView {
     }
   }
 
-  private void writeTo(Path file) throws IOException, InterruptedException, OpusException {
+  private void writeTo(Path file) throws IOException, InterruptedException {
     while (player.show().isEmpty()) {
       step();
       Thread.sleep(4);
@@ -86,7 +85,7 @@ public final class RecordView {
   }
 
   /** Tells the player where the head points, and returns the time that is due on screen. */
-  private long step() throws IOException, OpusException {
+  private long step() throws IOException {
     Optional<SegmentMedia> next = player.media(heardSeconds);
     if (next.isPresent()) {
       sound.add(next.get(), timeUs -> new Pose(yawDeg(timeUs), 0));
