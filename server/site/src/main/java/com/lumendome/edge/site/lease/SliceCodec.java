@@ -21,6 +21,9 @@ final class SliceCodec {
   private static final byte REPORT = 1;
   private static final byte LEASE = 2;
 
+  /** Far above any link or price, and so low that no sum of them overflows. */
+  private static final double MAX_RATE = 1e18;
+
   private SliceCodec() {}
 
   static boolean handles(byte[] message) {
@@ -120,7 +123,7 @@ final class SliceCodec {
 
   private static double rate(DataInputStream in) throws IOException {
     double rate = in.readDouble();
-    if (!Double.isFinite(rate) || rate < 0) {
+    if (Double.compare(rate, 0) < 0 || Double.compare(rate, MAX_RATE) > 0) {
       throw new IOException(rate + " is no rate");
     }
     return rate;
