@@ -5,12 +5,14 @@ import com.lumendome.auction.Auction;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Extension;
 import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.edge.server.RecordFolder;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -61,7 +63,11 @@ public final class EdgeCommand implements Callable<Integer> {
       EdgeMemory.ofThisProcess(node.cluster(), node.id())
           .shortfall(node.cluster(), node.id())
           .ifPresent(node::warn);
-      EdgeServer edge = new EdgeServer(node, allocators.get(), recordFolder);
+      EdgeServer edge =
+          new EdgeServer(
+              node,
+              allocators.get(),
+              recordFolder == null ? null : new RecordFolder(recordFolder, InstantSource.system()));
       edge.stopWithProcess();
       edge.rehearse(allocators);
       node.loop().ended().join();

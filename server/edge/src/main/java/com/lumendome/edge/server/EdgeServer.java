@@ -22,7 +22,6 @@ import com.lumendome.edge.server.shows.Warmer;
 import com.lumendome.edge.server.tick.EdgeStatus;
 import com.lumendome.edge.server.tick.ShardThreads;
 import com.lumendome.edge.server.tick.SiteDriver;
-import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.server.tick.TappedInbox;
 import com.lumendome.edge.server.tick.TickPriority;
 import com.lumendome.edge.server.write.WriteDispatcher;
@@ -49,9 +48,6 @@ import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -76,7 +72,7 @@ public final class EdgeServer {
    *
    * @param recordFolder where to write the site's part of a run's record, if anywhere
    */
-  public EdgeServer(Node node, Allocator allocator, @Nullable Path recordFolder)
+  public EdgeServer(Node node, Allocator allocator, @Nullable RecordFolder recordFolder)
       throws IOException {
     this.node = node;
     FirstRegistrars.checkAtSite(node.cluster(), node.id());
@@ -94,7 +90,10 @@ public final class EdgeServer {
                 new CacheHealth(node.parts())));
     stores = node.own(new StoreSources());
     useSources(node.cluster());
-    SiteLog record = recordFolder == null ? new SiteLog() {} : record(recordFolder, config);
+    SiteLog record =
+        recordFolder == null
+            ? new SiteLog() {}
+            : node.own(recordFolder.open(plan.spec(), config.incarnation()));
     long startUs = MachineLoop.nowUs();
     grantsFromUs = startUs + node.cluster().settings().leaseUs();
     ShardThreads shards = node.own(new ShardThreads(plan.shards(), outbox));
@@ -198,16 +197,6 @@ public final class EdgeServer {
   public void stopWithProcess() {
     Runtime.getRuntime().addShutdownHook(new Thread(drain::drainAndClose));
     NodeLauncher.exitWithLauncher();
-  }
-
-  private SiteLog record(Path folder, SiteConfig config) throws IOException {
-    SiteRecordWriter record =
-        node.own(SiteRecordWriter.inBackground(folder, node.id(), config.incarnation()));
-    if (node.cluster().site(node.id()).place().edges().isPresent()) {
-      record.tieClocks(
-          MachineLoop::nowUs, () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-    }
-    return record;
   }
 
   private void follow(ClusterFile cluster) {

@@ -140,7 +140,7 @@ final class LinkRig {
     return peak(leasedSteps);
   }
 
-  private static double peak(TreeMap<Long, Double> steps) {
+  private static double peak(Map<Long, Double> steps) {
     double sum = 0;
     double peak = 0;
     for (double step : steps.values()) {
