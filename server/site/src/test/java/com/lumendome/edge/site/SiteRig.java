@@ -53,6 +53,8 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   /** Of each tick. */
   double peersTake;
 
+  long peerBytes;
+
   static final double WIRE_BYTES_PER_SECOND = 50e6 / 8;
   static final int SEGMENTS = 600;
 
@@ -292,6 +294,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   @Override
   public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
     ticks.add(new Tick(fromUs, untilUs, baseBytes + grantedBytes));
+    this.peerBytes += peerBytes;
   }
 
   @Override

@@ -61,7 +61,9 @@ class SiteTest {
 
     greedy.peersTake = 0.25;
 
-    assertThat((double) secondOf(greedy) / usual).isBetween(0.74, 0.85);
+    double toViewers = secondOf(greedy);
+    assertThat(toViewers / usual).as("due base layers give up nothing").isBetween(0.74, 0.85);
+    assertThat((toViewers + greedy.peerBytes) / usual).isBetween(0.99, 1.01);
     assertThat(greedy.site.status().baseMisses()).isZero();
   }
 
