@@ -75,7 +75,7 @@ final class SourceOrder {
   /** Whether a viewer has come to need what an owner was told that it could take its time with. */
   boolean outgrowsBackground(long nowMs) {
     return fetch.sharp
-        ? fetch.need.hasDeadline() && !remotes.areNarrow()
+        ? fetch.need.dueAtMs() <= nowMs && !remotes.areNarrow()
         : skipsOwners(nowMs) || fetch.isUrgent(nowMs);
   }
 

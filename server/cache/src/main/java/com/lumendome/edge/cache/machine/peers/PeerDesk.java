@@ -194,11 +194,13 @@ public final class PeerDesk {
       }
     }
 
-    /** Whether viewers wait for it, and the origins are no way round this site. */
+    /** Whether it may take more than the usual share of the link. */
     private boolean isNeeded() {
-      return kind != FetchClass.BACKGROUND
-          && (need.rank() == OwnerRank.LAST_RESORT
-              || (isForCrowd() && (remotes.isCutOff() || remotes.areNarrow())));
+      boolean awaited = kind != FetchClass.BACKGROUND;
+      return (awaited && need.rank() == OwnerRank.LAST_RESORT)
+          || (isForCrowd()
+              && (outbox.hasSaved(openBytes)
+                  || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));
     }
 
     private boolean isForCrowd() {

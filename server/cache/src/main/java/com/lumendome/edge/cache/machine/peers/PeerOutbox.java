@@ -39,6 +39,9 @@ public final class PeerOutbox implements PeerShare {
   /** What an idle link of its own may send at once. */
   private static final long BURST_MS = 25;
 
+  /** A crowd asks in bursts, so it may spend what was left of the usual share for so long. */
+  private static final double SAVED_S = 10;
+
   private static final double SMOOTHING_MS = 250;
 
   private static final class Waiting {
@@ -75,6 +78,9 @@ public final class PeerOutbox implements PeerShare {
   private final LongAdder saleBytes = new LongAdder();
   private final LongAdder spareBytes = new LongAdder();
 
+  private final LongAdder takenBytes = new LongAdder();
+  private final double mostSavedBytes;
+  private double savedBytes;
   private double saleBytesPerSecond;
   private double spareBytesPerSecond;
   private int needed;
@@ -83,6 +89,7 @@ public final class PeerOutbox implements PeerShare {
   public PeerOutbox(CacheLimits limits, CacheTime time, Consumer<Runnable> inbox) {
     this.time = time;
     this.inbox = inbox;
+    mostSavedBytes = SAVED_S * USUAL_SHARE * limits.linkBytesPerSecond();
     saleBytesPerSecond = limits.linkBytesPerSecond();
     spareBytesPerSecond = UNSOLD_SHARE * saleBytesPerSecond;
     tickedAtMs = time.nowMs();
@@ -99,7 +106,9 @@ public final class PeerOutbox implements PeerShare {
   @Override
   public long takeBeforeSale(long leftBytes) {
     saleBytes.add(leftBytes);
-    return book((long) (leftBytes * share));
+    long bytes = book((long) (leftBytes * share));
+    takenBytes.add(bytes);
+    return bytes;
   }
 
   @Override
@@ -118,6 +127,11 @@ public final class PeerOutbox implements PeerShare {
     bookedBytes.addAndGet(bytes);
     inbox.accept(this::release);
     return bytes;
+  }
+
+  /** Whether so many bytes can leave quickly, and the usual share still hold in the long run. */
+  boolean hasSaved(long bytes) {
+    return savedBytes >= (double) (bytes + Math.max(0, unbookedBytes.get()));
   }
 
   /** Whether viewers leave so much of the link that answers hardly wait. */
@@ -164,7 +178,11 @@ public final class PeerOutbox implements PeerShare {
     long spanMs = time.nowMs() - tickedAtMs;
     tickedAtMs = time.nowMs();
     double overMs = Math.max(SMOOTHING_MS, (double) spanMs);
-    saleBytesPerSecond += (saleBytes.sumThenReset() * 1e3 - saleBytesPerSecond * spanMs) / overMs;
+    long forSale = saleBytes.sumThenReset();
+    savedBytes =
+        Math.clamp(
+            savedBytes + USUAL_SHARE * forSale - takenBytes.sumThenReset(), 0, mostSavedBytes);
+    saleBytesPerSecond += (forSale * 1e3 - saleBytesPerSecond * spanMs) / overMs;
     spareBytesPerSecond +=
         (spareBytes.sumThenReset() * 1e3 - spareBytesPerSecond * spanMs) / overMs;
     if (fillBytesPerSecond > 0) {
