@@ -1,0 +1,25 @@
+# Shows are placed ahead of demand
+
+**Problem.** `warm` took a copy from the origins for each site, stopped with its command, and left a new or wiped site empty.
+
+## The design
+
+- **The control log holds orders and popularity** (`PlacementState`). Each site works out its own share from its copy (`SitePlacement`), so nothing coordinates a warming. Sites report what was watched every three minutes, and the counts halve in two days.
+- **The command still asks each site too.** So it can give each site's error, and works with no log and with sites of version 0.5.0.
+- **One pass for each order** (`ShowPlacement`). Fetching again whatever was evicted would let two orders push each other out for ever.
+- **Each site takes its own segments first,** in blocks of 128. If all went in one order, a few owners would do all the sending at any moment. The plain order was not measured.
+- **Warming waits for a busy owner** and does not go round it, since it is large and has no deadline. A region whose links are all full therefore warms at 3% of them.
+
+## Figures
+
+`FeedingSitesTest` prints these. They are single simulated runs.
+
+| Case | Result |
+|---|---|
+| One site, a show of 60 s, origins of 400 Mbps in all | 25 s |
+| Twelve sites | 28 s |
+| Their copies | 1.12 |
+| Loss of `mean_db` while warming, on links that viewers fill | 0.09 dB |
+| The same on links with room | 0.00 dB |
+
+The thresholds for a popular show, 1% of all viewing and thirty viewings, are guesses. No demand was replayed against them.
