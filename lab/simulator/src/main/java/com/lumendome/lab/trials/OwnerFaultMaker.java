@@ -13,11 +13,12 @@ final class OwnerFaultMaker {
   /** In half of the trials, any number of sites fail at once: no promise may depend on an owner. */
   static List<OwnerFault> draw(long seed, Scenario scenario) {
     SplittableRandom random = new SplittableRandom(seed ^ "owners".hashCode());
+    List<OwnerFault.Kind> kinds = List.of(OwnerFault.Kind.values());
     List<OwnerFault> faults = new ArrayList<>();
     for (int left = random.nextBoolean() ? random.nextInt(1, 7) : 0; left > 0; left--) {
       faults.add(
           new OwnerFault(
-              OwnerFault.Kind.values()[random.nextInt(OwnerFault.Kind.values().length)],
+              kinds.get(random.nextInt(kinds.size())),
               scenario.sites().get(random.nextInt(scenario.sites().size())).id(),
               random.nextLong(scenario.durationUs()),
               random.nextLong(1, scenario.durationUs())));

@@ -86,9 +86,10 @@ class FeedingSitesTest {
   @ParameterizedTest
   @ValueSource(ints = {200, 2_000})
   void warmingAtFullSpeedCostsThoseWhoWatchATenthOfADecibelAtMost(int linkMbps) throws IOException {
-    String yaml =
-        "{name: test, seed: 4, duration_s: 16, origin_rtt_ms: 40, origin_mbps: 400, cache: {warm: true}, generate: {viewers: 60, sites: 3, site_link_mbps: [%d], show_seconds: 200, history: 0}}";
-    Scenario watched = scenario(yaml.formatted(linkMbps));
+    Scenario watched =
+        scenario(
+            "{name: test, seed: 4, duration_s: 16, origin_rtt_ms: 40, origin_mbps: 400, cache: {warm: true}, generate: {viewers: 60, sites: 3, site_link_mbps: [%d], show_seconds: 200, history: 0}}"
+                .formatted(linkMbps));
     PhantomShow other = ASSETS.show(watched, new Scenario.Show("other", 200, 99, List.of()));
     Simulation simulation = new Simulation(watched, settings(List.of()), ASSETS);
 

@@ -20,9 +20,8 @@ import org.junit.jupiter.api.Test;
 /** What a site sends to others over the viewers' link. */
 class PeerDeskTest {
   private static final Urgency BACKGROUND =
-      new Urgency(FetchClass.BACKGROUND, 0, 0, OwnerRank.FLEET.ordinal());
-  private static final Urgency DUE =
-      new Urgency(FetchClass.BASE_DUE, 0, 0, OwnerRank.FLEET.ordinal());
+      new Urgency(FetchClass.BACKGROUND, 0, 0, OwnerRank.FLEET.number);
+  private static final Urgency DUE = new Urgency(FetchClass.BASE_DUE, 0, 0, OwnerRank.FLEET.number);
 
   private final CacheRig rig = new CacheRig(true);
 

@@ -61,7 +61,7 @@ class PlacerTest {
   @Test
   void anOrderSitsOutAnOutageOfEverySource() {
     CacheRig rig = new CacheRig(false);
-    PlacementJob job = order(rig, 4e6);
+    order(rig, 4e6);
     rig.pass(1_000);
     rig.sources.values().forEach(source -> source.dead = true);
     rig.pass(20_000);

@@ -73,7 +73,7 @@ public final class Fetch<T> {
         classAt(nowMs),
         Math.clamp(dueAtMs - nowMs, Integer.MIN_VALUE, Integer.MAX_VALUE),
         need.isRelayed() ? need.price() : price,
-        rank.ordinal());
+        rank.number);
   }
 
   boolean isUrgent(long nowMs) {

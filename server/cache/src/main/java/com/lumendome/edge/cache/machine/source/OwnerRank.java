@@ -1,26 +1,37 @@
 package com.lumendome.edge.cache.machine.source;
 
+import java.util.stream.Stream;
+
 /**
  * In what office a site is asked for a part of a show. It may wait only for an owner of a higher
  * rank, so no request goes in a circle, even while sites disagree on who the owners are. Requests
- * carry the ordinal.
+ * carry the {@link #number}.
  */
 public enum OwnerRank {
   /** The site wants the part for itself. */
-  NONE,
+  NONE(0),
   /** Among the machines of one site. */
-  SITE,
-  REGION,
+  SITE(1),
+  REGION(2),
   /** It hands one of a crowd's tiles to every region, which is too much for the segment's owner. */
-  TILE,
+  TILE(3),
   /** The one that asks the stores and origins. */
-  FLEET,
+  FLEET(4),
   /** No owner at all: the asker has found no other source. */
-  LAST_RESORT;
+  LAST_RESORT(5);
+
+  public final int number;
+
+  OwnerRank(int number) {
+    this.number = number;
+  }
 
   /** A site that states none, as in version 0.5.0, asks only as its last resort. */
-  public static OwnerRank stated(int ordinal) {
-    return ordinal > 0 && ordinal < values().length ? values()[ordinal] : LAST_RESORT;
+  public static OwnerRank stated(int number) {
+    return Stream.of(SITE, REGION, TILE, FLEET)
+        .filter(it -> it.number == number)
+        .findAny()
+        .orElse(LAST_RESORT);
   }
 
   public boolean isAbove(OwnerRank other) {
