@@ -203,11 +203,12 @@ public final class PeerDesk {
                   || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));
     }
 
+    /** Behind narrow origins, one viewer here is enough: the copy that is saved is then certain. */
     private boolean isForCrowd() {
-      return remotes.owners.hasCrowd(
-          request.show(),
-          request.segment(),
-          request instanceof PeerRequest.ForPieces it && it.which().sharp());
+      boolean tiles = request instanceof PeerRequest.ForPieces it && it.which().sharp();
+      return tiles && remotes.areNarrow()
+          ? remotes.owners.viewers(request.show(), request.segment(), true) > 0
+          : remotes.owners.hasCrowd(request.show(), request.segment(), tiles);
     }
 
     @Override

@@ -203,13 +203,18 @@ public final class Owners {
 
   /** Whether many of this site's viewers want the segment: its tiles, or its base layer. */
   public boolean hasCrowd(Digest show, int segment, boolean forTiles) {
+    return viewers(show, segment, forTiles) >= CROWD;
+  }
+
+  /** About how many do. */
+  public int viewers(Digest show, int segment, boolean forTiles) {
     int lately = 0;
     int earlier = 0;
     for (int behind = 0; behind <= (forTiles ? CROWD_SEGMENTS : CROWD_BASE_SEGMENTS); behind++) {
       lately += arrivals.getOrDefault(key(show, segment - behind), 0);
       earlier += earlierArrivals.getOrDefault(key(show, segment - behind), 0);
     }
-    return Math.max(lately, earlier) >= CROWD;
+    return Math.max(lately, earlier);
   }
 
   /** Whether the show is being watched here, but by less than a crowd. */
