@@ -321,6 +321,7 @@ class CacheTest {
     cache.forget(SHOW.id);
 
     await().untilAsserted(() -> assertThat(file("")).doesNotExist());
+    assertThat(CachedShowFolder.names(folder)).isSubsetOf("extents.index");
   }
 
   @Test

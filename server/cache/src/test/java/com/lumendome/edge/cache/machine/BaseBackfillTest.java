@@ -13,6 +13,8 @@ import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rest of a watched show's base layer is put on disk. */
 class BaseBackfillTest {
@@ -45,9 +47,10 @@ class BaseBackfillTest {
         .doesNotContain(each + 1, 50 + each + 1);
   }
 
-  @Test
-  void aSmallDiskIsNotFilledOverAndOver() {
-    CacheRig rig = new CacheRig(false, 3 << 20);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSmallDiskIsNotFilledOverAndOver(long megabytes) {
+    CacheRig rig = new CacheRig(false, megabytes << 20);
 
     watch(rig, 0, 30);
 

@@ -93,6 +93,16 @@ final class DiskContents {
         || ledger.has(ExtentName.of(key, Kind.SEGMENT_FILES));
   }
 
+  /** A fetch's pieces are all here, or none is. */
+  boolean isBelievedHere(Wanted wanted) {
+    SegmentKey key = SegmentKey.of(wanted);
+    return switch (wanted) {
+      case Wanted.ShowFiles _ -> ledger.has(ExtentName.ofShow(key.show()));
+      case Wanted.Head _ -> hasBase(key);
+      case Wanted.Tiles tiles -> piecesOf(key).get(tiles.which().numbers()[0]);
+    };
+  }
+
   /** A new set of the pieces that are known to be here. */
   BitSet piecesOf(SegmentKey key) {
     BitSet pieces = new BitSet(Pieces.IN_SEGMENT);
@@ -122,7 +132,7 @@ final class DiskContents {
     if (before != null
         && extent.bytes() < before.bytes()
         && extent.name().kind() != Kind.SEGMENT_FILES) {
-      surveySoon();
+      suspectEmptied(extent.name().show());
     }
     put(extent, leastRankMs);
   }
@@ -131,9 +141,8 @@ final class DiskContents {
   void distrust(Wanted wanted, Answer.Reason reason) {
     SegmentKey key = SegmentKey.of(wanted);
     ExtentName showFiles = ExtentName.ofShow(key.show());
-    if (reason == Answer.Reason.MISSING
-        && (key.isSegment() ? hasStretch(key) : ledger.has(showFiles))) {
-      surveySoon();
+    if (reason == Answer.Reason.MISSING && isBelievedHere(wanted)) {
+      suspectEmptied(key.show());
     }
     if (wanted instanceof Wanted.Tiles tiles) {
       BitSet left = piecesOf(key);
@@ -175,7 +184,9 @@ final class DiskContents {
     disk.delete(name, noteUntilDone(deletingExtents, name));
   }
 
-  private void surveySoon() {
+  /** The show's own files are written again with its next piece. */
+  private void suspectEmptied(Digest show) {
+    ledger.remove(ExtentName.ofShow(show));
     surveyAtMs = Math.min(surveyAtMs, time.nowMs() + RESURVEY_MS);
   }
 

@@ -217,14 +217,14 @@ public final class DiskLedger {
   private ExtentName nextToGo(long mostBytes) {
     ExtentName base = bases.first();
     ExtentName tiles = sharp.first();
-    if (tiles != null && (base == null || !givesWay(base, tiles, mostBytes))) {
+    if (tiles != null && (base == null || !givesWay(tiles, mostBytes))) {
       return tiles;
     }
     return base != null ? base : ExtentName.ofShow(shows.keySet().iterator().next());
   }
 
   /** Base layers go if they are over their share, or if they would push out a warmed show. */
-  private boolean givesWay(ExtentName base, ExtentName tiles, long mostBytes) {
+  private boolean givesWay(ExtentName tiles, long mostBytes) {
     long baseBytes = bases.presentBytes();
     return baseBytes > mostBytes * BASE_SHARE
         || (baseBytes > mostBytes - reservedBytes

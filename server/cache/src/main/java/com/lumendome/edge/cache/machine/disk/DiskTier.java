@@ -249,14 +249,9 @@ public final class DiskTier {
 
   /** A fetch's pieces are all on disk, or none is. */
   public boolean mayHold(Wanted wanted) {
-    SegmentKey key = SegmentKey.of(wanted);
-    Disk disk = toRead(key);
-    boolean unknown = used && !disk.contents.isSurveyed();
-    return switch (wanted) {
-      case Wanted.ShowFiles _ -> unknown || disk.has(key);
-      case Wanted.Head _ -> unknown || disk.contents.hasBase(key);
-      case Wanted.Tiles tiles -> disk.contents.piecesOf(key).get(tiles.which().numbers()[0]);
-    };
+    DiskContents contents = toRead(SegmentKey.of(wanted)).contents;
+    return contents.isBelievedHere(wanted)
+        || (used && !contents.isSurveyed() && !(wanted instanceof Wanted.Tiles));
   }
 
   /** Which of a segment's pieces are known to be there, with a way to read them. */

@@ -4,6 +4,7 @@ import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.media.Digest;
+import com.lumendome.media.SegmentIndex;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -89,6 +90,8 @@ public final class BaseBackfill {
         stretches.add(new Stretch(loader, from, until == null ? loader.segments() : until, from));
       }
     }
+    // An extent that does not fit would be evicted before its segments are played.
+    stretches.removeIf(it -> storedBytes(it) * ExtentName.SEGMENTS > roomBytes);
     longestLead = stretches.stream().mapToInt(it -> it.until - it.from).max().orElse(0);
     while (longestLead > 0 && bytes(stretches) > roomBytes) {
       longestLead = longestLead * 3 / 4;
@@ -103,9 +106,14 @@ public final class BaseBackfill {
     return stretches.stream()
         .mapToDouble(
             it ->
-                (double) it.loader.headBytes()
+                storedBytes(it)
                     * (it.from % ExtentName.SEGMENTS + Math.min(it.until - it.from, longestLead)))
         .sum();
+  }
+
+  /** Of one head, whose index is larger on disk than on its way. */
+  private static double storedBytes(Stretch stretch) {
+    return stretch.loader.headBytes() - SegmentIndex.BYTES + SegmentIndex.FLAT_BYTES;
   }
 
   private void offer(Stretch stretch) {

@@ -134,7 +134,9 @@ class DiskTierTest {
     drives.getFirst().files.warm(unseen);
 
     Catalog first = warm(tier, show("first", 64));
+    StoredSegment evicted = tier.stored(first.manifest().id(), 0);
     Catalog second = warm(tier, show("second", 64));
+    evicted.read(INDEX, new Pieces(5), new ByteBuffer[0], _ -> {});
     tier.recheck(List.of(second.manifest().id()), () -> {});
     pass(tier, 5_000);
 
@@ -142,6 +144,18 @@ class DiskTierTest {
     assertThat(tier.showBytes()).doesNotContainKey(unseen.manifest().id());
     assertThat(drives.getFirst().files.piecesOf(new SegmentKey(unseen.manifest().id(), 0)).get(1))
         .isTrue();
+  }
+
+  @Test
+  void aShowsOwnFilesFollowItsSegmentsOntoAnEmptiedDisk() {
+    DiskTier tier = start(3 * STRETCH_BYTES);
+    Catalog show = warm(tier, show("show", 3));
+    long bytes = drives.getFirst().files.bytes();
+    drives.getFirst().files.empty();
+
+    warm(tier, show);
+
+    assertThat(drives.getFirst().files.bytes()).isEqualTo(bytes);
   }
 
   @Test
