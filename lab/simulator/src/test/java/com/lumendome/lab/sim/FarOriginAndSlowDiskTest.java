@@ -42,10 +42,13 @@ class FarOriginAndSlowDiskTest {
   @Test
   void narrowOriginsCostLevelsAndNeverTheBaseLayer() throws IOException {
     Report report = play("origin_mbps: 200");
+    Report narrower = play("origin_mbps: 100");
 
     assertThat(report.quality().stallS()).isZero();
-    assertThat(report.quality().view().meanDb())
-        .isBetween(36.0, play("").quality().view().meanDb() - 0.1);
+    assertThat(narrower.quality().stallS()).isZero();
+    assertThat(report.quality().view().meanDb()).isGreaterThan(36.0);
+    assertThat(narrower.quality().view().meanDb())
+        .isBetween(34.0, play("").quality().view().meanDb() - 1);
   }
 
   @ParameterizedTest

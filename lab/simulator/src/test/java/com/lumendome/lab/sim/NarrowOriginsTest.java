@@ -6,7 +6,6 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +50,6 @@ class NarrowOriginsTest {
   }
 
   @Test
-  @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
   void norInAPremiere() throws IOException {
     assertThat(play("aligned", 1, 1.3 * 4 * BASE_MBPS / 2, false).quality().stallS())
         .as("stalled")

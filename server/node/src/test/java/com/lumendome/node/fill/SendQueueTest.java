@@ -119,7 +119,7 @@ class SendQueueTest {
   @Test
   void whatSitesAndSourcesTellEachOtherSurvivesTheWire() {
     Urgency urgency = new Urgency(BASE_AHEAD, -7, 1e-5f);
-    assertThat(Urgency.parse(urgency.header() + " more")).isEqualTo(urgency);
+    assertThat(Urgency.parse(urgency.header() + " 0 more")).isEqualTo(urgency);
     SourceLoad load = new SourceLoad(1e9f, 2.5f, 40);
     assertThat(SourceLoad.decode(load.encode())).isEqualTo(load);
     assertThat(SourceLoad.decode(new SourceLoad(1, Float.NaN, 0).encode()))

@@ -24,6 +24,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is fetched, and from whom. */
 class FetchingTest {
@@ -191,7 +193,22 @@ class FetchingTest {
     }
 
     assertThat(rig.waitMs(() -> show.base(60))).isLessThan(5);
-    assertThat(tiles()).as("the window is full").hasSize(481);
+    assertThat(tiles()).as("the window is full").hasSize(432);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "30, false"})
+  void aColdSiteSplitsItsFirstFetchOnlyIfSamplesHaveShownAWidePath(long sampleMs, boolean splits) {
+    rig.bothOrigins(origin -> origin.delayMs = 80);
+    rig.bothOrigins(origin -> origin.sampleMs = sampleMs);
+    rig.pass(2_000);
+
+    rig.cache.prepare(ID, 42);
+    rig.pass(5);
+
+    Wanted head = new Wanted.Head(ID, 42);
+    Stripes stripes = rig.origin1.stripes.getOrDefault(head, rig.origin2.stripes.get(head));
+    assertThat(stripes).isNotNull().matches(it -> (it.ofLargeFile() > 1) == splits);
   }
 
   @Test

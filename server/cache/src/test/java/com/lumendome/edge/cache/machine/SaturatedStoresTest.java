@@ -77,7 +77,11 @@ class SaturatedStoresTest {
     IntStream.range(0, 100).forEach(segment -> rig.cache.prepare(CacheRig.ID, segment));
     rig.pass(10_000);
 
-    assertThat(rig.underWay).hasSizeBetween(200, 102 + (96 << 20) / 166_000);
+    assertThat(
+            rig.underWay.stream()
+                .mapToInt(it -> it instanceof Wanted.Head ? 166_000 : 115_000)
+                .sum())
+        .isBetween(200 * 166_000, 102 * 166_000 + (96 << 20));
   }
 
   @Test

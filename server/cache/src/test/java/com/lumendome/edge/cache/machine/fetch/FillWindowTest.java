@@ -63,8 +63,27 @@ class FillWindowTest {
     assertThat((double) late.bytes() / window.bytes()).isBetween(0.9, 1.1);
   }
 
+  @Test
+  void itBeginsWithOneBaseLayerAndItsIndexUnlessThePathIsKnownToBeWider() {
+    FillWindow cold = new FillWindow(new CacheLimits(0, 0, 0, 2_000, 1.25e9), time);
+    cold.measured(10_000);
+    assertThat(cold.bytes()).isEqualTo(150_000 + 16_416);
+    cold.measured(2_000_000);
+    assertThat(cold.bytes()).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void aBaseLayerThatAQueueHoldsForOverASecondShutsIt() {
+    long askedAtMs = time.nowMs();
+    time.set(1_001_000);
+    window.answered(false, 166_000, askedAtMs, true, true);
+    assertThat(window.bytes()).isEqualTo(60_000);
+  }
+
   private FillWindow newWindow() {
-    return new FillWindow(new CacheLimits(0, 0, 0, 100, 100e6), time);
+    FillWindow made = new FillWindow(new CacheLimits(0, 0, 0, 100, 100e6), time);
+    made.measured(FIRST_BYTES);
+    return made;
   }
 
   /** One windowful each, for sites of equal demand. */
