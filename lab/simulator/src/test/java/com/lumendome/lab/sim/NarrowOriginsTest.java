@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,32 +27,24 @@ class NarrowOriginsTest {
 
   /** A site needs one stream of base layers for a premiere, and on demand one for each viewer. */
   @ParameterizedTest
-  @CsvSource({"aligned, 1, 4, 1.3, 35.5", "scattered, 8, 32, 1.3, 38"})
+  @CsvSource({
+    "aligned, 1, 4, true, 35.5",
+    "aligned, 1, 4, false, 35.5",
+    "scattered, 8, 32, true, 38",
+    "scattered, 8, 32, false, 38"
+  })
   void nobodyStallsAndThePictureImprovesWithTheOriginsRate(
-      String timing, int shows, int streams, double leastTimes, double leastDbAtEightTimes)
+      String timing, int shows, int streams, boolean stated, double leastDbAtEightTimes)
       throws IOException {
     List<Double> meanDbs = new ArrayList<>();
-    for (double times : List.of(leastTimes, 3.0, 8.0)) {
-      Report report = play(timing, shows, times * streams * BASE_MBPS / 2, true);
+    for (double times : List.of(1.3, 3.0, 8.0)) {
+      Report report = play(timing, shows, times * streams * BASE_MBPS / 2, stated);
       assertThat(report.quality().stallS()).as("stalled at %s times", times).isZero();
       meanDbs.add(report.quality().view().meanDb());
     }
 
     assertThat(meanDbs).isSorted();
     assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
-  }
-
-  /** A player that asked a second site for a late base layer would double the load. */
-  @Test
-  void norDoesAnybodyStallOnDemandBehindOriginsThatDoNotKnowTheirRate() throws IOException {
-    assertThat(play("scattered", 8, 1.3 * 32 * BASE_MBPS / 2, false).quality().stallS()).isZero();
-  }
-
-  @Test
-  void norInAPremiere() throws IOException {
-    assertThat(play("aligned", 1, 1.3 * 4 * BASE_MBPS / 2, false).quality().stallS())
-        .as("stalled")
-        .isZero();
   }
 
   private Report play(String timing, int shows, double originMbps, boolean stated)

@@ -10,7 +10,7 @@ import com.lumendome.media.Grid;
 
 /**
  * Decides which levels of a show's missing tiles are worth the {@link FillPrice}. What is in
- * memory, on disk or on its way costs nothing. The site's thread only.
+ * memory, on disk or on its way costs nothing. Any shard may use it.
  */
 final class TileBuyer {
   private final CachedShow show;
