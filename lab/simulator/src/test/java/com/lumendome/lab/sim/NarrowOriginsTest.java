@@ -6,6 +6,7 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ class NarrowOriginsTest {
       throws IOException {
     List<Double> meanDbs = new ArrayList<>();
     for (double times : List.of(1.3, 3.0, 8.0)) {
-      Report report = play(timing, shows, times * streams * BASE_MBPS / 2, stated);
+      Report report = play(32, 8, timing, shows, times * streams * BASE_MBPS / 2, stated);
       assertThat(report.quality().stallS()).as("stalled at %s times", times).isZero();
       meanDbs.add(report.quality().view().meanDb());
     }
@@ -47,7 +48,17 @@ class NarrowOriginsTest {
     assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
   }
 
-  private Report play(String timing, int shows, double originMbps, boolean stated)
+  /** Each needs two base layers in its first two seconds, and nobody has a buffer to lend. */
+  @Test
+  @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
+  void norWhenAllJoinInOneSecond() throws IOException {
+    assertThat(play(4, 1, "scattered", 4, 1.3 * 4 * BASE_MBPS / 2, false).quality().stallS())
+        .as("stalled")
+        .isZero();
+  }
+
+  private Report play(
+      int viewers, int joinOverS, String timing, int shows, double originMbps, boolean stated)
       throws IOException {
     String yaml =
         String.format(
@@ -59,13 +70,15 @@ class NarrowOriginsTest {
             origin_rtt_ms: 60
             origin_mbps: %.2f
             origin_mbps_stated: %b
-            generate: {viewers: 32, sites: 4, site_link_mbps: [100], shows: %d, show_seconds: 600,
-                       timing: %s, join_over_s: 8, rtt_ms: [10, 60], history: 0}
+            generate: {viewers: %d, sites: 4, site_link_mbps: [100], shows: %d, show_seconds: 600,
+                       timing: %s, join_over_s: %d, rtt_ms: [10, 60], history: 0}
             """,
             originMbps,
             stated,
+            viewers,
             shows,
-            timing);
+            timing,
+            joinOverS);
     Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), yaml));
     SimulationSettings settings =
         new SimulationSettings(new LumenPolicy(), 1, 1, SimulatedConditions.CALM, List.of());
