@@ -176,7 +176,8 @@ public final class LinkLease implements LinkSupply {
     double spare = total - ledger.usedBeside(all.keySet(), floors, nowUs, nowUs + lifeUs);
     Map<String, LinkDemand> demands = new TreeMap<>();
     all.forEach((id, report) -> demands.put(id, report.demand()));
-    Map<String, Double> wanted = targets.divide(Math.max(0, spare), siblings.floor(), demands);
+    Map<String, Double> wanted =
+        targets.divide(Math.max(0, spare), siblings.floor() * terms.idleShare(), demands);
     all.forEach(
         (id, report) -> {
           if (!ledger.hasAnswered(id, report)) {

@@ -15,6 +15,9 @@ public record LinkTerms(SiteMachines machines, double link, int capacity) {
   /** The base layer of a full site and its failover reserve, with a tenth to spare. */
   private static final double BASE_SHARE = 0.36;
 
+  private static final double IDLE_SHARE_OF_FLOOR = 0.25;
+  private static final int IDLE_VIEWERS = 2;
+
   public LinkTerms {
     double leastLink = LEAST_RATE / floorShare(machines);
     if (link < leastLink) {
@@ -31,6 +34,15 @@ public record LinkTerms(SiteMachines machines, double link, int capacity) {
   /** What each machine keeps when it has no lease. */
   double floor() {
     return link * floorShare(machines);
+  }
+
+  /**
+   * The part of its floor that an empty machine keeps, for the first viewers who come to it. They
+   * must be able to start on that, since the machine may be cut off just then.
+   */
+  double idleShare() {
+    double forViewers = Math.max(LEAST_RATE, IDLE_VIEWERS * link / capacity);
+    return Math.clamp(forViewers / floor(), IDLE_SHARE_OF_FLOOR, 1);
   }
 
   /** All machines but one can carry the site's base layer on their floors. */

@@ -25,16 +25,12 @@ final class SliceTargets {
   /** A price that is high for want of CPU or of sources does not fall with more link. */
   private static final double MOST_LOG_FACTOR = Math.log(2);
 
-  /** An empty machine keeps this part of its floor, for the first viewers who come to it. */
-  private static final double IDLE_SHARE = 0.25;
-
   private final Map<String, Double> logFactors = new HashMap<>();
 
   /** Call it once a tick. */
-  Map<String, Double> divide(double rate, double floor, Map<String, LinkDemand> demands) {
+  Map<String, Double> divide(double rate, double idleRate, Map<String, LinkDemand> demands) {
     follow(demands);
-    double least =
-        Math.min(rate / demands.size(), Math.max(IDLE_SHARE * floor, LinkTerms.LEAST_RATE));
+    double least = Math.min(rate / demands.size(), idleRate);
     Map<String, Double> weights = new TreeMap<>();
     demands.forEach(
         (id, demand) ->
