@@ -22,8 +22,12 @@ public record Coordinates(double latitudeDeg, double longitudeDeg) {
   /** A unit vector from the earth's center, from which distances take less work. */
   public record Direction(double x, double y, double z) {
     public double kmTo(Direction other) {
-      return EARTH_RADIUS_KM
-          * Math.acos(Math.clamp(x * other.x + y * other.y + z * other.z, -1, 1));
+      double cosine = x * other.x + y * other.y + z * other.z;
+      double c = Math.min(1, Math.abs(cosine));
+      // A polynomial that is right to half a km, since a sale takes an arc cosine for every site.
+      double arc =
+          Math.sqrt(1 - c) * (1.5707288 + c * (-0.2121144 + c * (0.074261 - c * 0.0187293)));
+      return EARTH_RADIUS_KM * (cosine < 0 ? Math.PI - arc : arc);
     }
   }
 

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -77,7 +77,7 @@ public final class Router {
   /** The machines of a site share its capacity. */
   private final double[] capacities;
 
-  private final Map<String, List<Refuge>> refuges = new HashMap<>();
+  private final Map<String, List<Refuge>> refuges = new ConcurrentHashMap<>();
 
   public Router(FleetMap map, FleetGossip gossip) {
     this.map = map;
@@ -99,15 +99,13 @@ public final class Router {
   /** Chooses, and counts the viewer as on its way. The order of the cluster file settles a tie. */
   public Routing route(ViewerPlace place, Digest show, long nowUs) {
     double[] ms = msFrom(place);
-    synchronized (this) {
-      return sites.isEmpty()
-          ? new Routing(List.of(), List.of())
-          : new Weighing(ms, show, nowUs).route();
-    }
+    return sites.isEmpty()
+        ? new Routing(List.of(), List.of())
+        : new Weighing(ms, show, nowUs).route();
   }
 
   /** Every site, the best first. It counts nobody. */
-  public synchronized List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
+  public List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
     Weighing weighing = new Weighing(msFrom(place), show, nowUs);
     return IntStream.range(0, sites.size())
         .mapToObj(weighing::of)
@@ -126,7 +124,7 @@ public final class Router {
     List<Integer> left =
         new ArrayList<>(
             IntStream.range(0, sites.size())
-                .filter(i -> gapsMs[i] > 0 && gossip.of(sites.get(i).id(), nowUs) != null)
+                .filter(i -> gapsMs[i] >= 1 && gossip.of(sites.get(i).id(), nowUs) != null)
                 .boxed()
                 .sorted(Comparator.comparingDouble(i -> gapsMs[i]))
                 .limit(Math.max(LISTED, (long) (share * sites.size())))

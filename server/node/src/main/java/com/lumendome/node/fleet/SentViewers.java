@@ -4,7 +4,10 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** The viewers whom a node has sent to one site, and whom that site's news does not count yet. */
+/**
+ * The viewers whom a node has sent to one site, and whom that site's news does not count yet. Any
+ * thread may use it.
+ */
 final class SentViewers {
   /** Viewers are counted in spans of this length, which bounds the memory in any rush. */
   private static final long SPAN_US = 50_000;
@@ -18,7 +21,7 @@ final class SentViewers {
 
   private int viewers;
 
-  void add(int show, long nowUs) {
+  synchronized void add(int show, long nowUs) {
     Span last = spans.peekLast();
     Span span =
         last != null && nowUs - last.fromUs < SPAN_US ? spans.removeLast() : new Span(nowUs, 0);
@@ -31,14 +34,14 @@ final class SentViewers {
   }
 
   /** Forgets those that were sent earlier. */
-  int since(long fromUs) {
+  synchronized int since(long fromUs) {
     while (!spans.isEmpty() && spans.getFirst().fromUs < fromUs) {
       viewers -= spans.removeFirst().viewers;
     }
     return viewers;
   }
 
-  boolean anyOf(int show, long sinceUs) {
+  synchronized boolean anyOf(int show, long sinceUs) {
     return shows.getOrDefault(show, Long.MIN_VALUE) >= sinceUs;
   }
 }

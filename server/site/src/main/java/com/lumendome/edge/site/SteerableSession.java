@@ -43,7 +43,7 @@ record SteerableSession(Session session) implements Steerable {
 
   @Override
   public boolean wasRouted() {
-    return session.hello.can(Ability.ROUTED) && session.hello.can(Ability.STEER);
+    return session.hello.can(Ability.ROUTED);
   }
 
   @Override

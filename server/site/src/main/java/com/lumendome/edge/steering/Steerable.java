@@ -13,7 +13,7 @@ public interface Steerable {
   /** Whether its player follows a move to any site. If not, it goes only to a neighbor and back. */
   boolean roams();
 
-  /** Whether the front door has chosen this site for it. */
+  /** Whether the front door has chosen its home. */
   default boolean wasRouted() {
     return false;
   }
