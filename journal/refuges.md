@@ -28,7 +28,7 @@ The two late viewers had drawn three dead refuges, and the second dials of home 
 
 With 19,200 viewers on sites of 800 Mbps and another seed, all 4,941 resumed within 2,197 ms, nobody stalled, and the worst 5% was 36.86 dB. That took under three minutes on four cores; no larger crowd was played.
 
-**A miss.** The worst 5% falls by 2.2 dB, and the aim was 1.5. A quarter of the viewers have only the base layer until the old seat has lapsed, which weighs more in so short a run; a longer one was not played. Refuges are also drawn by room and not by price, and nobody is steered on from one.
+**A miss.** The worst 5% falls by 2.2 dB, and the aim was 1.5. A quarter of the viewers have only the base layer until the old seat has lapsed, which weighs more in so short a run. Over 60 s, with 1,200 viewers on 120 sites of which 30 die, it falls by 1.6 dB, from 39.16 to 37.52. Refuges are also drawn by room and not by price, and nobody is steered on from one.
 
 On real processes, on a machine that other work shared, the twelve viewers of the ring of five resumed within 0.9 s. A browser whose site and only neighbor froze was at a refuge after 0.6 s.
 

@@ -1,0 +1,58 @@
+# Choosing each viewer's site
+
+**Problem.** Every link named the first site. Steering then moved viewers for price alone, so every site came to fetch every show.
+
+## How news travels
+
+The plan was a tree, with reports up and down by region. Its speakers need electing, and in a fleet of one region a speaker's work is the square of the fleet. Gossip needs neither: a node asks one neighbor or refuge for its whole table, four times a second. `RouterTest` holds every node under 300 bytes a second for each site. Lists of shows travel only when they change.
+
+When 60 of 240 sites died, a living one at the edge of the hole was taken for dead too. Nodes now skip silent partners, and ask back a caller whose news is old.
+
+A player asks over the same WebSocket path as for play, as a standby. So an application's own transport needs nothing new, and a site of version 0.5.0 answers at once.
+
+## The weights
+
+All is simulated, in one run each, on 24 uneven sites. *Churn* is `scenarios/front-door.yaml`, where each disk holds a quarter of 40 shows. *Premiere* has 1,600 viewers of one show join in 8 s. In *outage*, 30 of 120 half-full sites die.
+
+| Churn, seed 4202 | Moves | Fill, Gbps | Worst 5%, dB |
+|---|---|---|---|
+| The nearest site | 1,089 | 0.202 | 42.98 |
+| A missing show costs up to 1.75 times; a routed viewer is steered for 1.25 times | 382 | 0.089 | 42.92 |
+| Up to 4.25 times | 337 | 0.071 | 42.91 |
+| Up to 10 times | 249 | 0.064 | 42.91 |
+
+In a shorter run with no weight on shows, routing took the moves from 704 to 394, and saved no bytes. To lift the limit of 60 ms changed little: 216 moves for 231.
+
+| Churn, seed 4233 | Moves | Fill, Gbps | Worst 5%, dB |
+|---|---|---|---|
+| The nearest site | 1,068 | 0.204 | 42.82 |
+| A: steer a routed viewer only for twice the rate, and count load from half the ample price | 67 | 0.055 | 42.64 |
+| B: that only up to a price of 0.1, and a steep cost past 0.05 | 150 | 0.084 | 42.61 |
+| **C: that only up to 0.05** | 730 | 0.062 | 42.80 |
+
+| Premiere | Moves | Worst 5%, dB |
+|---|---|---|
+| The nearest site | 497 | 42.15 |
+| A | 203 | 41.26 |
+| B | 100 | 41.37 |
+| **C** | 439 | 42.09 |
+
+In the outage, the worst 5% was 37.52 dB from the nearest site, 36.56 with A, and 37.58 with an early form of C.
+
+**A trade, and a miss.** The aim was a tenth of the moves and a third of the fill. A meets both, and is the commit "Route cheaply, and let steering leave routed viewers alone". It costs a busy fleet 0.9 dB of the figure that matters most, while a move costs a gap of 65 ms in grants. C keeps the quality and the saving in fill, and saves only a third of the moves.
+The likely cause is that many sites route at once from news that is a second old, and overfill the same cheap site. To have each scale its own count by its share of the fleet's arrivals was not tried.
+
+**Cost.** The extra handshake takes the 99th percentile of a start from 0.34 to 0.70 s. A storefront that sells at the moment of play avoids it, by using the sale's list as it is.
+
+**Round trips.** Chromium, behind real delays of 200, 120 and 20 ms to three sites, opened a link for the first and played at the third with no move.
+
+## The page's files
+
+They were sent plain and never kept. The page now lists its modules, each with its digest in its address. Through a delay of 150 ms, in three alternating runs on two busy cores:
+
+| | First dial before, s | First dial now, s | Bytes before | Bytes now |
+|---|---|---|---|---|
+| First visit | 2.9 | 2.7 to 2.9 | 250,148 | 119,184 |
+| Second visit | 2.5 to 2.9 | 0.9 to 1.0 | 249,570 | 300 |
+
+The guess that listing the modules would speed up a first visit was wrong: over 60 files on six connections still take eleven round trips. That needs a bundle or HTTP/2.

@@ -1,0 +1,32 @@
+# Selling 200,000 tickets in ten seconds
+
+**Problem.** 40,000 tickets took 18 s on five cores. Eight cores leave 400 us for each of 200,000 in 10 s, for signing and routing together. Sites of version 0.5.0 take only RS256, and the manual promised that format to storefronts.
+
+One thread, one run each, in us:
+
+| | Sign | Check |
+|---|---|---|
+| RS256, the JDK | 865 | 36 |
+| RS256, OpenSSL 3.0 (`openssl speed`) | 287 | 19 |
+| **RS256, AWS-LC** | 253 | 18 |
+| ES256, the JDK | 128 | 435 |
+| **ES256, AWS-LC** | 19 | 51 |
+
+**The choice.** RS256 through AWS-LC is the default, since nothing outside changes. ES256 is an operator's choice at a rotation. One signature for a whole order, with a hash tree, would be cheaper still, but such a ticket is no JWT; it was not built.
+Signing had half the cores. It now has all, at nice 10, so that it yields to health checks and tiles.
+
+One real origin on eight cores, with four orders of 5,000 under way. Other work loaded the machine throughout, at a load of 25 to 45 on 32 cores in the last three rows.
+
+| Fleet | Key | Seconds | CPU for a ticket, us | Slowest health check, ms |
+|---|---|---|---|---|
+| Before routing | RS256 | 9.8 | | 34 |
+| Before routing, all 40 orders at once | RS256 | 9.2 | | 43 |
+| 240 sites | RS256 | 13.3 | 387 | 205 |
+| 240 sites, again | RS256 | 15.3 | 414 | 109 |
+| 240 sites | ES256 | 8.5 | 112 | 114 |
+
+The last three are `lumen bench rush`, whose health checks come from the process that also plays the 240 sites. A first run, in which builds took that process's cores, gave 16.8 s.
+
+**A mistake.** ES256 kept under three cores busy. A choice took 42 us, mostly under one lock, and 200,000 of those are 8.4 s. The lock is now one for each site, and the arc cosine is a polynomial. The rows above are from before that.
+
+**Not done.** Sites check tickets on their handshake threads, as they did.
