@@ -71,3 +71,9 @@ Slices had made the pace variable, and it now follows the network as well. Twelv
 | 1.25 times the network's | 0 | 11,712 | 30.37 |
 
 That alone held the base layer back on links that lose packets anyway, and the site never learned that their loss was usual. The pace is therefore 1.25 times the network's rate or the base layers', whichever is more. The table is from before that last step.
+
+## Late starts in random schedules
+
+Seed 1082 showed two faults. An empty machine of a small site kept a quarter of its floor, which was less than one base layer, and was cut off just as a viewer came. It now keeps at least two viewers' shares.
+That machine then told its viewer that its sources were crowded, on which a player asks no other crowded site. A site that reaches no registrars no longer says so. The cost, which was not measured, is more hedging
+while the registrars are down and the origins are narrow at once.

@@ -489,7 +489,7 @@ public final class Site implements PeerMachine {
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     line.tick(nowUs);
-    paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, nowUs);
+    paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
   }

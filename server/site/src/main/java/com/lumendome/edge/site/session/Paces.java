@@ -18,6 +18,7 @@ public final class Paces {
 
   private final TileSource source;
   private boolean inCluster;
+  private boolean cutOff;
   private long thriftUntilUs = Long.MIN_VALUE;
   private Pace pace = Pace.USUAL;
 
@@ -30,11 +31,14 @@ public final class Paces {
    *
    * @param reachesCluster false for a site that is cut off, whose want of a source says nothing of
    *     other sites
+   * @param reachesRegistrars if not, its late fetches are no sign of a queue that others share
    */
-  public void tick(Capacity.Limit limit, boolean reachesCluster, long nowUs) {
+  public void tick(
+      Capacity.Limit limit, boolean reachesCluster, boolean reachesRegistrars, long nowUs) {
     thriftUntilUs = limit == Capacity.Limit.CPU ? nowUs + THRIFT_US : thriftUntilUs;
     pace = nowUs < thriftUntilUs ? THRIFTY : Pace.USUAL;
     inCluster = reachesCluster;
+    cutOff = !reachesRegistrars;
   }
 
   /** By this the client knows that the site can hedge. */
@@ -70,7 +74,7 @@ public final class Paces {
   }
 
   boolean areSourcesCrowded() {
-    return source.isCrowded();
+    return source.isCrowded() && !cutOff;
   }
 
   private boolean isNews(Session session) {
@@ -89,7 +93,7 @@ public final class Paces {
 
   private boolean waitsForCrowdedSources(Session session) {
     MediaSession stream = session.stream();
-    return source.isCrowded()
+    return areSourcesCrowded()
         && session.hello.can(Ability.CROWDED)
         && (stream == null || stream.awaitsFetch());
   }
