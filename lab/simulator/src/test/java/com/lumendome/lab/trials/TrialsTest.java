@@ -6,8 +6,11 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.player.predict.Predictor;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,12 +34,24 @@ class TrialsTest {
 
   @Test
   void andInThirtyInWhichWholeRegionsFail() {
-    Trials trials = new Trials(new LumenPolicy(), folder);
-    LongStream regional =
-        LongStream.range(1_000, 2_000)
-            .filter(seed -> Trial.of(seed).scenario().sites().size() >= 9);
+    assertPromisesHoldInThirty(sites -> sites.size() >= 9 && !anyHasMachines(sites));
+  }
 
-    assertThat(regional.limit(30).mapToObj(seed -> trials.run(seed, 1, _ -> {})))
+  @Test
+  void andInThirtyWhoseSitesHaveSeveralMachines() {
+    assertPromisesHoldInThirty(sites -> sites.size() >= 9 && anyHasMachines(sites));
+  }
+
+  private static boolean anyHasMachines(List<Scenario.Site> sites) {
+    return sites.stream().anyMatch(site -> site.place().edges().isPresent());
+  }
+
+  private void assertPromisesHoldInThirty(Predicate<List<Scenario.Site>> kind) {
+    Trials trials = new Trials(new LumenPolicy(), folder);
+    LongStream seeds =
+        LongStream.range(1_000, 2_000).filter(seed -> kind.test(Trial.of(seed).scenario().sites()));
+
+    assertThat(seeds.limit(30).mapToObj(seed -> trials.run(seed, 1, _ -> {})))
         .hasSize(30)
         .allSatisfy(it -> assertThat(it.failures()).as(it.summary()).isEmpty());
   }
