@@ -48,6 +48,14 @@ class NarrowOriginsTest {
     assertThat(meanDbs.getLast()).isGreaterThan(leastDbAtEightTimes);
   }
 
+  /** Neither a player nor a site may go round a base layer that only waits its turn. */
+  @Test
+  void aRushAtQueuedOriginsFetchesLittleTwice() throws IOException {
+    assertThat(play(4, 1, "scattered", 4, 1.3 * 4 * BASE_MBPS / 2, true).origins())
+        .isNotNull()
+        .satisfies(origins -> assertThat(origins.copies()).isLessThan(1.25));
+  }
+
   /** Each needs two base layers in its first two seconds, and nobody has a buffer to lend. */
   @Test
   @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")

@@ -95,6 +95,9 @@ public final class SourceRace {
   /** While it waits to ask again. If its class rises meanwhile, it asks at once. */
   private @Nullable FetchClass refusedAs;
 
+  /** At the origins, while it has waited for a site. That site's own fetch may stand behind it. */
+  private long mostBacklogMs;
+
   private boolean queued;
   private boolean hurried;
 
@@ -127,6 +130,9 @@ public final class SourceRace {
       dueAtMs = time.nowMs();
     }
     Remote source = awaited;
+    if (source != null && source.isSite()) {
+      mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
+    }
     if (source != null && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
       remotes.pinger(source).fetchWaits();
     }
@@ -220,8 +226,7 @@ public final class SourceRace {
     long nowMs = time.nowMs();
     if (source.isSite()) {
       return remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
-          && nowMs - askedAtMs
-              < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + remotes.backlogMs();
+          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + mostBacklogMs;
     }
     return (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
             || shared.requests().isCrowded())

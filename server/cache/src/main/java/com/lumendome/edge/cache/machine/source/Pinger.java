@@ -11,8 +11,8 @@ import java.util.function.BooleanSupplier;
 public final class Pinger {
   private static final long IDLE_EVERY_MS = 1_000;
 
-  /** While the source has a price, which its pongs bring. */
-  private static final long PRICED_EVERY_MS = 200;
+  /** Of an origin with a queue. Even an idle site must know its load, since players ask. */
+  private static final long LOAD_EVERY_MS = 200;
 
   /** While a fetch waits. It is often enough to tell a dead source from a slow one in time. */
   private static final long BUSY_EVERY_MS = 75;
@@ -90,7 +90,7 @@ public final class Pinger {
     if (remote.isSite() && !remote.isDown()) {
       return SITE_EVERY_MS;
     }
-    return remote.delay.load().price() > 0 ? PRICED_EVERY_MS : IDLE_EVERY_MS;
+    return remote.delay.load().hasQueue() && !remote.isSite() ? LOAD_EVERY_MS : IDLE_EVERY_MS;
   }
 
   public void fetchWaits() {
