@@ -29,7 +29,7 @@ An empty machine would strand its floor too, so it lends it, for 1.5 s at a time
 
 What remains cannot be fixed: a machine that restarts on a file from when it was alone, and reaches no registrar, is in the same state as a lone site whose registrars are down. It sends base layer
 within the whole link, and no grant. The opposite choice was made for a machine that knows of siblings. It sends nothing until it has a lease, so it serves nobody if it restarts while
-the registrars and a sibling are down and no running sibling has a floor.
+the registrars are down, unless a running sibling has a floor or all of them answer.
 
 ## How slices follow demand
 
