@@ -37,7 +37,7 @@ On df034a64, with eight cores to each run, the small premiere scored 32.2 dB on 
 - **No second request to a crowd** (`SourceRace.isHeldUpByLoad`, `SecondSourceGate`).
 
 `StoreLevel` (formerly `TimelyLevel`) and `SlowStoreWatch` (`SharpLag`) stayed, for stores only. nginx fetches a whole level for one tile, so bytes say nothing of its cost.
-**Origins have no queue of their own.** One that knew its link could order all sites' fetches and never lose a packet. That was not built, for lack of time.
+**Origins had no queue of their own.** One that knew its link could order all sites' fetches and never lose a packet. That was not built, for lack of time.
 
 ## What each step gave
 
@@ -113,7 +113,7 @@ Three real sites with four viewers each played from one MinIO bucket, which was 
 
 ## Where to go on
 
-1. Give origins a rate and a queue by deadline, and the simulator's origins loss. That is what [the remaining stalls](bugs/narrow-origins-stall-near-the-limit.md) need.
-2. Let a site tell players that its sources are crowded, in place of `SecondSourceGate`.
+1. Origins now have [a rate and a queue](origin-queue.md).
+2. Sites now tell players that their sources are crowded; see the same page.
 3. Sites feed each other. `Remote.rank` gives each segment an owner, `Remotes.first` is the one place that picks a source, and a `FillWindow` for each link would follow. A premiere still takes 13.6 copies at 24 sites.
 4. Placing shows ahead fits the class `BACKGROUND`. It yields to the site's own viewers, but not yet to other sites'.
