@@ -48,8 +48,6 @@ public final class NodeLauncher {
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:ShenandoahControlIntervalMin=20",
           "-XX:ShenandoahControlIntervalMax=50",
-          // More workers only contend for so small a heap, and spin while they wait for each other.
-          "-XX:ConcGCThreads=1",
           // A cold site goes from idle to 500 MB/s at once, and would run dry in a late cycle.
           "-XX:ShenandoahMinFreeThreshold=35");
 
@@ -78,6 +76,11 @@ public final class NodeLauncher {
 
   /** On fewer, that work takes the viewers' CPU for a minute. See journal/redirect-storm.md. */
   private static final int EVERY_BRANCH_CORES = 4;
+
+  /**
+   * They keep a collector's thread a sixth busy. More threads spin while they wait for each other.
+   */
+  private static final int VIEWERS_A_COLLECTOR = 5_000;
 
   private NodeLauncher() {}
 
@@ -168,6 +171,11 @@ public final class NodeLauncher {
     List<String> options = new ArrayList<>();
     if (!Jdk.collectorIsChosen()) {
       options.addAll(large ? shortPauses(Jdk.ofThisProcess()) : SERIAL);
+      if (large) {
+        int wanted = Math.ceilDiv(cluster.site(member.id()).viewers(), VIEWERS_A_COLLECTOR);
+        // Most of the cores are left to serve viewers.
+        options.add("-XX:ConcGCThreads=" + Math.max(1, Math.min(wanted, cores / 4)));
+      }
     }
     options.addAll(
         switch (member.role()) {
