@@ -1,3 +1,40 @@
 # One governor for a site's CPU
 
-[The manual](../docs/design/auction.md#admission) has the rule.
+**Problem.** Version 0.5.0 lost up to 1.8 dB at a full site of distant viewers. Its [rule for handshakes](bugs/newcomers-wait-behind-sharp-tiles.md) stopped sales while callers queued, even on four cores of which two were idle.
+A site whose own thread was full also said that its link was the limit, since a gap between ticks counted only above 50 ms. `Capacity`, `Workload` and `HandshakeWait` each kept their own idea of lateness.
+
+**Choice.** `CpuGovernor` takes all the signs and gives all the answers: how much to sell, whether to admit, and what the port does. It keeps the old gains and thresholds, and reads two new things.
+
+- **The cores that serving takes:** the CPU time of the site's thread, its shards and its writers, over 100 ms. Callers lower sales only while that leaves less than one core plus a quarter of all. On one core that is always so, as before. On two it is so above half a core, and on four above two.
+- **All time that no tick covers,** however short each gap is.
+
+`Capacity` is now only the least of four limits, and `PortRule` only the governor's answer.
+
+**Not built.** Letting callers wait 250 ms before sales fall is simpler. But that is when a player dials elsewhere, so one-core edges would keep a queue that sets off dials.
+
+## A full site of distant viewers
+
+`./lumen run scenarios/full-site.yaml --network far`, in turn on 32 idle cores. The simulator gives 36.24 dB. The new version also has other changes to the cache and the crowd, so the gain is not shown to be the governor's alone.
+
+| Version | Run | `worst5_db` | Longest regrant, ms | In the site, ms | Ready p99, ms | Cores |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 1 | 34.30 | 375 | 369 | 490 | 2.15 |
+| | 2 | 35.61 | 95 | 154 | 592 | 1.82 |
+| | 3 | 35.90 | 83 | 133 | 370 | 1.84 |
+| **The governor** | 1 | 36.06 | 86 | 64 | 342 | 2.02 |
+| | 2 | 36.09 | 85 | 44 | 276 | 1.92 |
+| | 3 | 35.99 | 84 | 70 | 286 | 1.94 |
+
+The host took some CPU from the first round of 0.5.0. No regrant now takes 100 ms. Two goals are missed: the runs are 0.15 to 0.25 dB below the simulator, against 0.15, and two have a regrant of over 50 ms in the site.
+All three send less in their first 10 s than later, so what is left seems to be the join.
+
+## Edges with no CPU to spare
+
+Simulated, one run each, just before and after the change. These were not played on real processes.
+
+| Scenario | `worst5_db` before | After | `mean_db` before | After | Missed deadlines, both |
+|---|---|---|---|---|---|
+| `region-collapse` | 29.80 | 29.80 | 35.20 | 35.25 | 0 |
+| `cold-join` | 29.91 | 29.91 | 35.02 | 34.99 | 0 |
+| `twice-too-many` | 20.00 | 20.00 | 25.09 | 25.09 | 5,302 |
+| [A grey site](grey-site.md) | 34.84 | 34.80 | 39.19 | 39.20 | 0 |
