@@ -39,7 +39,7 @@ final class GuardedPolicy {
   private @Nullable Object call(Object target, Method method, Object[] arguments) {
     try {
       Object answer = method.invoke(target, arguments);
-      return method.getReturnType() == void.class ? null : checked(method.getReturnType(), answer);
+      return method.getReturnType() == void.class ? null : checked(method, answer);
     } catch (InvocationTargetException e) {
       throw new PolicyException(name, describe(method), e.getTargetException());
     } catch (IllegalAccessException | RuntimeException e) {
@@ -48,7 +48,8 @@ final class GuardedPolicy {
     }
   }
 
-  private Object checked(Class<?> type, @Nullable Object answer) {
+  private Object checked(Method method, @Nullable Object answer) {
+    Class<?> type = method.getReturnType();
     if (answer == null || (answer instanceof Double number && !Double.isFinite(number))) {
       throw new IllegalArgumentException("it returned " + answer);
     }
@@ -57,6 +58,12 @@ final class GuardedPolicy {
     }
     if (type == Allocator.class) {
       return guard(Allocator.class, (Allocator) answer);
+    }
+    if (method.getDeclaringClass() == Allocator.class && answer instanceof List<?> shards) {
+      if (shards.isEmpty()) {
+        throw new IllegalArgumentException("it returned no shard");
+      }
+      return shards.stream().map(shard -> guard(Allocator.class, (Allocator) shard)).toList();
     }
     return answer instanceof List<?> windows
         ? Bid.checked(windows.stream().map(Window.class::cast).toList())
