@@ -69,6 +69,9 @@ final class TrialMaker {
   /** Seeds that keep the limits of release 0.4.0, since tests and the journal name some of them. */
   private final boolean formerLimits;
 
+  /** Of each edge. */
+  private final int shards;
+
   /** Whether every site begins with as many viewers as it admits, or one fewer. */
   private final boolean crowded;
 
@@ -92,6 +95,7 @@ final class TrialMaker {
     formerLimits = seed >= 500_000 && seed < 10_000_000;
     // Tests and the journal name the first seeds too, and those from 71 to 75 million.
     boolean named = formerLimits || seed < 1_000 || (seed >= 71_000_000 && seed < 75_000_000);
+    shards = named ? 1 : 1 + Math.floorMod(seed, 5);
     regional = !named && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
     SplittableRandom machines = new SplittableRandom(seed * 131 + 3);
     edges = !named && !regional && machines.nextInt(5) < 2 ? machines : null;
@@ -154,6 +158,7 @@ final class TrialMaker {
                 random.nextLong(35_000),
                 random.nextDouble(0.01),
                 random.nextDouble(0.02));
+    weather = weather.withShards(shards);
     List<ViewerAction> antics = wild ? antics(viewers) : List.of();
     if (oneCore) {
       double coresForAll = strains.nextDouble(0.1, wild ? 4 : 0.5);
