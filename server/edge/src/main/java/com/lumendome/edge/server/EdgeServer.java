@@ -144,14 +144,13 @@ public final class EdgeServer {
             new ViewerPort(
                 plan.spec().viewerListen().resolve(),
                 () -> node.membership().viewerTls(),
-                plan.shards() > 1 ? plan.shards() : plan.threads(),
+                plan.threads(),
                 new TappedInbox(driver.inbox(), viewings),
                 tickets,
                 ViewerLimits.standard(config.usualShow(), config.capacity()),
                 meters));
     shards.onHelpers(driver.serving::includeThisThread);
     port.onServingThreads(driver.serving::includeThisThread);
-    shards.owners = port.servingThreads();
     TickPriority priority =
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),

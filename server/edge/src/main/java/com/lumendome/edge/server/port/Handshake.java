@@ -38,7 +38,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -164,17 +163,10 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         .deregister()
         .addListener(
             _ ->
-                loopOf(holder.viewer())
+                port.serving
                     .register(channel)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .addListener(_ -> enter(channel, link, holder, hello)));
-  }
-
-  /** The thread of the viewer's shard. */
-  private io.netty.channel.EventLoop loopOf(String viewer) {
-    List<io.netty.util.concurrent.EventExecutor> loops = new ArrayList<>();
-    port.serving.forEach(loops::add);
-    return (io.netty.channel.EventLoop) loops.get(Math.floorMod(viewer.hashCode(), loops.size()));
   }
 
   private static void endWith(SiteMessage message, Channel channel, SocketLink link) {

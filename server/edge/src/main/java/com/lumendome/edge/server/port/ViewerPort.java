@@ -24,8 +24,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +80,6 @@ public final class ViewerPort implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
-  }
-
-  public List<java.util.concurrent.Executor> servingThreads() {
-    List<java.util.concurrent.Executor> loops = new ArrayList<>();
-    serving.forEach(loops::add);
-    return loops;
   }
 
   /** Runs a task once on each thread that serves viewers. */

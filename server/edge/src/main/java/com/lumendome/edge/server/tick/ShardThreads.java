@@ -21,9 +21,6 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
   private final List<ExecutorService> helpers;
   private final WriteDispatcher outbox;
 
-  /** Each shard runs on the thread that reads and writes its sockets. */
-  public List<java.util.concurrent.Executor> owners = List.of();
-
   public ShardThreads(int width, WriteDispatcher outbox) {
     this.outbox = outbox;
     ThreadFactory threads = Thread.ofPlatform().name("shard-", 1).daemon().factory();
@@ -49,10 +46,11 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
         IntStream.range(0, shards)
             .mapToObj(shard -> new FutureTask<>(() -> lanes.gather(shard, work), true))
             .toList();
-    for (int shard = 0; shard < shards; shard++) {
-      owners.get(shard).execute(tasks.get(shard));
+    for (int shard = 1; shard < shards; shard++) {
+      int own = shard;
+      helpers.get(shard - 1).execute(() -> runFrom(own, tasks));
     }
-    outbox.naps.wake();
+    runFrom(0, tasks);
     tasks.forEach(ShardThreads::await);
     lanes.merge();
   }
