@@ -51,7 +51,7 @@ public final class FanOut implements Callable<Integer> {
     NONE,
     CACHE,
     CACHE_WITHOUT_LOCK,
-    /** The sites feed each other. */
+    /** The sites feed each other. Thirty of them need over 20,000 open files in this process. */
     OWNERS
   }
 
@@ -59,7 +59,7 @@ public final class FanOut implements Callable<Integer> {
   private List<Integer> siteCounts = List.of(120);
 
   @Option(names = "--tiers", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-  private List<Tier> tiers = List.of(Tier.CACHE, Tier.OWNERS);
+  private List<Tier> tiers = List.of(Tier.NONE, Tier.CACHE);
 
   @Option(names = "--regions", description = "Among which the owners are spread.")
   private int regions = 12;
@@ -147,7 +147,7 @@ public final class FanOut implements Callable<Integer> {
         servers.add(new LocalNginx(folder.resolve("origin"), ORIGIN_PORT, origin()));
       }
       URI origin = URI.create(url(owners ? STORE_PORT : ORIGIN_PORT) + LocalBucket.PATH);
-      List<URI> stores = new ArrayList<>();
+      List<URI> stores = new ArrayList<>(owners ? List.of(origin) : List.of());
       while (row.tier() != Tier.NONE && !owners && stores.size() < caches) {
         int port = FIRST_CACHE_PORT + stores.size();
         servers.add(new LocalNginx(folder.resolve("cache" + port), port, cache(row.tier(), port)));
@@ -178,8 +178,7 @@ public final class FanOut implements Callable<Integer> {
       long endMs = spreadMs + ColdViewer.lastsMs(row.seconds());
       for (long ms = 0; ms < endMs; ms = (System.nanoTime() - startNs) / 1_000_000) {
         for (ColdSite site : sites) {
-          site.bookLink(ms);
-          site.tick(ms, row.seconds());
+          site.bookLink(SETTLE.toMillis() + ms); site.tick(ms, row.seconds());
         }
         Thread.sleep(TICK);
       }
