@@ -41,3 +41,10 @@ The wide premiere's sites have full links of 500 Mbps, and a copy of every level
 - Hashing ignores distance, so the fleet's owner may be farther away than an origin. Simulated sites are all 10 ms apart.
 - Real runs do not shape `fill_mbps`. The edge keeps its own answers within it.
 - A site of version 0.5.0 serves as an owner of base layers only.
+
+## On real sockets
+
+`lumen bench fan-out --minio --tiers OWNERS` runs real caches and cluster ports in one process, at byte scale 0.05, with every link sold out. The machine was shared, and each figure is one run.
+
+**The goal of 1.3 copies at 120 sites has not been shown.** Thirty sites already passed the process's limit of 20,000 open files, since each request under way has a connection.
+Sixteen sites on six cores took 11.1 copies in 40 s, with no late base layer. They had the bucket as an origin, and so asked for tiles one by one.

@@ -23,3 +23,5 @@
 | The same on links with room | 0.00 dB |
 
 The thresholds for a popular show, 1% of all viewing and thirty viewings, are guesses. No demand was replayed against them.
+
+From a real MinIO, one site was warm after 15.4 s, and twelve after 21.7 s with 1.30 copies. That is one run on two cores of a shared machine, of `lumen bench fan-out --minio --warm --tiers OWNERS --sites 1,12 --regions 3 --seconds 30 --store-rates 2`, in which the bucket still stood as an origin.

@@ -178,7 +178,8 @@ public final class FanOut implements Callable<Integer> {
       long endMs = spreadMs + ColdViewer.lastsMs(row.seconds());
       for (long ms = 0; ms < endMs; ms = (System.nanoTime() - startNs) / 1_000_000) {
         for (ColdSite site : sites) {
-          site.bookLink(SETTLE.toMillis() + ms); site.tick(ms, row.seconds());
+          site.bookLink(SETTLE.toMillis() + ms);
+          site.tick(ms, row.seconds());
         }
         Thread.sleep(TICK);
       }

@@ -206,7 +206,7 @@ public final class PeerDesk {
     /** Behind narrow origins, one viewer here is enough: the copy that is saved is then certain. */
     private boolean isForCrowd() {
       boolean tiles = request instanceof PeerRequest.ForPieces it && it.which().sharp();
-      return tiles && remotes.areNarrow()
+      return (tiles && remotes.areNarrow())
           ? remotes.owners.viewers(request.show(), request.segment(), true) > 0
           : remotes.owners.hasCrowd(request.show(), request.segment(), tiles);
     }
