@@ -100,13 +100,16 @@ public final class SiteHealth implements AutoCloseable {
 
   private void lookAtLink(LinkStatus link, boolean hasRegistrars) {
     if (failsLong(SIBLINGS, !link.silent().isEmpty())) {
-      String why = "it does not hear %s, for which a part of the link stays set aside";
-      node.parts().isSilent(SIBLINGS, why.formatted(String.join(", ", link.silent())));
+      String why =
+          "it does not hear %s, for which a part of the link stays set aside"
+              .formatted(String.join(", ", link.silent()));
+      node.parts().isSilent(SIBLINGS, why);
     }
     if (failsLong(LEASE, hasRegistrars && !link.leased())) {
       String why =
-          "the machine that divides the link of %s does not answer, or their cluster files list other edges";
-      node.parts().isSilent(LEASE, why.formatted(link.site()));
+          "the machine that divides the link of %s does not answer, or their cluster files list other edges"
+              .formatted(link.site());
+      node.parts().isSilent(LEASE, why);
     }
   }
 
