@@ -50,3 +50,15 @@ The first was a mistake that only the profile showed: 22% of that thread's sampl
 | | 36.57 | 34.92 | 36.66 | 9.62 | 26 | 105 | 365 |
 
 The goals were 37 Gbps, and a `worst5_db` within 0.3 of a site of 2,000, which has about 36.2. Both are missed. A viewer costs 1.2 thousandths of a core, against about 1.0 at a site of 2,000.
+
+## 20,000 viewers
+
+The machines allowed a process 20,000 open files, so 19,500 viewers were played, on three shows at a fifth of the size, with 14 cores for the edge. In one run nobody stalled and every promise held, but **the site sent 8.4 of its 19.5 Gbps**, and `worst5_db` was 29.71.
+Clearings took 10 ms at the median, 47 at p99 and 174 at most, and regrants 534 at p99. The edge used 9.5 cores, and its crowd ran up to 226 ms late.
+
+The simulator gives 18.8 of 20 Gbps and 35.61 dB for 20,000. Its costs fit a site of 2,000, with 2.04 cores against 1.92 to 2.02, and were left as they are. At 8,000 it gives 7.5 cores against 9.6, so it flatters large sites. It also knows nothing of steps that wait for their slowest shard.
+
+## Random schedules
+
+Fresh seeds play with one to five shards. Of 200 from seed 91,000,000, seven had a late base layer with shards, and four of those without. That build was from the middle of a rewrite of the fetcher.
+The three that failed only with shards passed on a later build, whose schedules may differ. Their cause was not traced.
