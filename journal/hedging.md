@@ -147,3 +147,18 @@ machines. The simulator has no such moves to save; there it delays grants after 
 
 Where the network between viewers and sites was itself saturated, 5,420 deadlines were missed against the old failover's 9,254, but with 549,676 dials and asks
 against 188,708. Every viewer stayed at its budget of one a second. A site does not notice such a path, and goes on selling sharp tiles.
+
+## The players' rules in version 0.6.0
+
+The Java and browser players decide two things apart.
+
+**Whom to ask for base layer.** The *slack* is the time until the next missing base layer must begin to arrive. While a site is delivering, or the slack is over 2 s, the player asks nobody else.
+Otherwise it sends *start* to its standby, or dials another site: home, then a neighbor, then a refuge, each drawn in proportion to its room. Once two nearby sites are silent, refuges come before neighbors. Sites that are full or have failed come last, and take turns. It gives a site a round trip and 250 ms to answer, and two more round trips after a dial.
+Once the slack is under 1 s and four round trips, it waits on two sites at once and states need 2. If a site says that it is short of CPU, it drops all other dials but one, since handshakes cost that site more. While its site waits for busy sources, it asks no other that says the same.
+
+**Where to bid.** The player bids at the first site to welcome it, and moves only to one that has delivered base layer: a whole segment, if the first has sent none. It moves when
+
+- the connection closes, or the site is silent and a standby at its neighbor or refuge no longer vouches for it. A site whose beats show that it has heard no bid for 1 s counts as silent, unless it is short of CPU;
+- the site has withheld base layer, or been silent while another connection worked, for 1.5 s in all;
+- a beat says leave, standing has been 2 for 800 ms, or eight sharp tiles were bad;
+- it has been away from home for 5 to 15 s, and home has room. It then states need 0.
