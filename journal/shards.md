@@ -56,6 +56,15 @@ The goals were 37 Gbps, and a `worst5_db` within 0.3 of a site of 2,000, which h
 The machines allowed a process 20,000 open files, so 19,500 viewers were played, on three shows at a fifth of the size, with 14 cores for the edge. In one run nobody stalled and every promise held, but **the site sent 8.4 of its 19.5 Gbps**, and `worst5_db` was 29.71.
 Clearings took 10 ms at the median, 47 at p99 and 174 at most, and regrants 534 at p99. The edge used 9.5 cores, and its crowd ran up to 226 ms late.
 
+| One run each; each row adds to the one above | Gbps | `mean_db` | Longest clearing, ms | Regrant p99, ms |
+|---|---|---|---|---|
+| 14 shards, 14 writers and one collector thread | 8.38 | 31.74 | 174 | 534 |
+| **Three collector threads** | 8.10 | 31.60 | 141 | 240 |
+| 7 shards and 11 writers | 9.27 | 32.20 | 58 | 269 |
+
+The last row was not kept, since it has not been tried at 8,000 viewers. In the second, the writers took 6.1 cores, the shards' helpers 1.8, the collector 0.9, and the site's thread 0.65 besides its waits for steps.
+Four cores were idle, so the likely limit is the length of a tick on the site's thread. What it still does for every viewer is to plan each write, log each grant, renew seats, and name its viewers to its neighbors. That was not profiled at this size.
+
 The simulator gives 18.8 of 20 Gbps and 35.61 dB for 20,000. Its costs fit a site of 2,000, with 2.04 cores against 1.92 to 2.02, and were left as they are. At 8,000 it gives 7.5 cores against 9.6, so it flatters large sites. It also knows nothing of steps that wait for their slowest shard.
 
 ## Random schedules
