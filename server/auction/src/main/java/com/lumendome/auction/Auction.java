@@ -20,6 +20,7 @@ public final class Auction implements Allocator {
 
   private final List<AuctionShard> shards = new ArrayList<>();
   private final List<WorstViewWeight> hardships = new ArrayList<>();
+  private final List<Book> settling = new ArrayList<>();
   private final Credit credit = new Credit();
   private final PriceSearch search = new PriceSearch();
   private final BaseReadAhead reservoir = new BaseReadAhead();
@@ -117,11 +118,11 @@ public final class Auction implements Allocator {
   }
 
   private void settleRound() {
-    List<Book> books = new ArrayList<>();
     for (AuctionShard shard : shards) {
       shard.books.removeIf(book -> book.left);
-      books.addAll(shard.books);
+      shard.books.forEach(settling::add); // addAll would copy them first
     }
-    credit.settle(books, search.price());
+    credit.settle(settling, search.price());
+    settling.clear();
   }
 }
