@@ -93,6 +93,19 @@ the fix, what was tried in vain, and its test.
 | [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |
 | [Two eyes and ambisonics](two-eyes-and-ambisonics.md) | Both eyes in one picture, a black half that is never sold, and a second stereo stream |
 | [Encoding in parts](encoding-in-parts.md) | Seek to a frame whose place no earlier one can change, and check the seams |
+| [The origin's queue](origin-queue.md) | A queue and a price in the process, players that wait, and a measured first window |
+| [Owners](owners.md) | How sites feed each other, and which fetches should not |
+| [Placement](placement.md) | Orders in the control log, showings and popularity |
+| [Large catalogues](large-catalogues.md) | Playing 13 TB of shows from a pool of segments |
+| [Disk extents](disk-extents.md) | The disk's format, and what reading it costs beside fio |
+| [Disk eviction](disk-eviction.md) | Viewings for each byte, against LRU, S3-FIFO and W-TinyLFU |
+| [From disk to socket](disk-to-socket.md) | Sell what is on disk as present; the roofline, and the cost of a byte |
+| [The CPU governor](cpu-governor.md) | One controller for overload, and the far full site won back |
+| [Shards](shards.md) | A site on many cores, with writers beside the shards |
+| [The machines of a site](machines-of-a-site.md) | Leased slices of one link, floors, and what spin found |
+| [The ticket rush](ticket-rush.md) | Native RSA, and ES256 |
+| [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
+| [Showings](showings.md) | A showing's clock, and how players keep to it |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
