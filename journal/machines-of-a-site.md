@@ -77,3 +77,17 @@ That alone held the base layer back on links that lose packets anyway, and the s
 Seed 1082 showed two faults. An empty machine of a small site kept a quarter of its floor, which was less than one base layer, and was cut off just as a viewer came. It now keeps at least two viewers' shares.
 That machine then told its viewer that its sources were crowded, on which a player asks no other crowded site. A site that reaches no registrars no longer says so. The cost, which was not measured, is more hedging
 while the registrars are down and the origins are narrow at once.
+
+## Real processes
+
+One run of each, on ten cores: 400 viewers at a byte scale of 0.25 for 40 s, with cold caches. Every promise held, and nobody stalled.
+
+| Machines | Mean, dB | Worst 5%, dB | Fetched, MB | Cores |
+|---|---|---|---|---|
+| One | 37.34 | 36.37 | 149 | 0.62 |
+| Four | 36.87 | 32.90 | 617 | 1.84 |
+
+So real processes do not confirm the simulator. The four sent about 450 Mbps against the one's 465, with a dip to 366 near 35 s. The cause is not known. Their run came first, just after other work had loaded the machine, and cold fetches
+through siblings are a second suspect. Repeat both on idle cores, with warm caches too, and log each machine's slice.
+
+`machines-lost` on eight cores kept the link through all its faults, and nobody stalled during them. But 607 base layers were late in its first seven seconds, while five cold JVMs and the crowd were short of CPU.
