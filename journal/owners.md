@@ -48,3 +48,12 @@ The wide premiere's sites have full links of 500 Mbps, and a copy of every level
 
 **The goal of 1.3 copies at 120 sites has not been shown.** Thirty sites already passed the process's limit of 20,000 open files, since each request under way has a connection.
 Sixteen sites on six cores took 11.1 copies in 40 s, with no late base layer. They had the bucket as an origin, and so asked for tiles one by one.
+
+With the bucket as their store, over 30 s on eight cores, owners lost to one nginx:
+
+| Tier | Copies | Sharp bytes in time | Mean level |
+|---|---|---|---|
+| Owners | 8.44 | 47.5% | 2.42 |
+| nginx | 0.83 | 82.0% | 3.07 |
+
+The cause was not found. The bucket sent more than the sites received, which points to a request for each small tile. Until that is solved, viewers' tiles go straight to a site's stores. The next thing to try is one owner for a whole segment there.

@@ -38,7 +38,7 @@ final class SourceOrder {
       if (hop.rank().isAbove(fetch.need.rank())
           && suits.test(hop.site())
           && !goesRound(hop.site(), nowMs)
-          && (hop.rank() == OwnerRank.SITE || !isForFewViewers())) {
+          && (hop.rank() == OwnerRank.SITE || !(isForFewViewers() || goesStraightToStores()))) {
         return hop.site();
       }
     }
@@ -46,6 +46,13 @@ final class SourceOrder {
       return holder;
     }
     return remotes.owners.lastResorts(fetch.wanted).stream().filter(suits).findFirst().orElse(null);
+  }
+
+  /**
+   * On real sockets, a cache has served viewers' tiles better than owners. See journal/owners.md.
+   */
+  private boolean goesStraightToStores() {
+    return fetch.sharp && fetch.waiters.isEmpty() && remotes.hasStores();
   }
 
   /** Few base layers are ever so near, and a newcomer's start is worth more than their copies. */
