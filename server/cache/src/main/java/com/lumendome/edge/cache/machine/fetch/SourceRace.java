@@ -88,6 +88,7 @@ public final class SourceRace {
   private OwnerRank awaitedRank = OwnerRank.NONE;
   private boolean ownerTakesItsTime;
   private long askedAtMs;
+  private long toldDueAtMs;
 
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
@@ -145,6 +146,7 @@ public final class SourceRace {
         && mayAsk()
         && (seemsDead(source)
             || mayWaitInACircle()
+            || hasMisledItsOwner(source)
             || (ownerTakesItsTime && order.outgrowsBackground(time.nowMs())))
         && next(false) != null) {
       askNext();
@@ -171,6 +173,16 @@ public final class SourceRace {
 
   private boolean isWaitedFor() {
     return fetch.sharp ? fetch.need.dueAtMs() <= time.nowMs() : isUrgent();
+  }
+
+  /** Whether a newcomer now waits for it, while the owner goes by the far deadline that it got. */
+  private boolean hasMisledItsOwner(Remote source) {
+    long nowMs = time.nowMs();
+    return source.isSite()
+        && !fetch.sharp
+        && fetch.need.dueAtMs() <= nowMs
+        && toldDueAtMs - nowMs > 2 * FetchClass.DUE_MS
+        && nowMs - askedAtMs >= PATIENCE_MS;
   }
 
   /** Whether the site that it waits for may be the one that now waits for it. */
@@ -225,8 +237,13 @@ public final class SourceRace {
   private boolean isHeldUpByLoad(Remote source) {
     long nowMs = time.nowMs();
     if (source.isSite()) {
-      return remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
-          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + mostBacklogMs;
+      // Behind a short queue, a second request can still be in time.
+      boolean longQueue = remotes.backlogMs() > FetchClass.DUE_MS;
+      long backlogMs = longQueue ? mostBacklogMs : remotes.backlogMs();
+      boolean ranOutOfTime = askedAtMs < fetch.need.dueAtMs() && fetch.need.dueAtMs() <= nowMs;
+      return (longQueue || !ranOutOfTime)
+          && remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
+          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + backlogMs;
     }
     return (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
             || shared.requests().isCrowded())
@@ -392,6 +409,7 @@ public final class SourceRace {
 
   private void await(@Nullable Remote source) {
     refusedAs = null;
+    toldDueAtMs = fetch.need.dueAtMs();
     awaited = source;
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     ownerTakesItsTime =
