@@ -27,6 +27,6 @@ One real origin on eight cores, with four orders of 5,000 under way. Other work 
 
 The last three are `lumen bench rush`, whose health checks come from the process that also plays the 240 sites. A first run, in which builds took that process's cores, gave 16.8 s.
 
-**A mistake.** ES256 kept under three cores busy. A choice took 42 us, mostly under one lock, and 200,000 of those are 8.4 s. The lock is now one for each site, and the arc cosine is a polynomial. The rows above are from before that.
+**A mistake.** ES256 kept under three cores busy. A choice took 42 us, mostly under one lock, and 200,000 of those are 8.4 s. The lock is now one for each site, and the arc cosine is a polynomial. The rows above are from before that. After it, at a load of about 50, RS256 took 14.0 s and ES256 5.6 s, with slowest health checks of 283 and 115 ms.
 
 **Not done.** Sites check tickets on their handshake threads, as they did.
