@@ -24,7 +24,7 @@ Simulated, at 1.3 times, each row on top of the last. Sites did not yet feed eac
 
 With owners, four viewers who joined within a second stalled for 27, 24 and 18 s, with 1.6 to 1.7 copies. A site went round an owner once the backlog had shrunk, just before its turn, and idle sites heard of the load only once a second.
 With both mended, they stall for 0.4, 2.9 and 0 s. The two were not measured apart.
-Waiting has two limits. It ends at the deadline unless the origins' queue is over a second long, since two hung owners in a row had made viewers 0.1 s late.
+Waiting has two limits. It ends at the deadline unless the origins' queue is over a second long, since two hung owners in a row had made viewers 0.1 s late. For the same reason, owners in a row share one patience.
 It also ends when a newcomer needs a base layer that the owner was told could wait for seconds, which had cost a viewer of random seed 108 a second.
 
 The price, on a quarter of the long tail, where sites' own windows gave 33.5 dB:

@@ -89,6 +89,7 @@ public final class SourceRace {
   private boolean ownerTakesItsTime;
   private long askedAtMs;
   private long toldDueAtMs;
+  private long patientSinceMs;
 
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
@@ -125,7 +126,7 @@ public final class SourceRace {
     }
     if (!hurried && isWaitedFor()) {
       hurried = true;
-      dueAtMs = dueAtMs == NEVER ? NEVER : askedAtMs + patienceMs();
+      dueAtMs = dueAtMs == NEVER ? NEVER : patientUntilMs();
     }
     if (refusedAs != null && refusedAs != fetch.classAt(time.nowMs())) {
       dueAtMs = time.nowMs();
@@ -408,6 +409,7 @@ public final class SourceRace {
   }
 
   private void await(@Nullable Remote source) {
+    boolean followsAnOwner = awaitedRank != OwnerRank.NONE && !owed.isEmpty();
     refusedAs = null;
     toldDueAtMs = fetch.need.dueAtMs();
     awaited = source;
@@ -415,7 +417,14 @@ public final class SourceRace {
     ownerTakesItsTime =
         source != null && source.isSite() && fetch.classAt(time.nowMs()) == FetchClass.BACKGROUND;
     askedAtMs = time.nowMs();
-    dueAtMs = askedAtMs + patienceMs();
+    // Owners in a row share one patience for a base layer, since the origins may yet be needed.
+    boolean isOwner = awaitedRank != OwnerRank.NONE && awaitedRank != OwnerRank.LAST_RESORT;
+    patientSinceMs = followsAnOwner && isOwner && !fetch.sharp ? patientSinceMs : askedAtMs;
+    dueAtMs = patientUntilMs();
+  }
+
+  private long patientUntilMs() {
+    return Math.max(patientSinceMs + patienceMs(), askedAtMs + Math.min(PATIENCE_MS, patienceMs()));
   }
 
   private long patienceMs() {
