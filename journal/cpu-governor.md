@@ -38,3 +38,8 @@ Simulated, one run each, just before and after the change. These were not played
 | `cold-join` | 29.91 | 29.91 | 35.02 | 34.99 | 0 |
 | `twice-too-many` | 20.00 | 20.00 | 25.09 | 25.09 | 5,302 |
 | [A grey site](grey-site.md) | 34.84 | 34.80 | 39.19 | 39.20 | 0 |
+
+## A start was remembered as a shortage
+
+On four cores, one of eight runs of two small sites steered nobody for 7 s, since the quiet site said that it was short of CPU. Its own start had taken the figure that steering believes down to between 0.76 and 0.88, and that figure rises slowly so that viewers are not fetched back. In three traced runs it passed 0.9 only 5 to 9 s after the start.
+A site that has never had a viewer now believes a recovery at once.

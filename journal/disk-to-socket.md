@@ -111,3 +111,5 @@ A disk that is once judged slow sells nothing directly, and the copies by which 
 
 With a hundred shows, the disk's threads take 0.51 cores, the collector 0.34 more than from memory, the site's thread 0.17 more and the cache's 0.10 more.
 `O_DIRECT` should remove most of what a real disk adds. Open files would save 0.07. A larger heap would halve the collections.
+
+A burst that waits for the disk counts in `WriteQueue.behindUs`, and its 50 ms are more than the 40 that `CpuGovernor` aims for. So a slow read may be taken for a shortage of CPU. This was read in the code, and not measured.

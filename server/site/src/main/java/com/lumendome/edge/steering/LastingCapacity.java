@@ -24,12 +24,16 @@ final class LastingCapacity {
   private boolean lackedCpu;
   private boolean lackedSources;
 
+  /** Before its first viewer, a site's shortage is its own start, which will not come again. */
+  private boolean hasServed;
+
   void tick(SteeringSite site, long nowUs) {
     present = site.obstacle();
     lackedCpu = present == Obstacle.SHORT_OF_CPU || (lackedCpu && share < NEARLY_ALL);
     double latest = site.capacityShare();
     lackedSources = latest < share ? site.lacksSources() : lackedSources;
-    boolean doubted = lackedCpu || (share < NEARLY_ALL && !lackedSources);
+    hasServed |= site.viewerCount() > 0;
+    boolean doubted = hasServed && (lackedCpu || (share < NEARLY_ALL && !lackedSources));
     double believedOverUs = latest < share ? FALL_US : doubted ? RISE_US : 1;
     share += (latest - share) * Math.clamp((nowUs - atUs) / believedOverUs, 0, 1);
     atUs = nowUs;
