@@ -25,3 +25,7 @@
 The thresholds for a popular show, 1% of all viewing and thirty viewings, are guesses. No demand was replayed against them.
 
 From a real MinIO, one site was warm after 15.4 s, and twelve after 21.7 s with 1.30 copies. That is one run on two cores of a shared machine, of `lumen bench fan-out --minio --warm --tiers OWNERS --sites 1,12 --regions 3 --seconds 30 --store-rates 2`, in which the bucket still stood as an origin.
+
+## An open race
+
+A site's disk held two warmed shows of 11 MB, and had no room for a third. It was restarted, and a third was warmed at once with `--replace`. In two runs of three the command failed with "its disk kept only 0 of the show's 12 segments". The cause was not found. One guess is that `Warmer.isCarriedOut` sees an empty disk just after the start, so that the two older orders run again and push the new show out.
