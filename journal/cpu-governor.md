@@ -42,4 +42,4 @@ Simulated, one run each, just before and after the change. These were not played
 ## A start was remembered as a shortage
 
 On four cores, one of eight runs of two small sites steered nobody for 7 s, since the quiet site said that it was short of CPU. Its own start had taken the figure that steering believes down to between 0.76 and 0.88, and that figure rises slowly so that viewers are not fetched back. In three traced runs it passed 0.9 only 5 to 9 s after the start.
-A site that has never had a viewer now believes a recovery at once.
+A site that has never had a viewer now believes a recovery once its present figure is back at 0.95. The first version believed any recovery, and a viewer of random schedule 142 then stalled for 0.8 s; that stall was not traced.

@@ -18,6 +18,9 @@ final class LastingCapacity {
   /** Below this share of its link, a site that has been short of CPU still takes nobody. */
   private static final double NEARLY_ALL = 0.9;
 
+  /** A site whose present figure is this near its link has got over its start. */
+  private static final double AT_EASE = 0.95;
+
   private double share = 1;
   private long atUs;
   private Obstacle present = Obstacle.NONE;
@@ -33,7 +36,8 @@ final class LastingCapacity {
     double latest = site.capacityShare();
     lackedSources = latest < share ? site.lacksSources() : lackedSources;
     hasServed |= site.viewerCount() > 0;
-    boolean doubted = hasServed && (lackedCpu || (share < NEARLY_ALL && !lackedSources));
+    boolean startIsOver = !hasServed && latest >= AT_EASE;
+    boolean doubted = !startIsOver && (lackedCpu || (share < NEARLY_ALL && !lackedSources));
     double believedOverUs = latest < share ? FALL_US : doubted ? RISE_US : 1;
     share += (latest - share) * Math.clamp((nowUs - atUs) / believedOverUs, 0, 1);
     atUs = nowUs;
