@@ -1,1 +1,1 @@
-"""A client and a checker written from the manual alone. See docs/tasks/conformance.md."""
+"""A client and a checker written from the manual alone. See conformance/README.md."""

@@ -232,3 +232,5 @@ These are all the runs of that commit, in three rounds on an idle machine of 32 
 
 Far `worst5_db` is within 0.3 dB of the simulator in one run, and **misses** by gaps of 0.34 and 0.73 dB in two. [Three runs just before](far-herding.md#what-changed), on another host and without the
 [rules for narrow buckets](narrow-bucket.md), had all met it. Which of the two differences matters was not tested.
+
+With BBR on every path, as when all are lossy, one run of a full site took 0.85 cores more.

@@ -244,3 +244,5 @@ END
 
 Break-even multiples are interpolated in the logarithm of the link: between 1, 1.5, 2 and 3 on the reference show; between 1, 3 and 4 for
 `sphere`; and between 1, 1.4 and 2 on other heads.
+
+On the reference show at that commit, crowd maps add up to 0.21 dB, and maps that point the wrong way cost up to 0.17 dB.

@@ -403,3 +403,23 @@ while the viewer's balance is positive and travels at the full speed of the view
 
 **`sphere` also receives the base layer**, since no policy can switch that off. A player that fetched its level in place
 of the base layer would have 1.2 Mbps more: on a full site, add 0.25 to `--link-scale` to model it.
+
+## The lead, part by part
+
+Each step changes one part of `dragonfly`. The figures are simulated `worst5_db`, as means of five seeds at commit `c1aeb6ce`. A gap's standard deviation over the seeds is at most 0.15 dB.
+
+```sh
+./lumen compare scenarios/region-tenth.yaml --seeds 5 --link-scales 1 --steering off --policy lumen,dragonfly,lumen+dragonfly,dragonfly+lumen
+```
+
+| | Policy | One site, aligned | One site, spread | `region-tenth` |
+|---|---|---|---|---|
+| The rival | `dragonfly` | 34.60 | 34.62 | 34.96 |
+| With our prediction alone | `lumen+dragonfly` | 34.95 | 34.95 | 35.25 |
+| With our auction alone | `dragonfly+lumen` | 35.47 | 35.83 | 36.01 |
+| With both | `lumen` | 36.28 | 36.52 | 36.70 |
+| With steering too | `lumen` | | | 41.15 |
+
+So prediction is worth 0.3 to 0.8 dB, the auction 0.9 to 1.6 dB, and steering 4.5 dB where neighbors have room. The one site has 200 viewers for 60 s, from seed 9101.
+
+With viewers spread evenly beforehand and no steering, an earlier version scored 43.02 in `fleet-twentieth`, 41.00 in `region-tenth` and 39.61 in `hot-cluster`, which is about the most that steering could give.

@@ -117,3 +117,27 @@ disk takes as long as the copy.
 | `compare` | the same reports from each run, the first of them equal to that of `simulate` |
 | `check` | every promise held, with the same counts as when the record was simulated |
 | `report` | the count and the mean of the scores that went in |
+
+## The longest waits, as of version 0.5.0
+
+These are medians of three runs of `./lumen bench waits`, on 4 cores of a busy machine (14 for `check`). `compare` was [timed by itself](compare-speed.md), on 4 idle cores. The rows from `traces backup` to `restart` are single runs on 14 cores.
+
+| Command | Input | Seconds |
+|---|---|---|
+| `init` | 1,200 sites | 4.2 |
+| `publish` | 180 s of synthetic show | 2.5 |
+| `traces export` | 1,000,000 chunks | 14.9 |
+| `traces backup` | 1,000,000 chunks | 12.3 |
+| `traces restore` | 1,000,000 chunks | 36.8 |
+| `validate` | 1,200 sites | 2.3 |
+| `keys export` | 1,200 machines | 10.6 |
+| `restart` | 18 nodes | 89.6 |
+| `simulate` | 2,000 viewers for 60 s | 34 |
+| `compare` | 2,000 viewers for 15 s | 119 |
+| `check` | 40,000 viewers for 60 s | 8.8 |
+| Starting an edge | 10 Gbps | 5.5 |
+| Starting a registrar, the slowest other node | 1,200 sites | 2.3 |
+
+On 32 idle cores, `publish --video` took 44 s for 30 s of 4K HEVC at 30 frames a second, in each of three runs with 0.5.0's settings. Today's took 1.2 and 1.4 times as long as those, in two runs on four cores of a shared machine. On any number of cores, its one decoder limits 4K to 1.7 times real time, or 0.7 times for HDR. Eight parts of a small ten-minute film were [4.5 times as fast](encoding-in-parts.md) as one.
+
+In a fresh clone on 2 cores, the first `./lumen demo` takes 74 s with its build.

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Judges a run's record against the promises; see docs/reference/record.md and
+ * Judges a run's record against the promises; see lab/checker/README.md and
  * docs/reference/promises.md. Viewers are judged one at a time on every core, so memory holds only
  * indexes into the files.
  */

@@ -41,7 +41,13 @@ public final class OriginServer {
   /** The query that makes do with this origin's copy of the control log. */
   static final String LAST_KNOWN = "last-known";
 
+  /**
+   * For the operator's commands. GET lists what interrupted publishes left on this machine: {@code
+   * found}, each with its folder and show, and {@code unreadable}. A POST to {@code /discard} below
+   * it, with a show's id or title, deletes that show's and lists them in the same way.
+   */
   static final String DRAFTS_PATH = "/v1/drafts";
+
   static final String DISCARD_PATH = DRAFTS_PATH + "/discard";
 
   /** The operator's command waits 15 s. */

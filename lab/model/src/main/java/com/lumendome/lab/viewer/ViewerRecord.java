@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one player's lines of docs/reference/record.md. */
+/** Writes one player's lines of lab/checker/README.md. */
 final class ViewerRecord implements PlayerObserver {
   private static final int BLOCK_CHARS = 4_000;
 

@@ -10,7 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * One {@code *.viewers} file of docs/reference/record.md. One thread owns it. It is open only while
+ * One {@code *.viewers} file of lab/checker/README.md. One thread owns it. It is open only while
  * it is written to, so a simulation may have thousands.
  */
 public final class ViewerRecordWriter implements Closeable {
