@@ -12,7 +12,9 @@ import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.YamlValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,9 +25,6 @@ import java.util.stream.IntStream;
 /** Makes the shows, sites and viewers of a recipe, the same for the same seed. */
 final class Generator {
   private static final double SITE_LINK_MBPS = 10_000;
-
-  /** The nth site by size has n^-0.7 of the first's demand, which fills 3 of 120 at the peak. */
-  private static final double SITE_SKEW = 0.7;
 
   private static final double SHOW_SKEW = 0.9;
 
@@ -159,9 +158,15 @@ final class Generator {
     double usualMbps = count == 1 ? recipe.viewers() * SiteSpec.MBPS_A_VIEWER : SITE_LINK_MBPS;
     Range rates = recipe.siteLinkMbps().orElse(new Range(usualMbps, usualMbps));
     int real = recipe.realSizeSites();
+    double[] linksMbps = new double[count];
+    Arrays.setAll(
+        linksMbps, i -> (i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates).draw(random));
+    List<Integer> ranking = rankBySize(random);
+    for (int rank = 0; rank < recipe.largestLinksMbps().size(); rank++) {
+      linksMbps[ranking.get(rank)] = recipe.largestLinksMbps().get(rank);
+    }
     for (int i = 0; i < count; i++) {
       List<String> neighbors = i < real ? onRing(i, 0, real) : onRing(i, real, count);
-      Range link = i < real ? recipe.realSizeLinkMbps().orElse(rates) : rates;
       SitePlace place =
           (recipe.regions() == 0
                   ? SitePlace.UNSTATED
@@ -170,7 +175,7 @@ final class Generator {
       sites.add(
           new Site(
               "s" + (i + 1),
-              link.draw(random),
+              linksMbps[i],
               neighbors,
               MachineSpread.withEdges(place, "s" + (i + 1), edgesOf(i, block)),
               i < real,
@@ -183,8 +188,7 @@ final class Generator {
     if (!recipe.siteViewers().isEmpty()) {
       return listedHomes();
     }
-    List<Site> bySize = new ArrayList<>(sites);
-    Collections.shuffle(bySize.subList(1, count), random);
+    List<Site> bySize = ranking.stream().map(sites::get).toList();
     int[] limits = bySize.stream().mapToInt(Site::capacity).toArray();
     long room = IntStream.of(limits).asLongStream().sum();
     if (room < recipe.viewers()) {
@@ -192,7 +196,18 @@ final class Generator {
           "the sites admit %d viewers, not %d; give more sites or faster links"
               .formatted(room, recipe.viewers()));
     }
-    return homes(bySize, apportion(limits, SITE_SKEW));
+    return homes(bySize, apportion(limits, recipe.siteSkew()));
+  }
+
+  /** The sites' numbers from 0, the one with the most viewers first. */
+  private List<Integer> rankBySize(SplittableRandom random) {
+    List<Integer> ranking = new ArrayList<>(IntStream.range(0, recipe.sites()).boxed().toList());
+    if (recipe.siteViewers().isEmpty()) {
+      Collections.shuffle(ranking.subList(1, ranking.size()), random);
+    } else {
+      ranking.sort(Comparator.comparing(site -> -recipe.siteViewers().get(site)));
+    }
+    return ranking;
   }
 
   /** Returns a home for each viewer, in proportion to the sites' capacities and even past them. */
@@ -203,6 +218,8 @@ final class Generator {
             "site_edges",
             "regions",
             "site_link_mbps",
+            "largest_links_mbps",
+            "site_skew",
             "real_size_sites",
             "real_size_link_mbps")) {
       if (block.find(key).isPresent()) {
@@ -301,6 +318,7 @@ final class Generator {
           case SCATTERED -> sitting.startUs();
         };
     Show show = sitting.show();
+    Range linkMbps = links.isSlow(viewers.size()) ? links.slowMbps() : recipe.linkMbps();
     return new Viewer(
         id,
         home.id(),
@@ -308,9 +326,9 @@ final class Generator {
         joinUs,
         startUs % (show.seconds() * SEGMENT_US),
         durationUs - joinUs,
-        recipe.linkMbps().draw(random),
+        linkMbps.draw(random),
         Math.round(recipe.rttMs().draw(random) * 1_000),
         sitting.trace(),
-        links.draw(viewers.size(), recipe.linkMbps(), durationUs - joinUs, linkRandom));
+        links.draw(viewers.size(), linkMbps, durationUs - joinUs, linkRandom));
   }
 }

@@ -6,16 +6,23 @@ import com.lumendome.lab.link.WifiModel;
 import com.lumendome.lab.scenario.Recipe.Range;
 import com.lumendome.node.config.YamlValue;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a {@code generate} block that make viewers' links lossy or unsteady.
+ * The keys of a {@code generate} block that make viewers' links slow, lossy or unsteady.
  *
  * @param traces dealt to the viewers in turn
  */
 record LinkRecipe(
-    Range lossPct, List<LinkTrace> traces, boolean wifi, double dropoutEveryS, Range dropoutMs) {
+    double slowShare,
+    Range slowMbps,
+    Range lossPct,
+    List<LinkTrace> traces,
+    boolean wifi,
+    double dropoutEveryS,
+    Range dropoutMs) {
 
   static LinkRecipe read(YamlValue block) {
     boolean wifi = block.find("wifi").map(YamlValue::flag).orElse(false);
@@ -28,7 +35,13 @@ record LinkRecipe(
     if (!files.isEmpty() && (wifi || block.find("link_mbps").isPresent())) {
       throw block.get("link_trace").error("'link_trace' replaces 'link_mbps' and 'wifi'");
     }
+    Optional<YamlValue> slowMbps = block.find("slow_link_mbps");
+    if (slowMbps.isPresent() && block.find("slow_share").isEmpty()) {
+      throw slowMbps.get().error("'slow_link_mbps' needs 'slow_share'");
+    }
     return new LinkRecipe(
+        block.find("slow_share").map(share -> share.number(0, 1)).orElse(0.0),
+        slowMbps.map(range -> Range.read(range, 0.1, 1_000_000)).orElse(new Range(3, 10)),
         block
             .find("loss_pct")
             .map(range -> Range.read(range, 0, LinkConditions.MAX_LOSS_PCT))
@@ -37,6 +50,11 @@ record LinkRecipe(
         wifi,
         block.find("dropout_every_s").map(s -> s.number(0.1, 86_400)).orElse(10.0),
         block.find("dropout_ms").map(ms -> Range.read(ms, 1, 60_000)).orElse(new Range(100, 600)));
+  }
+
+  /** Slow links are dealt evenly, so that every site has its share. */
+  boolean isSlow(int viewer) {
+    return Math.round((viewer + 1) * slowShare) > Math.round(viewer * slowShare);
   }
 
   /** Takes the rates that Wi-Fi may have. */

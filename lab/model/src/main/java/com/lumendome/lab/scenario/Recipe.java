@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param regions into how many arcs the ring of sites is cut; 0 if sites state no region
  * @param siteLinkMbps if absent, one site is exactly full, and several have 10 Gbps each
+ * @param largestLinksMbps of the largest sites in order, in place of {@code siteLinkMbps}
+ * @param siteSkew the nth site by size has n to the minus this of the first's demand
  * @param siteViewers each site's audience; if empty, sizes follow Zipf's law
  * @param siteCores each site's own cores, 0 for none, or one count for all; may be empty
  * @param realSizeSites how many sites, from the first, are exempt from the byte scale
@@ -39,6 +41,8 @@ record Recipe(
     Timing timing,
     double joinOverS,
     Optional<Range> siteLinkMbps,
+    List<Double> largestLinksMbps,
+    double siteSkew,
     Range linkMbps,
     Range rttMs,
     Temperament heads,
@@ -51,6 +55,9 @@ record Recipe(
 
   private static final int MAX_SHOWS = 1_000;
   private static final int MAX_HISTORY = 1_000;
+
+  /** It fills 3 sites of 120 at the peak. */
+  private static final double USUAL_SITE_SKEW = 0.7;
 
   /** How the viewers' playheads relate. */
   enum Timing {
@@ -98,8 +105,12 @@ record Recipe(
         "timing",
         "join_over_s",
         "site_link_mbps",
+        "largest_links_mbps",
+        "site_skew",
         "fill_mbps",
         "link_mbps",
+        "slow_share",
+        "slow_link_mbps",
         "rtt_ms",
         "detour_ms",
         "loss_pct",
@@ -156,6 +167,8 @@ record Recipe(
             .map(s -> s.number(0, durationS))
             .orElse(Math.min(2, durationS / 4)),
         block.find("site_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
+        largestLinksMbps(block, sites),
+        block.find("site_skew").map(skew -> skew.number(0, 4)).orElse(USUAL_SITE_SKEW),
         block.find("link_mbps").map(r -> Range.read(r, 0.1, 1_000_000)).orElse(new Range(25, 200)),
         block.find("rtt_ms").map(r -> Range.read(r, 0, 1_000)).orElse(new Range(20, 20)),
         block
@@ -183,6 +196,14 @@ record Recipe(
   OptionalInt coresOf(int site) {
     int cores = siteCores.isEmpty() ? 0 : siteCores.get(site % siteCores.size());
     return cores == 0 ? OptionalInt.empty() : OptionalInt.of(cores);
+  }
+
+  private static List<Double> largestLinksMbps(YamlValue block, int sites) {
+    List<YamlValue> rates = block.items("largest_links_mbps");
+    if (rates.size() > sites) {
+      throw block.get("largest_links_mbps").error("there are only " + sites + " sites");
+    }
+    return rates.stream().map(rate -> rate.number(1, 1_000_000)).toList();
   }
 
   private static List<Integer> siteCores(YamlValue block, int sites) {

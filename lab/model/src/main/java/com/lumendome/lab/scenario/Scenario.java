@@ -9,14 +9,11 @@ import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.fleet.FleetMap;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -257,7 +254,7 @@ public record Scenario(
 
   public Scenario {
     shows = List.copyOf(shows);
-    sites = List.copyOf(sites);
+    sites = IndexedSites.of(sites);
     viewers = List.copyOf(viewers);
     faults = List.copyOf(faults);
   }
@@ -315,7 +312,7 @@ public record Scenario(
   }
 
   public Site site(String id) {
-    return sites.stream().filter(site -> site.id().equals(id)).findFirst().orElseThrow();
+    return IndexedSites.of(sites).named(id);
   }
 
   /** Each call makes a new one. */
@@ -347,27 +344,7 @@ public record Scenario(
 
   /** The round trip between a viewer and a site that serves it. */
   public long roundTripUs(Viewer viewer, String site) {
-    return viewer.rttUs() + detourUs(viewer.site(), site);
-  }
-
-  /** The detours add up along the way with the fewest hops. It is 0 where there is no way. */
-  private long detourUs(String home, String to) {
-    Set<String> passed = new HashSet<>();
-    Map<String, Long> reached = Map.of(home, 0L);
-    while (!reached.isEmpty() && !reached.containsKey(to)) {
-      passed.addAll(reached.keySet());
-      Map<String, Long> next = new HashMap<>();
-      reached.forEach(
-          (id, us) -> {
-            Site from = site(id);
-            from.neighbors().stream()
-                .filter(neighbor -> !passed.contains(neighbor))
-                .forEach(
-                    it -> next.merge(it, us + from.detoursUs().getOrDefault(it, 0L), Math::min));
-          });
-      reached = next;
-    }
-    return reached.getOrDefault(to, 0L);
+    return viewer.rttUs() + IndexedSites.of(sites).detourUs(viewer.site(), site);
   }
 
   /** A new model of a viewer's own link, for packets to cross. */

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -102,6 +103,25 @@ class GeneratorTest {
   }
 
   @Test
+  void theLargestSitesGetTheLargestLinksAndEverySiteItsShareOfSlowViewers() throws IOException {
+    Scenario fleet =
+        generate(
+            "viewers: 20000, sites: 24, site_skew: 1, largest_links_mbps: [40000, 25000], slow_share: 0.2");
+    Map<String, List<Viewer>> bySite = fleet.viewers().stream().collect(groupingBy(Viewer::site));
+    List<List<Viewer>> crowds =
+        bySite.values().stream().sorted(Comparator.comparing(crowd -> -crowd.size())).toList();
+    assertThat(crowds.getFirst()).hasSizeBetween(5_290, 5_310);
+    assertThat(crowds)
+        .map(crowd -> fleet.site(crowd.getFirst().site()).linkMbps())
+        .startsWith(40e3, 25e3, 10e3, 10e3);
+    for (List<Viewer> crowd : crowds) {
+      assertThat(crowd)
+          .filteredOn(viewer -> viewer.linkMbps() <= 10)
+          .hasSizeBetween(crowd.size() / 5, crowd.size() / 5 + 1);
+    }
+  }
+
+  @Test
   void recordedVideosAndTheirViewersAreKeptApart() throws IOException {
     for (String file : List.of("a/1", "a/2", "b/1", "b/2")) {
       Path path = folder.resolve("real/" + file + ".csv");
@@ -149,6 +169,8 @@ class GeneratorTest {
           viewers: 400001 | viewers must be from 1 to 400000
           sites: 2, viewers: 4001 | the sites admit 4000 viewers, not 4001
           link_mbps: [200, 25] | must be from 200 to
+          slow_link_mbps: [2] | needs 'slow_share'
+          sites: 2, largest_links_mbps: [9, 8, 7] | there are only 2 sites
           timing: together | timing must be one of aligned, spread, scattered
           firework_kinds: [comet] | must be one of natural, place, zenith
           fireworks: false, firework_kinds: [seam] | needs at least one kind

@@ -23,7 +23,7 @@ final class PhantomDisk {
   }
 
   void warm(PhantomShow show) {
-    disk.warm(show.catalog());
+    disk.warmLike(show.onDisk());
   }
 
   void backUp(Fault.Rollback rollback) {

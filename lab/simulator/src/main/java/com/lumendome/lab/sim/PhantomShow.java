@@ -1,6 +1,7 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.ModelDisk;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.run.SegmentPool;
@@ -26,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A show with the real sizes, PSNRs and hash trees, but no bytes. A synthetic one has made-up tile
@@ -38,6 +40,8 @@ final class PhantomShow {
 
   /** Only the segments that somebody has asked for. */
   private final AtomicReferenceArray<SegmentIndex> indexes;
+
+  private @Nullable ModelDisk onDisk;
 
   PhantomShow(Scenario.Show show, double byteScale) {
     indexes = new AtomicReferenceArray<>(show.seconds());
@@ -100,6 +104,15 @@ final class PhantomShow {
       indexes.compareAndSet(segment, null, source.apply(segment));
     }
     return indexes.get(segment);
+  }
+
+  /** A disk with just this show, which all warm sites share. */
+  synchronized ModelDisk onDisk() {
+    if (onDisk == null) {
+      onDisk = new ModelDisk(this::answer);
+      onDisk.warm(catalog);
+    }
+    return onDisk;
   }
 
   /** What a source that has the whole show answers. */
