@@ -70,6 +70,10 @@ final class ShowList {
 
   /** Lists the storage, reads this show's versions again, and has the catalogue take any news. */
   OriginServer.Sighting lookFor(String idOrTitle) {
+    return stored.withoutForgetting(() -> sighting(idOrTitle));
+  }
+
+  private OriginServer.Sighting sighting(String idOrTitle) {
     scan();
     stored.read(foldersOf(idOrTitle).toList());
     stored.offer();
@@ -78,9 +82,12 @@ final class ShowList {
   }
 
   List<UnfinishedShow> unfinished() {
-    scanAndReadAll();
-    offerIfPossible();
-    return notOnSale();
+    return stored.withoutForgetting(
+        () -> {
+          scanAndReadAll();
+          offerIfPossible();
+          return notOnSale();
+        });
   }
 
   /** Those that are stored, and neither on sale nor about to be deleted. */

@@ -17,13 +17,15 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -66,6 +68,13 @@ final class StoredShows {
 
   /** The folders of the last listing, by their show's id. */
   private volatile Map<String, List<String>> listed = Map.of();
+
+  // Guarded by this. Listings and reads overlap, and the one that began last has the last word.
+  private long looks;
+  private long listedByLook;
+  private final Map<String, Long> readByLook = new HashMap<>();
+
+  private final AtomicLong forgettings = new AtomicLong();
 
   /** {@code informed} says whether the log holds what was unpublished before this origin began. */
   StoredShows(
@@ -130,8 +139,16 @@ final class StoredShows {
 
   /** Has each copy read again before it is next sold. */
   void forgetReadings() {
+    forgettings.incrementAndGet();
     readings.clear();
     titles.clear();
+  }
+
+  /** For an answer that reads copies and then goes by them, which must not be forgotten between. */
+  <T> T withoutForgetting(Supplier<T> answer) {
+    long before = forgettings.get();
+    T given = answer.get();
+    return forgettings.get() == before ? given : answer.get();
   }
 
   /** Lists the storage and reads what is new, which in a bucket the catalogue tells. */
@@ -141,11 +158,10 @@ final class StoredShows {
 
   /** {@code titlesKnown} runs once a sale can tell what a title means, before the other reads. */
   List<String> scan(Runnable titlesKnown) throws IOException {
+    long look = nextLook();
     List<String> names = threads.call("", LISTING_WAIT_MS, () -> storage.names(""));
     List<String> folders = StoredCopy.among(names);
-    listed = folders.stream().collect(Collectors.groupingBy(StoredCopy::idOf));
-    Set<String> present = Set.copyOf(folders);
-    readings.keySet().stream().filter(folder -> !present.contains(folder)).forEach(this::forget);
+    keepListing(folders, look);
     Map<Boolean, List<String>> onSale =
         folders.stream()
             .filter(this::mayBeNews)
@@ -158,7 +174,35 @@ final class StoredShows {
     return names;
   }
 
-  void forget(String folder) {
+  private synchronized long nextLook() {
+    return ++looks;
+  }
+
+  private synchronized void keepListing(List<String> folders, long look) {
+    if (look > listedByLook) {
+      listedByLook = look;
+      listed = folders.stream().collect(Collectors.groupingBy(StoredCopy::idOf));
+      List.copyOf(readByLook.keySet()).stream()
+          .filter(folder -> isGoneSince(folder, readByLook.getOrDefault(folder, 0L)))
+          .forEach(this::forget);
+    }
+  }
+
+  private synchronized Reading keepReading(String folder, Reading reading, long look) {
+    if (look >= readByLook.getOrDefault(folder, 0L) && !isGoneSince(folder, look)) {
+      readByLook.put(folder, look);
+      readings.put(folder, reading);
+    }
+    return reading;
+  }
+
+  private boolean isGoneSince(String folder, long look) {
+    return listedByLook > look
+        && !listed.getOrDefault(StoredCopy.idOf(folder), List.of()).contains(folder);
+  }
+
+  synchronized void forget(String folder) {
+    readByLook.remove(folder);
     readings.remove(folder);
     titles.remove(folder);
     parts.works(part(folder));
@@ -171,9 +215,8 @@ final class StoredShows {
   }
 
   Reading read(String folder) {
-    Reading reading = look(folder);
-    readings.put(folder, reading);
-    return reading;
+    long look = nextLook();
+    return keepReading(folder, look(folder, look), look);
   }
 
   /** Returns once the catalogue knows every whole copy that was read. Throws status 503 if not. */
@@ -207,7 +250,7 @@ final class StoredShows {
         .orElse(!storage.isBucket() || show.copies().isEmpty() || !folder.equals(show.folder()));
   }
 
-  private Reading look(String folder) {
+  private Reading look(String folder, long look) {
     Long sinceUs = readingSinceUs.get(folder);
     if (sinceUs != null && MachineLoop.nowUs() - sinceUs >= OVERDUE_US) {
       return failed(folder, "an earlier read of it has not ended");
@@ -216,12 +259,8 @@ final class StoredShows {
       Reading reading =
           threads.call(
               StoredCopy.idOf(folder),
-              () -> {
-                // Kept here too, so that a read which outlasts the wait still counts.
-                Reading now = readNow(folder);
-                readings.put(folder, now);
-                return now;
-              });
+              // Kept here too, so that a read which outlasts the wait still counts.
+              () -> keepReading(folder, readNow(folder), look));
       if (reading.damage == null) {
         parts.works(part(folder));
       } else {
