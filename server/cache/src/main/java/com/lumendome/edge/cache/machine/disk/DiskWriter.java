@@ -17,7 +17,9 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import io.micrometer.core.instrument.Counter;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -32,6 +34,9 @@ final class DiskWriter {
   /** So low that any viewing of the last month outweighs it. */
   private static final double UNWATCHED_MS = -30 * EvictionOrder.HALF_LIFE_MS;
 
+  /** Twice what a site's warmings work on at once. */
+  private static final int MOST_WARMING = 64;
+
   /** Why pieces are written, which decides how long they stay. */
   enum Purpose {
     PLAYED,
@@ -40,6 +45,10 @@ final class DiskWriter {
   }
 
   private final Set<Digest> writingShows = new HashSet<>();
+
+  /** Any write makes one of these larger, and so worth less, and must not get it evicted. */
+  private final SequencedSet<ExtentName> warming = new LinkedHashSet<>();
+
   private final DiskPort disk;
   private final DiskContents contents;
   private final DiskLedger ledger;
@@ -106,6 +115,12 @@ final class DiskWriter {
 
   void write(Wanted.Tiles where, List<Payload> pieces, Purpose purpose, Waiter<Long> waiter) {
     long bytes = Pieces.bytes(pieces);
+    if (purpose == Purpose.WARMED) {
+      warming.addLast(ExtentName.of(SegmentKey.of(where), Kind.SHARP));
+      if (warming.size() > MOST_WARMING) {
+        warming.removeFirst();
+      }
+    }
     Consumer<Answer.Written> done =
         written -> {
           contents.saw(SegmentKey.of(where), written.stored());
@@ -133,6 +148,7 @@ final class DiskWriter {
     for (Extent extent : written.extents()) {
       contents.wrote(extent, time.nowMs() + UNWATCHED_MS);
       if (purpose == Purpose.WARMED
+          || warming.contains(extent.name())
           || (purpose == Purpose.PLAYED && extent.name().kind() == Kind.BASE)) {
         ledger.promote(extent.name(), time.nowMs());
       }

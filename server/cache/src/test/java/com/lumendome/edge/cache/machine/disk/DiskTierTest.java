@@ -106,6 +106,20 @@ class DiskTierTest {
   }
 
   @Test
+  void aWarmingKeepsItsPlaceThoughItsTilesAreAlsoOfferedAsTheyCome() {
+    DiskTier tier = start(STRETCH_BYTES * 21 / 10);
+    warm(tier, show("earlier", 64));
+
+    Catalog show = show("warmed", 32);
+    for (int segment = 0; segment < 32; segment++, pass(tier, 25)) {
+      offer(tier, show, segment, Pieces.between(1, Pieces.IN_SEGMENT - 1));
+      tier.complete(show, where(show, segment, Pieces.ALL), pieces(Pieces.ALL), Waiter.nobody());
+    }
+
+    assertThat(whole(tier, show)).isEqualTo(32);
+  }
+
+  @Test
   void tenTerabytesAreKnownAfterOneReadAndWhatTheIndexLacksIsFoundLater() {
     Drive drive = drives.getFirst();
     IntStream.range(0, 78).forEach(i -> drive.files.warm(show("show " + i, 7_200)));
