@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.cache.CacheFolder;
+import com.lumendome.edge.cache.Part;
+import com.lumendome.edge.cache.Source;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.edge.server.feeding.FeedingWire;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
@@ -59,8 +62,14 @@ class WarmIT {
     start(12, "");
     String watched = publish("matinee", 150, 1);
     String show = publish("encore", 50, 1);
+    Source site = origin.own(new FeedingWire(origin, (_, _, _) -> {})).source("s1");
     for (int segment = 0; segment < 150; segment++) {
-      origin.client().get("s1", "/v1/shows/" + watched + "/" + segment + "/index", 20_000).join();
+      Part index = new Part(Digest.parse(watched), segment + "/index", List.of());
+      await()
+          .pollDelay(Duration.ZERO)
+          .atMost(WAIT)
+          .ignoreExceptions()
+          .until(() -> site.get(index).get().length > 0);
     }
 
     lumen(0, "warm", "encore");

@@ -16,6 +16,7 @@ import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.net.ClusterPort;
 import com.lumendome.node.net.Membership;
 import com.lumendome.node.net.Network;
+import com.lumendome.node.net.PeerLane;
 import com.lumendome.node.net.SocketPeers;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
@@ -67,12 +69,14 @@ public final class Node implements AutoCloseable {
   private final MachineLoop loop;
   private final Network network;
   private final SocketPeers peers;
+  private final SocketPeers bulkPeers;
   private final NodeClient client;
   private final List<String> warnings = new CopyOnWriteArrayList<>();
   private final CountDownLatch listening = new CountDownLatch(1);
   private @Nullable DataFolder dataFolder;
   private volatile Callable<Optional<String>> problem = Optional::empty;
   private volatile Callable<Object> detail = Map::of;
+  private volatile BiConsumer<String, byte[]> bulkReceiver = (_, _) -> {};
 
   public Node(Path clusterFile, String id, Role role) {
     NodeLauncher.exitWithLauncher();
@@ -81,7 +85,10 @@ public final class Node implements AutoCloseable {
     // An origin's work is all network. The rest need one thread free while the other moves a pack.
     int cores = Runtime.getRuntime().availableProcessors();
     network = new Network(role == Role.ORIGIN ? Math.clamp(cores, 2, 16) : 2, config::membership);
-    peers = new SocketPeers(network, loop::deliver, metrics);
+    peers = new SocketPeers(network, PeerLane.CONTROL, loop::deliver, metrics);
+    bulkPeers =
+        new SocketPeers(
+            network, PeerLane.BULK, (from, message) -> bulkReceiver.accept(from, message), metrics);
     client = new NodeClient(network);
     metrics.gauge(
         "lumen.config.ignored.edit", config, live -> live.ignoredEdit().isPresent() ? 1 : 0);
@@ -164,9 +171,16 @@ public final class Node implements AutoCloseable {
     return peers;
   }
 
+  /** For the one part of a node that moves shows. {@code receiver} runs on network threads. */
+  public SocketPeers bulkPeers(BiConsumer<String, byte[]> receiver) {
+    bulkReceiver = receiver;
+    return bulkPeers;
+  }
+
   /** Makes the peers dial this node's id again, at the address in their cluster files. */
   public void hangUpOnPeers() {
     peers.hangUp();
+    bulkPeers.hangUp();
   }
 
   public NodeClient client() {
@@ -207,7 +221,10 @@ public final class Node implements AutoCloseable {
   public void start() throws IOException {
     ClusterPort port =
         new ClusterPort(
-            peers, pipeline -> HttpConnection.install(pipeline, routes, this::membership), metrics);
+            peers,
+            bulkPeers,
+            pipeline -> HttpConnection.install(pipeline, routes, this::membership),
+            metrics);
     network.listen(port::accept);
     listening.countDown();
     Thread.ofVirtual().name("config").start(this::followEdits);

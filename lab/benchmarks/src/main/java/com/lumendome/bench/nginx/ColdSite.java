@@ -1,14 +1,14 @@
 package com.lumendome.bench.nginx;
 
 import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.cache.Source;
 import com.lumendome.edge.cache.StoreSources;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
-import com.lumendome.edge.server.shows.NodeSource;
-import com.lumendome.edge.server.shows.PeerRoutes;
+import com.lumendome.edge.server.feeding.FeedingWire;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Digest;
@@ -80,15 +80,25 @@ final class ColdSite implements AutoCloseable {
 
   /**
    * Makes it a node of the cluster, which fetches from the others and feeds them, as an edge does.
+   *
+   * @return connects it to the others. Two that dialed each other at once would take twice the
+   *     files
    */
-  void join(Path clusterFile, String id, double byteScale) throws IOException {
+  Runnable join(Path clusterFile, String id, double byteScale) throws IOException {
     node = new Node(clusterFile, id, Role.EDGE);
     ClusterFile cluster = node.cluster();
     FeedingFleet fleet =
         FeedingFleet.of(id, FleetMap.of(cluster), edge -> cluster.site(edge).linkMbps(), byteScale);
-    new PeerRoutes(cache).addTo(node.routes());
+    FeedingWire wire = node.own(new FeedingWire(node, cache::serve));
     node.start();
-    cache.useSites(fleet, NodeSource.all(node.client(), fleet.otherNodes(), false));
+    Map<String, Source> others = wire.sources(fleet.otherNodes());
+    return () -> {
+      others.values().stream()
+          .map(it -> it.ping().exceptionallyCompose(_ -> it.ping()))
+          .toList()
+          .forEach(CompletableFuture::join);
+      cache.useSites(fleet, others);
+    };
   }
 
   /** Completes with why it has failed, if it has. */

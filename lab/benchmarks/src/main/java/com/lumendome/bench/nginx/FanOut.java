@@ -51,7 +51,7 @@ public final class FanOut implements Callable<Integer> {
     NONE,
     CACHE,
     CACHE_WITHOUT_LOCK,
-    /** The sites feed each other. Thirty of them need over 20,000 open files in this process. */
+    /** The sites feed each other. 120 of them need about 17,000 open files in this process. */
     OWNERS
   }
 
@@ -212,9 +212,11 @@ public final class FanOut implements Callable<Integer> {
         SITE_ID
             .matcher(Files.readString(file))
             .replaceAll(it -> "$0\n$1  region: r" + Integer.parseInt(it.group(2)) % regions));
+    List<Runnable> meetings = new ArrayList<>();
     for (int i = 0; i < sites.size(); i++) {
-      sites.get(i).join(file, local.sites().get(i).id(), byteScale);
+      meetings.add(sites.get(i).join(file, local.sites().get(i).id(), byteScale));
     }
+    meetings.forEach(Runnable::run);
   }
 
   /** Returns the seconds until the last site holds the whole show. */

@@ -6,6 +6,7 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.StoreSources;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.server.feeding.FeedingWire;
 import com.lumendome.edge.server.monitoring.CacheHealth;
 import com.lumendome.edge.server.monitoring.SiteHealth;
 import com.lumendome.edge.server.monitoring.SteeringReporter;
@@ -14,7 +15,6 @@ import com.lumendome.edge.server.port.ViewerLimits;
 import com.lumendome.edge.server.port.ViewerPort;
 import com.lumendome.edge.server.rehearsal.WarmUp;
 import com.lumendome.edge.server.shows.NodeSource;
-import com.lumendome.edge.server.shows.PeerRoutes;
 import com.lumendome.edge.server.shows.SitePlacement;
 import com.lumendome.edge.server.shows.UnpublishedShows;
 import com.lumendome.edge.server.shows.WarmedShows;
@@ -59,6 +59,7 @@ public final class EdgeServer {
   private final NodeTickets tickets;
   private final Cache cache;
   private final StoreSources stores;
+  private final FeedingWire feeding;
   private final SiteDriver driver;
   private final LinkLease link;
   private final Drain drain;
@@ -89,6 +90,7 @@ public final class EdgeServer {
                 node.metrics(),
                 new CacheHealth(node.parts())));
     stores = node.own(new StoreSources());
+    feeding = node.own(new FeedingWire(node, cache::serve));
     useSources(node.cluster());
     SiteLog record =
         recordFolder == null
@@ -117,7 +119,6 @@ public final class EdgeServer {
     node.own(
         new HeapTarget(
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
-    new PeerRoutes(cache).addTo(node.routes());
     NodeAccess access = NodeAccess.install(node);
     FrontDoor door = new FrontDoor(node);
     tickets = node.own(new NodeTickets(node, access, door));
@@ -211,10 +212,10 @@ public final class EdgeServer {
   private void useSources(ClusterFile cluster) {
     cache.useStores(stores.sources(cluster.settings().store().urls()));
     cache.useOrigins(
-        NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList(), true));
+        NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList()));
     SitePlan plan = new SitePlan(cluster, node.id());
     FeedingFleet fleet = plan.feedingFleet();
-    cache.useSites(fleet, NodeSource.all(node.client(), fleet.otherNodes(), false));
+    cache.useSites(fleet, feeding.sources(fleet.otherNodes()));
   }
 
   private EdgeStatus status() {

@@ -1,13 +1,14 @@
 package com.lumendome.edge.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.Part.Range;
+import com.lumendome.edge.cache.Source;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.server.feeding.FeedingWire;
 import com.lumendome.edge.server.port.TestViewer;
 import com.lumendome.edge.server.shows.NodeSource;
 import com.lumendome.media.Digest;
@@ -102,23 +103,13 @@ class EdgeServerTest {
   void aSiteThatHasNeverSeenAShowPlaysItFromAWarmedNeighbor() throws Exception {
     cacheIsWarm();
     origin.close();
-    Node cold = node("s2", Role.EDGE);
-    new EdgeServer(cold, new Auction(), null);
+    new EdgeServer(node("s2", Role.EDGE), new Auction(), null);
     awaitInformed("s2");
 
     BasePiece piece = first(BasePiece.class, connect("s2", show, WAIT));
-    byte[] range = cold.client().get("s1", "/v1/shows/" + show + "/4/3.pack", 7, 900, 9_000).get();
 
     assertThat(piece.payload().digest())
         .isEqualTo(Digest.of(Arrays.copyOf(pack(0, 0), piece.payload().length())));
-    assertThat(range).isEqualTo(Arrays.copyOfRange(pack(4, 3), 7, 907));
-    assertThat(cold.client().get("s1", "/v1/shows/" + show + "/6/index", 9_000))
-        .failsWithin(WAIT)
-        .withThrowableThat()
-        .withMessageContaining("no segment 6");
-    assertThatThrownBy(
-            () -> operator.call("s1", "GET", "/v1/shows/" + show + "/0/0.pack", new byte[0]))
-        .hasMessageContaining("node");
   }
 
   @Test
@@ -140,7 +131,7 @@ class EdgeServerTest {
 
   @Test
   void stripesMakeTheWholeFileWhetherThereAreTooFewOrTooMany() throws Exception {
-    NodeSource origin = new NodeSource(node("s2", Role.EDGE).client(), "origin1", true);
+    NodeSource origin = new NodeSource(node("s2", Role.EDGE).client(), "origin1");
 
     for (int count : List.of(2, 40)) {
       Part file = new Part(show, "4/0.pack", List.of());
@@ -154,7 +145,8 @@ class EdgeServerTest {
 
   @Test
   void scatteredRangesComeEndToEndFromAnOriginAndFromANeighbor() throws Exception {
-    NodeClient client = node("s2", Role.EDGE).client();
+    Node asker = node("s2", Role.EDGE);
+    NodeClient client = asker.client();
     Part part =
         new Part(show, "4", List.of(new Range(2, 10, 5), new Range(2, 90, 3), new Range(5, 0, 7)));
     ByteArrayOutputStream right = new ByteArrayOutputStream();
@@ -163,15 +155,16 @@ class EdgeServerTest {
     }
     cacheIsWarm();
 
-    assertThat(new NodeSource(client, "origin1", true).get(part).get())
-        .isEqualTo(right.toByteArray());
-    String segment = "/v1/shows/" + show + "/4/";
-    for (int level : List.of(0, 3)) {
-      assertThat(client.get("s1", segment + level + ".pack", 50, 1_350, 9_000).get())
-          .isEqualTo(Arrays.copyOfRange(pack(4, level), 50, 1_400));
-    }
+    assertThat(new NodeSource(client, "origin1").get(part).get()).isEqualTo(right.toByteArray());
+    Source neighbor = asker.own(new FeedingWire(asker, (_, _, _) -> {})).source("s1");
+    assertThat(neighbor.get(new Part(show, "4/0.pack", List.of())).get()).isEqualTo(pack(4, 0));
+    assertThat(neighbor.get(new Part(show, "6/index", List.of())))
+        .failsWithin(WAIT)
+        .withThrowableThat()
+        .withMessageContaining("no segment 6");
     SegmentIndex index =
-        SegmentIndex.decode(ByteBuffer.wrap(client.get("s1", segment + "index", 9_000).get()));
+        SegmentIndex.decode(
+            ByteBuffer.wrap(neighbor.get(new Part(show, "4/index", List.of())).get()));
     Part tiles =
         new Part(
             show,
@@ -181,14 +174,8 @@ class EdgeServerTest {
                 new Range(5, 0, index.size(0, 5))),
             List.of(Pieces.piece(9, 2), Pieces.piece(0, 5)),
             Urgency.unstated(true));
-    assertThat(new NodeSource(client, "s1", false).get(tiles).get())
-        .isEqualTo(new NodeSource(client, "origin1", true).get(tiles).get());
-    for (String bad : List.of("", "0", "2,1", "1,1", "361", "x")) {
-      assertThat(client.get("s1", segment + "tiles?bytes=1&of=" + bad, 9_000))
-          .failsWithin(WAIT)
-          .withThrowableThat()
-          .withMessageContaining("rising numbers");
-    }
+    assertThat(neighbor.get(tiles).get())
+        .isEqualTo(new NodeSource(client, "origin1").get(tiles).get());
     for (String bad :
         List.of("", "6:0:1", "1:0:99999999", "1:999999:5", "1:0:1,".repeat(128) + "1:0:1")) {
       assertThat(client.get("origin1", "/v1/shows/" + show + "/4/ranges?of=" + bad, 9_000))

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /**
  * Admits connections to a node's one cluster port, and tells peer links from HTTP by the first
- * byte: a peer frame starts with 0, and no HTTP request does.
+ * byte: those of a {@link PeerLane} start with 0 or 1, and no HTTP request does.
  */
 public final class ClusterPort {
   /** Each of 1,200 sites may hold a peer link and a dozen fetches. */
@@ -23,12 +23,18 @@ public final class ClusterPort {
   private static final int FIRST_BYTE_TIMEOUT_S = 15;
 
   private final SocketPeers peers;
+  private final SocketPeers bulkPeers;
   private final Consumer<ChannelPipeline> http;
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
 
-  public ClusterPort(SocketPeers peers, Consumer<ChannelPipeline> http, MeterRegistry metrics) {
+  public ClusterPort(
+      SocketPeers peers,
+      SocketPeers bulkPeers,
+      Consumer<ChannelPipeline> http,
+      MeterRegistry metrics) {
     this.peers = peers;
+    this.bulkPeers = bulkPeers;
     this.http = http;
     metrics.gauge("lumen.cluster.connections", open);
     refused = metrics.counter("lumen.cluster.connections.refused");
@@ -56,6 +62,9 @@ public final class ClusterPort {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       if (in.getByte(in.readerIndex()) == 0) {
         peers.accept(context.channel());
+      } else if (in.getByte(in.readerIndex()) == PeerLane.BULK_MARK) {
+        in.skipBytes(1);
+        bulkPeers.accept(context.channel());
       } else {
         http.accept(context.pipeline());
       }

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * slow path still gets its answer.
  */
 final class PeerLink {
-  private static final long DIAL_PERIOD_MS = 150;
+  /** For a message of whose leaving nobody is told. */
+  static final Runnable UNWATCHED = () -> {};
 
   /** A handshake that takes longer may have been cut off, so another attempt joins it. */
   private static final long HANDSHAKE_PATIENCE_NS = 1_000_000_000;
@@ -32,10 +33,11 @@ final class PeerLink {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
 
-  private record Waiting(byte[] message, long sinceNs) {}
+  private record Waiting(byte[] message, Runnable gone, long sinceNs) {}
 
   private final String node;
   private final Network network;
+  private final PeerLane lane;
   private final Consumer<Channel> greeting;
   private final Counter dropped;
 
@@ -49,23 +51,32 @@ final class PeerLink {
   private boolean warned;
   private boolean lost;
 
-  PeerLink(String node, Network network, Consumer<Channel> greeting, Counter dropped) {
+  PeerLink(
+      String node, Network network, PeerLane lane, Consumer<Channel> greeting, Counter dropped) {
+    this.lane = lane;
     this.node = node;
     this.network = network;
     this.greeting = greeting;
     this.dropped = dropped;
   }
 
-  synchronized void send(byte[] message) {
+  /** Later, so that it runs under no lock. */
+  static void report(Network network, Runnable gone) {
+    if (!gone.equals(UNWATCHED)) {
+      network.schedule(gone, 0);
+    }
+  }
+
+  synchronized void send(byte[] message, Runnable gone) {
     if (current != null && current.isActive()) {
-      write(current, message);
+      write(current, message, gone);
       return;
     }
     if (waitingBytes >= SocketPeers.MAX_QUEUED_BYTES) {
-      dropped.increment();
+      drop(gone);
       return;
     }
-    waiting.add(new Waiting(message, System.nanoTime()));
+    waiting.add(new Waiting(message, gone, System.nanoTime()));
     waitingBytes += message.length + OVERHEAD_BYTES;
     if (!dialing) {
       dialing = true;
@@ -82,7 +93,8 @@ final class PeerLink {
       LOG.info("{} answers again", node);
     }
     while (!waiting.isEmpty()) {
-      write(channel, take());
+      Waiting next = take();
+      write(channel, next.message(), next.gone());
     }
   }
 
@@ -92,25 +104,38 @@ final class PeerLink {
     }
   }
 
-  private void write(Channel channel, byte[] message) {
-    if (channel.isWritable()) {
+  private void write(Channel channel, byte[] message, Runnable gone) {
+    if (!channel.isWritable() || channel.eventLoop().isShuttingDown()) {
+      drop(gone);
+    } else if (gone.equals(UNWATCHED)) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(message), channel.voidPromise());
     } else {
-      dropped.increment();
+      // Written at once on the channel's own thread, it would pass those of other threads.
+      channel
+          .eventLoop()
+          .execute(
+              () ->
+                  channel
+                      .writeAndFlush(Unpooled.wrappedBuffer(message))
+                      .addListener(_ -> report(network, gone)));
     }
   }
 
-  private byte[] take() {
-    byte[] message = waiting.remove().message();
-    waitingBytes -= message.length + OVERHEAD_BYTES;
-    return message;
+  private void drop(Runnable gone) {
+    dropped.increment();
+    report(network, gone);
+  }
+
+  private Waiting take() {
+    Waiting first = waiting.remove();
+    waitingBytes -= first.message().length + OVERHEAD_BYTES;
+    return first;
   }
 
   private synchronized void dial() {
     long nowNs = System.nanoTime();
     while (!waiting.isEmpty() && nowNs - waiting.element().sinceNs() > MAX_WAIT_NS) {
-      take();
-      dropped.increment();
+      drop(take().gone());
       lose("it is silent");
     }
     dialing = !waiting.isEmpty();
@@ -134,12 +159,12 @@ final class PeerLink {
                             }
                           }));
     }
-    network.schedule(this::dial, DIAL_PERIOD_MS);
+    network.schedule(this::dial, lane.dialEveryMs);
   }
 
   /** Says so once, and only of a peer that was there. */
   private synchronized void lose(String why) {
-    if (!lost && current != null && !current.isActive()) {
+    if (lane == PeerLane.CONTROL && !lost && current != null && !current.isActive()) {
       lost = true;
       LOG.info("lost {}: {}", node, why);
     }

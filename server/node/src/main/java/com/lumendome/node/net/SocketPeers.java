@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * frame: length u32 | bytes
+ * A connection of the bulk lane opens with the byte 1.
  * The dialer's first frame is its id, which must match its certificate.
  * </pre>
  */
@@ -39,24 +40,23 @@ public final class SocketPeers implements Peers {
   /** What may wait for one peer. Past this, messages to it are dropped. */
   static final int MAX_QUEUED_BYTES = 16 << 20;
 
-  /**
-   * TCP doubles its pause between retransmissions, so a connection that outlived a partition of n
-   * seconds could stay silent for n more. One that goes unacknowledged for this long is dropped,
-   * and {@link PeerLink} dials at a steady pace.
-   */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MS = 500;
+  /** What the kernel may hold of bulk messages, beyond those in flight. */
+  private static final long UNSENT_BULK_BYTES = 128 << 10;
 
   private static final int IDLE_TIMEOUT_S = 60;
   private static final Logger LOG = LoggerFactory.getLogger(SocketPeers.class);
 
   private final Network network;
+  private final PeerLane lane;
   private final BiConsumer<String, byte[]> receiver;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private final Counter dropped;
   private final Counter strangers;
 
   /** {@code receiver} is called on network threads, and must not block. */
-  public SocketPeers(Network network, BiConsumer<String, byte[]> receiver, MeterRegistry metrics) {
+  public SocketPeers(
+      Network network, PeerLane lane, BiConsumer<String, byte[]> receiver, MeterRegistry metrics) {
+    this.lane = lane;
     this.network = network;
     this.receiver = receiver;
     dropped = metrics.counter("lumen.peer.dropped");
@@ -65,16 +65,26 @@ public final class SocketPeers implements Peers {
 
   @Override
   public void send(String node, byte[] message) {
+    send(node, message, PeerLink.UNWATCHED);
+  }
+
+  /**
+   * {@code gone} runs once the kernel has the message, or it is lost. It runs on a network thread,
+   * and never within this call.
+   */
+  public void send(String node, byte[] message, Runnable gone) {
     if (message.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a peer message of " + message.length + " bytes");
     }
     Membership known = network.membership();
     if (node.equals(known.self().id())) {
       receiver.accept(node, message);
+      PeerLink.report(network, gone);
     } else if (known.find(node).isPresent()) {
-      link(node).send(message);
+      link(node).send(message, gone);
     } else {
       dropped.increment();
+      PeerLink.report(network, gone);
     }
   }
 
@@ -99,16 +109,22 @@ public final class SocketPeers implements Peers {
 
   private PeerLink link(String node) {
     return links.computeIfAbsent(
-        node, _ -> new PeerLink(node, network, channel -> greet(channel, node), dropped));
+        node, _ -> new PeerLink(node, network, lane, channel -> greet(channel, node), dropped));
   }
 
   private void greet(Channel channel, String node) {
+    if (lane == PeerLane.BULK) {
+      channel.write(Unpooled.wrappedBuffer(new byte[] {PeerLane.BULK_MARK}));
+    }
     prepare(channel, node);
     channel.writeAndFlush(Unpooled.copiedBuffer(network.membership().self().id(), UTF_8));
   }
 
   private void prepare(Channel channel, @Nullable String node) {
-    channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
+    channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, lane.unacknowledgedMs);
+    if (lane == PeerLane.BULK) {
+      channel.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BULK_BYTES);
+    }
     channel
         .config()
         .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));

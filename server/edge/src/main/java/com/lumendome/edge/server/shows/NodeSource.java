@@ -7,7 +7,6 @@ import com.lumendome.edge.cache.Part;
 import com.lumendome.edge.cache.ProbedSource;
 import com.lumendome.edge.cache.Refusal;
 import com.lumendome.edge.cache.Source;
-import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
@@ -19,36 +18,31 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * An origin or another site, over HTTP.
- *
- * @param origin an origin takes ranges of packs, and a site the numbers of pieces
- */
-public record NodeSource(NodeClient client, String node, boolean origin) implements Source {
+/** An origin, over HTTP. */
+public record NodeSource(NodeClient client, String node) implements Source {
+  private static final String SHOWS = "/v1/shows/";
+
   /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
   private static final int STALL_MS = 1_500;
 
   /** By node id. */
-  public static Map<String, Source> all(NodeClient client, List<String> nodes, boolean origins) {
+  public static Map<String, Source> all(NodeClient client, List<String> nodes) {
     NodeClient apart = client.apart();
     return nodes.stream()
         .collect(
             toMap(
                 id -> id,
-                id ->
-                    new ProbedSource(
-                        new NodeSource(client, id, origins), new NodeSource(apart, id, origins))));
+                id -> new ProbedSource(new NodeSource(client, id), new NodeSource(apart, id))));
   }
 
   @Override
   public CompletableFuture<byte[]> get(Part part) {
-    return ask(PeerRoutes.SHOWS + part.show() + "/", part)
-        .exceptionallyCompose(NodeSource::translated);
+    return ask(SHOWS + part.show() + "/", part).exceptionallyCompose(NodeSource::translated);
   }
 
   @Override
   public CompletableFuture<byte[]> getStriped(Part file, int count, int stripeBytes) {
-    String path = PeerRoutes.SHOWS + file.show() + "/" + file.path();
+    String path = SHOWS + file.show() + "/" + file.path();
     CompletableFuture<ByteArrayOutputStream> all =
         CompletableFuture.completedFuture(new ByteArrayOutputStream(count * stripeBytes));
     for (int i = 0; i < count; i++) {
@@ -88,18 +82,9 @@ public record NodeSource(NodeClient client, String node, boolean origin) impleme
     if (part.isWhole()) {
       return fetch(part, folder + part.path(), "");
     }
-    if (origin) {
-      StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
-      part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
-      return fetch(part, ranges.toString(), "");
-    }
-    if (part.pieces().getFirst() == Pieces.BASE) {
-      return fetch(part, folder + part.pack(part.ranges().getFirst()), "");
-    }
-    StringJoiner tiles =
-        new StringJoiner(",", folder + part.path() + "/tiles?bytes=" + part.length() + "&of=", "");
-    part.pieces().forEach(piece -> tiles.add(piece.toString()));
-    return fetch(part, tiles.toString(), "");
+    StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
+    part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
+    return fetch(part, ranges.toString(), "");
   }
 
   private CompletableFuture<byte[]> fetch(Part part, String path, String range) {

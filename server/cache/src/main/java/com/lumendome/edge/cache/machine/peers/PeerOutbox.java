@@ -155,7 +155,7 @@ public final class PeerOutbox implements PeerShare {
   }
 
   /** An asker goes round a site that has refused. What has no deadline is to wait instead. */
-  static Answer refusal(FetchClass kind) {
+  public static Answer.Failed refusal(FetchClass kind) {
     return new Answer.Failed(
         kind == FetchClass.BACKGROUND ? Answer.Reason.CROWDED_OUT : Answer.Reason.REFUSED,
         "this site's link has no room for it");

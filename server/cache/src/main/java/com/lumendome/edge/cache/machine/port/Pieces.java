@@ -38,15 +38,6 @@ public record Pieces(int... numbers) {
     return piece == BASE ? index.packBytes(BASE_LEVEL) : index.size(firstTile(piece), level(piece));
   }
 
-  /** The piece that holds a byte of a pack. */
-  public static int holding(SegmentIndex index, int level, int offset) {
-    int tile = TILES - 1;
-    while (index.offset(tile, level) > offset) {
-      tile--;
-    }
-    return piece(tile, level);
-  }
-
   public static int firstTile(int piece) {
     return piece == BASE ? 0 : (piece - 1) % TILES;
   }
