@@ -76,7 +76,18 @@ class RestartWaitTest {
     byte[] status =
         Json.write(
             new NodeStatus(
-                "s1", "edge", 1, uptimeS, null, null, null, List.of(), Node.VERSION, "", Map.of()));
+                "s1",
+                "edge",
+                1,
+                uptimeS,
+                null,
+                null,
+                null,
+                List.of(),
+                Node.VERSION,
+                "",
+                null,
+                Map.of()));
     try (exchange) {
       exchange.sendResponseHeaders(200, status.length);
       exchange.getResponseBody().write(status);

@@ -8,6 +8,7 @@ import com.lumendome.cli.access.TicketCommand;
 import com.lumendome.cli.cluster.ControlCommand;
 import com.lumendome.cli.cluster.DrainCommand;
 import com.lumendome.cli.cluster.InitCommand;
+import com.lumendome.cli.cluster.MapCommand;
 import com.lumendome.cli.cluster.RestartCommand;
 import com.lumendome.cli.cluster.StatusCommand;
 import com.lumendome.cli.cluster.UpCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       UpCommand.class,
       ValidateCommand.class,
       StatusCommand.class,
+      MapCommand.class,
       ViewingsCommand.class,
       PublishCommand.class,
       ShowsCommand.class,

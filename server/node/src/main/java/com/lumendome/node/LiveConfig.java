@@ -3,6 +3,7 @@ package com.lumendome.node;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LastGoodCopy;
+import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.RunningCluster;
@@ -39,6 +40,7 @@ final class LiveConfig {
   private final Path file;
   private final String id;
   private final List<Path> keyFiles;
+  private final Followed<ClusterFile> ownFile;
   private final Followed<RunningCluster> cluster;
   private final Map<Privilege, Followed<List<Digest>>> tokenDigests =
       new EnumMap<>(Privilege.class);
@@ -46,9 +48,16 @@ final class LiveConfig {
   private final Followed<Optional<ViewerTls>> viewerTls;
   private final Followed<Tickets> tickets;
   private final List<Followed<ClusterFile>> listeners = new CopyOnWriteArrayList<>();
+  private final MapInForce maps;
   private volatile Membership membership;
+  private volatile NodeStatus.MapUsed mapUsed;
   private volatile String settingsDigest;
   private volatile Optional<String> ignoredEdit = Optional.empty();
+
+  /** It is shown as {@link #mapUsed} only once the listeners have acted on it. */
+  private NodeStatus.MapUsed mapTaken;
+
+  private MapEdition edition;
   private Object fileStamp;
   private List<Object> keyStamps;
 
@@ -56,7 +65,12 @@ final class LiveConfig {
     this.file = file;
     this.id = id;
     fileStamp = stamp(file);
-    ClusterFile first = new LastGoodCopy(file).readAndKeep();
+    ClusterFile own = new LastGoodCopy(file).readAndKeep();
+    maps = new MapInForce(file, own, id);
+    edition = maps.save();
+    ClusterFile first = maps.choose(own, edition);
+    mapTaken = NodeStatus.MapUsed.of(first);
+    mapUsed = mapTaken;
     settingsDigest = first.settingsDigest();
     Member self = first.member(id, role);
     Keys keys = new Keys(first.settings().keys());
@@ -65,13 +79,16 @@ final class LiveConfig {
     certified.ifPresent(_ -> NodeTls.awaitClock(keys, self));
     keyFiles = keys.filesOf(self);
     keyStamps = stamps(keyFiles);
+    ownFile = new Followed<>(own, _ -> new LastGoodCopy(file).readAndKeep());
     cluster =
         new Followed<>(
             RunningCluster.asStarted(first),
             running -> {
-              ClusterFile edited = new LastGoodCopy(file).readAndKeep();
+              ClusterFile edited = maps.choose(ownFile.get(), edition);
               settingsDigest = edited.settingsDigest();
-              return running.edited(edited, id);
+              RunningCluster next = running.edited(edited, id);
+              mapTaken = NodeStatus.MapUsed.of(edited);
+              return next;
             });
     for (Privilege each : Privilege.values()) {
       tokenDigests.put(each, new Followed<>(keys.tokenDigests(each), _ -> keys.tokenDigests(each)));
@@ -100,6 +117,14 @@ final class LiveConfig {
     return settingsDigest;
   }
 
+  MapInForce maps() {
+    return maps;
+  }
+
+  NodeStatus.MapUsed mapUsed() {
+    return mapUsed;
+  }
+
   Optional<String> ignoredEdit() {
     return ignoredEdit;
   }
@@ -118,7 +143,10 @@ final class LiveConfig {
   void refresh() {
     Object fileNow = stamp(file);
     List<Object> keysNow = stamps(keyFiles);
-    boolean changed = cluster.refresh(!fileNow.equals(fileStamp));
+    MapEdition before = edition;
+    edition = maps.save();
+    boolean edited = ownFile.refresh(!fileNow.equals(fileStamp));
+    boolean changed = cluster.refresh(edited || !edition.equals(before));
     for (Followed<?> part : keyParts()) {
       changed |= part.refresh(!keysNow.equals(keyStamps));
     }
@@ -134,9 +162,14 @@ final class LiveConfig {
     if (problems.isPresent() && !problems.equals(ignoredEdit)) {
       LOG.warn("ignoring an edit: {}", problems.get());
     } else if (changed) {
-      LOG.info("now using the edited cluster file and keys");
+      LOG.info(
+          "now using {}",
+          edition.equals(before)
+              ? "the edited cluster file and keys"
+              : "map " + membership.cluster().mapVersion());
     }
     ignoredEdit = problems;
+    mapUsed = mapTaken;
   }
 
   private List<Followed<?>> keyParts() {
@@ -154,14 +187,15 @@ final class LiveConfig {
   }
 
   private Optional<String> problems() {
-    List<Followed<?>> parts = new ArrayList<>(List.of(cluster));
+    List<Followed<?>> parts = new ArrayList<>(List.of(ownFile, cluster));
     parts.addAll(keyParts());
     parts.addAll(listeners);
     List<String> waiting = cluster.get().waiting();
     String restart = "a change of " + String.join(", ", waiting) + " needs a restart of " + id;
     String all =
         Stream.concat(
-                parts.stream().flatMap(part -> part.problem().stream()),
+                Stream.concat(
+                    parts.stream().flatMap(part -> part.problem().stream()), maps.problems()),
                 waiting.isEmpty() ? Stream.empty() : Stream.of(restart))
             .distinct()
             .collect(Collectors.joining("; "));

@@ -2,6 +2,7 @@ package com.lumendome.node;
 
 import com.lumendome.machine.Peers;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.http.Access;
@@ -201,6 +202,15 @@ public final class Node implements AutoCloseable {
     config.onChange(listener);
   }
 
+  /** Takes up a committed map within a second, unless it has a later one. It does not block. */
+  public void hear(MapEdition edition) {
+    config.maps().hear(edition);
+  }
+
+  public MapEdition lastMapHeard() {
+    return config.maps().heard();
+  }
+
   /** Says why the node is not ready, if it is not. Called on a request's thread, and may block. */
   public void readyUnless(Callable<Optional<String>> check) {
     problem = check;
@@ -310,6 +320,7 @@ public final class Node implements AutoCloseable {
         warnings(),
         VERSION,
         config.settingsDigest(),
+        config.mapUsed(),
         detail.call());
   }
 

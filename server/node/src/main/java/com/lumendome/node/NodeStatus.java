@@ -1,5 +1,6 @@
 package com.lumendome.node;
 
+import com.lumendome.node.config.ClusterFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version of the product; absent from release 0.3.0 and earlier, like {@code settings}
  * @param settings the {@link ClusterFile#settingsDigest digest} of the last good cluster file on
  *     its machine
+ * @param map the one that it runs on; absent from release 0.5.0
  * @param detail figures that depend on the role
  */
 public record NodeStatus(
@@ -26,6 +28,14 @@ public record NodeStatus(
     @Nullable List<String> warnings,
     @Nullable String version,
     @Nullable String settings,
+    @Nullable MapUsed map,
     Object detail) {
   public static final String PATH = "/v1/status";
+
+  /** See {@link ClusterFile#mapVersion} and {@link ClusterFile#mapDigest}. */
+  public record MapUsed(int version, String digest) {
+    public static MapUsed of(ClusterFile cluster) {
+      return new MapUsed(cluster.mapVersion(), cluster.mapDigest());
+    }
+  }
 }

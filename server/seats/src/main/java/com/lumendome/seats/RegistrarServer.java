@@ -3,6 +3,7 @@ package com.lumendome.seats;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.seats.Registrar.Status;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -43,7 +44,8 @@ public final class RegistrarServer {
     count("lumen.registrar.bad.requests", "malformed", Status::malformed);
 
     ControlServer.holdIfInFirstGroup(node)
-        .ifPresent(log -> AccessUpkeep.installAtRegistrar(node, log));
+        .ifPresentOrElse(
+            log -> AccessUpkeep.installAtRegistrar(node, log), () -> MapFeed.followOthers(node));
 
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();

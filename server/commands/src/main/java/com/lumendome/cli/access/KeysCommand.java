@@ -46,8 +46,8 @@ public final class KeysCommand {
   void issue(@Mixin ClusterArgument clusterFile) throws IOException {
     spec.commandLine()
         .getOut()
-        .println("New certificates: " + ids(KeyMaker.issueMissing(clusterFile.read())));
-    sayWhatIsLeft(clusterFile.read());
+        .println("New certificates: " + ids(KeyMaker.issueMissing(clusterFile.readAlone())));
+    sayWhatIsLeft(clusterFile.readAlone());
   }
 
   @Command(
@@ -58,7 +58,7 @@ public final class KeysCommand {
       @Parameters(index = "1..*", paramLabel = "ID", description = "The nodes; by default, all.")
           @Nullable List<String> only)
       throws IOException {
-    ClusterFile cluster = clusterFile.read();
+    ClusterFile cluster = clusterFile.readAlone();
     List<Member> members =
         only == null ? cluster.members() : only.stream().map(cluster::member).toList();
     if (members.stream()
@@ -69,7 +69,7 @@ public final class KeysCommand {
       maker(cluster).issue(member);
     }
     spec.commandLine().getOut().println("New certificates: " + ids(members));
-    sayWhatIsLeft(clusterFile.read());
+    sayWhatIsLeft(clusterFile.readAlone());
   }
 
   @Command(
@@ -91,13 +91,13 @@ public final class KeysCommand {
                   "ES256 signs far faster, but no node of 0.5.0 can read its keys. By default, that of the last key.")
           @Nullable TicketAlgorithm algorithm)
       throws IOException {
-    TicketKeys keys = ticketKeys(clusterFile.read());
+    TicketKeys keys = ticketKeys(clusterFile.readAlone());
     Duration delay = seconds("--after-s", afterS);
     String id = algorithm == null ? keys.add(delay) : keys.add(delay, algorithm);
     spec.commandLine()
         .getOut()
         .println("Origins sign with ticket key " + id + " " + afterS + " s after it reaches them.");
-    sayWhatIsLeft(clusterFile.read());
+    sayWhatIsLeft(clusterFile.readAlone());
   }
 
   @Command(
@@ -112,7 +112,7 @@ public final class KeysCommand {
                   "Only keys that have not signed for this long; by default, ticket_life_s. 0 is for a leaked key: it ends their tickets and viewings at once.")
           @Nullable Integer idleS)
       throws IOException {
-    ClusterFile cluster = clusterFile.read();
+    ClusterFile cluster = clusterFile.readAlone();
     Duration idle = seconds("--idle-s", idleS != null ? idleS : cluster.settings().ticketLifeS());
     PrintWriter out = spec.commandLine().getOut();
     if (idle.isZero()) {
@@ -160,8 +160,9 @@ public final class KeysCommand {
       throws IOException {
     spec.commandLine()
         .getOut()
-        .println("The new credential is in " + maker(clusterFile.read()).replaceToken(privilege));
-    sayWhatIsLeft(clusterFile.read());
+        .println(
+            "The new credential is in " + maker(clusterFile.readAlone()).replaceToken(privilege));
+    sayWhatIsLeft(clusterFile.readAlone());
   }
 
   @Command(
@@ -178,12 +179,12 @@ public final class KeysCommand {
       throw new BadInputException(
           "stop every registrar of the former first group, then add --former-group-is-stopped");
     }
-    ClusterFile cluster = clusterFile.read();
+    ClusterFile cluster = clusterFile.readAlone();
     FirstRegistrars.adopt(cluster);
     spec.commandLine()
         .getOut()
         .println("The first registrars are " + ids(cluster.registrarGroups().getFirst()) + ".");
-    sayWhatIsLeft(clusterFile.read());
+    sayWhatIsLeft(clusterFile.readAlone());
   }
 
   @Command(description = "Copies the keys that some nodes need, and no others, for their machine.")
@@ -197,7 +198,7 @@ public final class KeysCommand {
       @Option(names = "--out", required = true, paramLabel = "FOLDER", description = "Where to.")
           Path out)
       throws IOException {
-    ClusterFile cluster = clusterFile.read();
+    ClusterFile cluster = clusterFile.readAlone();
     if (only != null) {
       export(cluster, only.stream().map(cluster::member).toList(), out);
       return;

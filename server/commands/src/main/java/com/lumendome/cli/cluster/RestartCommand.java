@@ -83,7 +83,8 @@ public final class RestartCommand implements Callable<Integer> {
             Access.OPERATOR,
             _ -> {
               // With a bad file or key it would not come back.
-              StartChecks.checkRestart(node, ClusterFile.read(file));
+              StartChecks.checkRestart(
+                  node, ClusterFile.read(file).under(node.lastMapHeard(), file));
               LOG.info("the operator has asked for a restart");
               CompletableFuture.delayedExecutor(
                       PARTING.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)

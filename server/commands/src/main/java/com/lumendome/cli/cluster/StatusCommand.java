@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,6 +65,7 @@ public final class StatusCommand implements Callable<Integer> {
     } else {
       printTable(answers);
       spec.commandLine().getOut().println(describeLog(cluster, answers));
+      describeMaps(answers).ifPresent(spec.commandLine().getOut()::println);
       spec.commandLine().getOut().println(ready + " of " + answers.size() + " nodes are ready.");
     }
     if (!others.isEmpty()) {
@@ -112,6 +115,14 @@ public final class StatusCommand implements Callable<Integer> {
       }
     }
     return "The control log has no leader, so nothing can be sold, revoked or published.";
+  }
+
+  /** Empty until the cluster has a map. */
+  private static Optional<String> describeMaps(List<NodePoll.Answer<NodeStatus>> answers) {
+    MapSurvey survey = new MapSurvey(answers, Set.of());
+    return survey.idsWhere(map -> map.version() > 0).isEmpty()
+        ? Optional.empty()
+        : Optional.of(survey.describe());
   }
 
   private static List<String> withOtherSettings(

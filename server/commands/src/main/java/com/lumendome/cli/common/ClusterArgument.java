@@ -5,6 +5,7 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LastGoodCopy;
+import com.lumendome.node.map.MapClient;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
@@ -20,14 +21,24 @@ public final class ClusterArgument {
     return path;
   }
 
+  /** With the cluster's map, if a node answers with a later one than the file's. */
   public ClusterFile read() {
+    return MapClient.current(readAlone(), path);
+  }
+
+  /** For commands that need no node. */
+  public ClusterFile readAlone() {
     return new LastGoodCopy(path).readAndKeep();
   }
 
   /** For commands that cannot wait for a typo to be mended. They say so on {@code err}. */
   public ClusterFile readOrLastGood(PrintWriter err) {
+    return MapClient.current(readAloneOrLastGood(err), path);
+  }
+
+  private ClusterFile readAloneOrLastGood(PrintWriter err) {
     try {
-      return read();
+      return readAlone();
     } catch (BadInputException mistake) {
       LastGoodCopy copy = new LastGoodCopy(path);
       ClusterFile lastGood = copy.read().orElseThrow(() -> mistake);

@@ -7,6 +7,8 @@ import com.lumendome.node.LogQueue;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.map.MapClient;
+import com.lumendome.node.map.MapFeed;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -20,7 +22,8 @@ public final class NodeArguments {
   private String id;
 
   List<String> jvmOptions() {
-    return NodeLauncher.options(clusterFile.read(), id);
+    return NodeLauncher.options(
+        MapClient.forNode(clusterFile.readAlone(), id, clusterFile.path()), id);
   }
 
   Node open(Role role) {
@@ -33,6 +36,9 @@ public final class NodeArguments {
     Background.endProcessOnBug();
     Node node = new Node(file, id, role);
     RestartCommand.addRoute(node, file);
+    if (role == Role.TRACES) {
+      MapFeed.followOthers(node);
+    }
     return node;
   }
 }

@@ -11,15 +11,30 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The one description of a cluster, from which each of its nodes starts. */
+/**
+ * The one description of a cluster, from which each of its nodes starts. Its origins and sites are
+ * its <em>map</em>, which the control log can hold too.
+ *
+ * @param mapVersion of the {@link MapEdition} that the map is, or is an edit of; 0 for none
+ */
 public record ClusterFile(
     Settings settings,
     List<Member> origins,
     List<List<Member>> registrarGroups,
     List<List<Member>> traceGroups,
-    List<SiteSpec> sites) {
+    List<SiteSpec> sites,
+    int mapVersion) {
   /** Of registrars, and of trace stores: any two of three have one in common with any other two. */
   public static final int GROUP_SIZE = 3;
+
+  public ClusterFile(
+      Settings settings,
+      List<Member> origins,
+      List<List<Member>> registrarGroups,
+      List<List<Member>> traceGroups,
+      List<SiteSpec> sites) {
+    this(settings, origins, registrarGroups, traceGroups, sites, 0);
+  }
 
   /** Reads and checks a file. Paths in it are relative to its folder. */
   public static ClusterFile read(Path file) {
@@ -37,6 +52,26 @@ public record ClusterFile(
    */
   public String settingsDigest() {
     return ClusterWriter.digest(this);
+  }
+
+  /** The same for its map alone. */
+  public String mapDigest() {
+    return ClusterWriter.mapDigest(this);
+  }
+
+  /**
+   * This with the edition's map, if that has the higher version. At equal versions the file wins,
+   * so a file that is edited and copied by hand takes effect.
+   *
+   * @param file where this was read
+   */
+  public ClusterFile under(MapEdition edition, Path file) {
+    return edition.version() > mapVersion ? withMap(edition, file) : this;
+  }
+
+  /** A machine that this lists keeps its folders and {@code listen}. */
+  public ClusterFile withMap(MapEdition edition, Path file) {
+    return ClusterReader.withMap(this, edition, file);
   }
 
   public List<Member> members() {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,31 +49,59 @@ final class ClusterReader {
   private final Set<String> ids = new HashSet<>();
   private final Map<Address, String> addressOwners = new HashMap<>();
 
+  /** The machine's own file, while a map from elsewhere is read: its nodes and edges by id. */
+  private final Map<String, Member> ownNodes = new HashMap<>();
+
+  private final Map<String, SiteSpec> ownEdges = new HashMap<>();
+
   private ClusterReader(Settings settings) {
     this.settings = settings;
   }
 
+  static ClusterFile withMap(ClusterFile own, MapEdition edition, Path file) {
+    ClusterReader reader = new ClusterReader(own.settings());
+    own.sites().forEach(edge -> reader.ownEdges.put(edge.id(), edge));
+    for (Member node : own.members()) {
+      reader.ownNodes.put(node.id(), node);
+      if (!node.role().isOnTheMap()) {
+        reader.ids.add(node.id());
+        reader.addressOwners.put(node.address().canonical(), node.id());
+      }
+    }
+    YamlValue map = YamlValue.parse(edition.yaml(), "the cluster's map " + edition.version(), file);
+    return new ClusterFile(
+        own.settings(),
+        some(map, "origins").stream().map(reader::origin).toList(),
+        own.registrarGroups(),
+        own.traceGroups(),
+        reader.sites(map.items("sites")),
+        edition.version());
+  }
+
   static ClusterFile read(Path file) {
-    YamlValue root =
-        YamlValue.read(file)
-            .only(
-                "keys",
-                "data",
-                "shows",
-                "show_urls",
-                "s3",
-                "security",
-                "byte_scale",
-                "lease_ms",
-                "ticket_life_s",
-                "keep_traces_days",
-                "crowd_map_viewers",
-                "steering",
-                "address_ranges",
-                "origins",
-                "registrar_groups",
-                "trace_groups",
-                "sites");
+    return read(YamlValue.read(file), file);
+  }
+
+  static ClusterFile read(YamlValue root, Path file) {
+    root.only(
+        "keys",
+        "data",
+        "shows",
+        "show_urls",
+        "s3",
+        "security",
+        "byte_scale",
+        "lease_ms",
+        "ticket_life_s",
+        "keep_traces_days",
+        "crowd_map_viewers",
+        "steering",
+        "address_ranges",
+        "map_version",
+        "origins",
+        "registrar_groups",
+        "trace_groups",
+        "sites");
     Settings defaults = Settings.defaults(AtomicFiles.folderOf(file));
     return new ClusterReader(settings(root, defaults)).cluster(root);
   }
@@ -105,7 +134,9 @@ final class ClusterReader {
     List<List<Member>> registrars = groups(some(root, "registrar_groups"), Role.REGISTRAR);
     List<List<Member>> traces = groups(some(root, "trace_groups"), Role.TRACES);
     List<SiteSpec> sites = sites(root.items("sites"));
-    return new ClusterFile(settings, origins, registrars, traces, sites);
+    int mapVersion =
+        root.find("map_version").map(v -> v.integer(0, MapEdition.MAX_VERSION)).orElse(0);
+    return new ClusterFile(settings, origins, registrars, traces, sites, mapVersion);
   }
 
   private static List<YamlValue> some(YamlValue parent, String key) {
@@ -148,9 +179,18 @@ final class ClusterReader {
       throw entry.get("id").error("two nodes have the id '" + id + "'");
     }
     Address address = advertised(entry.get("address"), id);
+    Member own = ownNodes.get(id);
+    if (own != null) {
+      return new Member(
+          id, role, address, stated(own.listen(), own.address()).orElse(address), own.data());
+    }
     Address listen = entry.find("listen").map(this::address).orElse(address);
     return new Member(
         id, role, address, listen, entry.find("data").map(YamlValue::path).orElse(null));
+  }
+
+  private static Optional<Address> stated(Address listen, Address address) {
+    return listen.equals(address) ? Optional.empty() : Optional.of(listen);
   }
 
   private static SiteMachines machines(YamlValue entry) {
@@ -210,10 +250,15 @@ final class ClusterReader {
     Address viewerAddress = advertised(edge.get("viewer_address"), member.id());
     List<String> neighbors =
         place.machinesWith(member.id()).neighborsOf(member.id(), neighbors(entry, bySite).stream());
+    SiteSpec own = ownEdges.get(member.id());
+    Optional<Address> viewerListen =
+        own == null
+            ? edge.find("viewer_listen").map(this::address)
+            : stated(own.viewerListen(), own.viewerAddress());
     return new SiteSpec(
         member,
         viewerAddress,
-        edge.find("viewer_listen").map(this::address).orElse(viewerAddress),
+        viewerListen.orElse(viewerAddress),
         entry.get("link_mbps").number(0.001, 1_000_000),
         entry.find("real_size").map(YamlValue::flag).orElse(false),
         entry
@@ -231,7 +276,7 @@ final class ClusterReader {
             .or(() -> entry.find("cache_disk_mb"))
             .map(v -> v.integer(0, 1_000_000_000))
             .orElse(SiteSpec.DEFAULT_CACHE_DISK_MB),
-        cacheFolders(edge));
+        own == null ? cacheFolders(edge) : own.cacheFolders());
   }
 
   private static List<Path> cacheFolders(YamlValue edge) {

@@ -11,14 +11,23 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 
 /** Writes a cluster file for programs that make one. */
 final class ClusterWriter {
   /** Those that may well differ from machine to machine. */
-  private static final Set<String> LOCAL_KEYS =
-      Set.of("keys", "data", "shows", "address_ranges", "listen", "viewer_listen", "cache_folders");
+  static final Set<String> LOCAL_KEYS =
+      Set.of(
+          "keys",
+          "data",
+          "shows",
+          "address_ranges",
+          "map_version",
+          "listen",
+          "viewer_listen",
+          "cache_folders");
 
   private static final int DIGEST_CHARS = 8;
 
@@ -29,15 +38,29 @@ final class ClusterWriter {
   }
 
   static void write(ClusterFile cluster, Path file) throws IOException {
-    ClusterWriter writer = new ClusterWriter(AtomicFiles.folderOf(file));
-    String yaml =
-        new Dump(DumpSettings.builder().setDereferenceAliases(true).build())
-            .dumpToString(writer.root(cluster));
+    String yaml = yaml(new ClusterWriter(AtomicFiles.folderOf(file)).root(cluster));
     AtomicFiles.write(file, yaml.getBytes(UTF_8));
   }
 
+  static String yaml(Object value) {
+    return new Dump(DumpSettings.builder().setDereferenceAliases(true).build()).dumpToString(value);
+  }
+
+  /** The entries under {@code origins} and {@code sites}, as that file would have them. */
+  static Map<String, List<Map<String, Object>>> mapOf(ClusterFile cluster, Path file) {
+    return new ClusterWriter(AtomicFiles.folderOf(file)).map(cluster);
+  }
+
   static String digest(ClusterFile cluster) {
-    Object shared = withoutLocalKeys(new ClusterWriter(Path.of("/")).root(cluster));
+    return digestOf(new ClusterWriter(Path.of("/")).root(cluster));
+  }
+
+  static String mapDigest(ClusterFile cluster) {
+    return digestOf(new ClusterWriter(Path.of("/")).map(cluster));
+  }
+
+  private static String digestOf(Object value) {
+    Object shared = withoutLocalKeys(value);
     return Digest.of(shared.toString().getBytes(UTF_8)).toString().substring(0, DIGEST_CHARS);
   }
 
@@ -72,18 +95,29 @@ final class ClusterWriter {
         .keepTraces()
         .ifPresent(keep -> root.put("keep_traces_days", keep.toMillis() / Settings.DAY_MS));
     settings.addressRanges().ifPresent(file -> root.put("address_ranges", path(file)));
+    if (cluster.mapVersion() > 0) {
+      root.put("map_version", cluster.mapVersion());
+    }
     root.put("origins", members(cluster.origins()));
     root.put("registrar_groups", groups(cluster.registrarGroups()));
     root.put("trace_groups", groups(cluster.traceGroups()));
-    root.put("sites", cluster.wholeSites().stream().map(site -> site(site, cluster)).toList());
+    root.put("sites", sites(cluster));
     return root;
+  }
+
+  private Map<String, List<Map<String, Object>>> map(ClusterFile cluster) {
+    return new TreeMap<>(Map.of("origins", members(cluster.origins()), "sites", sites(cluster)));
+  }
+
+  private List<Map<String, Object>> sites(ClusterFile cluster) {
+    return cluster.wholeSites().stream().map(site -> site(site, cluster)).toList();
   }
 
   private List<?> groups(List<List<Member>> groups) {
     return groups.stream().map(group -> Map.of("members", members(group))).toList();
   }
 
-  private List<?> members(List<Member> members) {
+  private List<Map<String, Object>> members(List<Member> members) {
     return members.stream().map(this::member).toList();
   }
 

@@ -13,4 +13,9 @@ public enum Role {
   public String command() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** Whether the cluster's map lists such nodes. Only the cluster file lists the others. */
+  public boolean isOnTheMap() {
+    return this == EDGE || this == ORIGIN;
+  }
 }

@@ -54,9 +54,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
               edited.origins().stream().map(this::member).toList(),
               registrarGroups(),
               traceGroups(),
-              edited.sites().stream()
-                  .map(site -> site.id().equals(id) ? own(site) : site)
-                  .toList());
+              edited.sites().stream().map(site -> site.id().equals(id) ? own(site) : site).toList(),
+              edited.mapVersion());
       // Addresses that were written for TLS must not be dialed without it.
       return waiting.contains("security") ? running : merged;
     }

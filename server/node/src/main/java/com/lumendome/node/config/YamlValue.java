@@ -13,20 +13,28 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.CollectionNode;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
@@ -49,22 +57,29 @@ public final class YamlValue {
   /** Web pages put these in indents and after keys, where YAML would take them for text. */
   private static final Pattern PASTED_SPACE = Pattern.compile("(?m)^[ -]*(\\w+:)?\\u00A0");
 
-  private final Path file;
+  /** What complaints call a text, and the file to which its paths are relative. */
+  private record Source(String label, Path file) {}
+
+  private final Source source;
   private final String name;
   private final Node node;
 
-  private YamlValue(Path file, String name, Node node) {
-    this.file = file;
+  private YamlValue(Source source, String name, Node node) {
+    this.source = source;
     this.name = name;
     this.node = node;
   }
 
   public static YamlValue read(Path file) {
-    String text = readText(file);
+    return parse(readText(file), file.toString(), file);
+  }
+
+  /** Complaints call the text {@code label}, and its paths are relative to {@code file}. */
+  static YamlValue parse(String text, String label, Path file) {
     Matcher pasted = PASTED_SPACE.matcher(text);
     if (pasted.find()) {
       long line = text.substring(0, pasted.end()).lines().count();
-      throw new BadInputException(file + ":" + line + ": a no-break space; type an ordinary one");
+      throw new BadInputException(label + ":" + line + ": a no-break space; type an ordinary one");
     }
     try {
       // One buffer for all: the library fails on an emoji that straddles two.
@@ -74,19 +89,19 @@ public final class YamlValue {
                   .setBufferSize(text.length() + 1)
                   .build())
           .composeString(text)
-          .map(root -> new YamlValue(file, "the file", root))
-          .orElseThrow(() -> new BadInputException(file + ": the file is empty"));
+          .map(root -> new YamlValue(new Source(label, file), "the file", root))
+          .orElseThrow(() -> new BadInputException(label + ": the file is empty"));
     } catch (MarkedYamlEngineException e) {
       throw new BadInputException(
-          where(file, e.getProblemMark()) + "not valid YAML: " + e.getProblem(), e);
+          where(label, e.getProblemMark()) + "not valid YAML: " + e.getProblem(), e);
     } catch (YamlEngineException e) {
-      throw new BadInputException(file + ": not valid YAML: " + e.getMessage(), e);
+      throw new BadInputException(label + ": not valid YAML: " + e.getMessage(), e);
     } catch (StackOverflowError e) {
-      throw new BadInputException(file + ": lists or mappings are nested too deep", e);
+      throw new BadInputException(label + ": lists or mappings are nested too deep", e);
     }
   }
 
-  private static String readText(Path file) {
+  static String readText(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       if (bytes.length > MAX_BYTES) {
@@ -106,14 +121,14 @@ public final class YamlValue {
 
   /** A complaint about this value, to throw. */
   public BadInputException error(String cause) {
-    return new BadInputException(where(file, node.getStartMark()) + cause);
+    return new BadInputException(where(source.label, node.getStartMark()) + cause);
   }
 
   /** Refuses a mapping with any other key, or with a key twice. */
   public YamlValue only(String... keys) {
     Set<String> seen = new HashSet<>();
     for (NodeTuple entry : entries()) {
-      YamlValue key = new YamlValue(file, "a key", entry.getKeyNode());
+      YamlValue key = new YamlValue(source, "a key", entry.getKeyNode());
       if (!List.of(keys).contains(key.text())) {
         throw key.error("unknown key '" + key.text() + "'; expected " + String.join(", ", keys));
       }
@@ -130,7 +145,7 @@ public final class YamlValue {
       if (entry.getKeyNode() instanceof ScalarNode scalar
           && scalar.getValue().equals(key)
           && !entry.getValueNode().getTag().equals(Tag.NULL)) {
-        return Optional.of(new YamlValue(file, key, entry.getValueNode()));
+        return Optional.of(new YamlValue(source, key, entry.getValueNode()));
       }
     }
     return Optional.empty();
@@ -146,7 +161,7 @@ public final class YamlValue {
     }
     List<YamlValue> items = new ArrayList<>();
     for (Node item : list.getValue()) {
-      items.add(new YamlValue(file, "an entry of " + name, item));
+      items.add(new YamlValue(source, "an entry of " + name, item));
     }
     return items;
   }
@@ -180,7 +195,7 @@ public final class YamlValue {
 
   /** A path, relative to the file's folder. */
   public Path path() {
-    return as(file.toAbsolutePath()::resolveSibling).normalize();
+    return as(source.file.toAbsolutePath()::resolveSibling).normalize();
   }
 
   public double number(double min, double max) {
@@ -226,6 +241,61 @@ public final class YamlValue {
     throw error(name + " must be one of " + String.join(", ", names) + ", not '" + text() + "'");
   }
 
+  /**
+   * The text from which this mapping was parsed, with another value under one key. Comments outside
+   * that value stay. A new key goes first.
+   */
+  String textWith(String text, String key, Object value) {
+    Optional<NodeTuple> old =
+        entries().stream()
+            .filter(
+                it -> it.getKeyNode() instanceof ScalarNode scalar && scalar.getValue().equals(key))
+            .findAny();
+    Mark start = old.orElse(entries().getFirst()).getKeyNode().getStartMark().orElseThrow();
+    Mark end = old.map(it -> endOf(it.getValueNode(), start)).orElse(start);
+    String next =
+        (isBlock(node) ? "" : ",")
+            + (text.contains("\r\n") ? "\r\n" : "\n")
+            + " ".repeat(start.getColumn());
+    String written =
+        isBlock(node) && value instanceof List<?> items && !items.isEmpty()
+            ? items.stream()
+                .map(item -> next + "  - " + inOneLine(item))
+                .collect(Collectors.joining())
+            : " " + inOneLine(value);
+    return text.substring(0, text.offsetByCodePoints(0, start.getIndex()))
+        + (key + ":" + written + (old.isPresent() ? "" : next))
+        + text.substring(text.offsetByCodePoints(0, end.getIndex()));
+  }
+
+  static String inOneLine(Object value) {
+    return new Dump(
+            DumpSettings.builder()
+                .setDereferenceAliases(true)
+                .setDefaultFlowStyle(FlowStyle.FLOW)
+                .setSplitLines(false)
+                .build())
+        .dumpToString(value)
+        .strip();
+  }
+
+  private static boolean isBlock(Node node) {
+    return node instanceof CollectionNode<?> several && several.getFlowStyle() == FlowStyle.BLOCK;
+  }
+
+  /** The library ends a block only where the next begins, which is after that one's comment. */
+  private static Mark endOf(Node node, Mark atLeast) {
+    Stream<Mark> ends =
+        switch (node) {
+          case SequenceNode list when isBlock(list) && !list.isRecursive() ->
+              list.getValue().stream().map(item -> endOf(item, atLeast));
+          case MappingNode mapping when isBlock(mapping) && !mapping.isRecursive() ->
+              mapping.getValue().stream().map(entry -> endOf(entry.getValueNode(), atLeast));
+          default -> node.getEndMark().stream();
+        };
+    return ends.reduce(atLeast, BinaryOperator.maxBy(Comparator.comparingInt(Mark::getIndex)));
+  }
+
   private List<NodeTuple> entries() {
     if (!(node instanceof MappingNode mapping)) {
       throw error(name + " must be a set of 'key: value' pairs");
@@ -233,7 +303,7 @@ public final class YamlValue {
     return mapping.getValue();
   }
 
-  private static String where(Path file, Optional<Mark> mark) {
-    return file + mark.map(at -> ":" + (at.getLine() + 1)).orElse("") + ": ";
+  private static String where(String label, Optional<Mark> mark) {
+    return label + mark.map(at -> ":" + (at.getLine() + 1)).orElse("") + ": ";
   }
 }

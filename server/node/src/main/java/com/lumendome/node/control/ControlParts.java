@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.map.MapState;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.AccessState;
@@ -11,6 +12,7 @@ public final class ControlParts {
   private ControlParts() {}
 
   public static List<PartKind<?>> all() {
-    return List.of(AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND);
+    return List.of(
+        AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND, MapState.KIND);
   }
 }

@@ -18,6 +18,7 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.NewClusterMark;
+import com.lumendome.node.map.MapFeed;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -123,6 +124,7 @@ public final class ControlServer extends ThreadHost {
         .register(node.metrics());
     Gauge.builder("lumen.control.leads", () -> health.leads() ? 1 : 0).register(node.metrics());
     replica.onChange(() -> noteCommit(replica));
+    MapFeed.followLog(node, replica);
     after(0, () -> noteCommit(replica));
     after(0, replica::start);
     after(0, () -> keepReporting(replica));

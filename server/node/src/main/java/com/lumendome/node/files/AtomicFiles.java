@@ -7,6 +7,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Replaces small files so that a reader, or a power cut, finds the old content or the new. */
@@ -22,6 +23,14 @@ public final class AtomicFiles {
   /** The file is never readable by anyone but its owner. */
   public static void writePrivate(Path file, byte[] bytes) throws IOException {
     replace(file, bytes, "rw-------");
+  }
+
+  /** For a file that exists, which keeps its mode and its group. */
+  public static void rewrite(Path file, byte[] bytes) throws IOException {
+    PosixFileAttributes before = Files.readAttributes(file, PosixFileAttributes.class);
+    replace(file, bytes, PosixFilePermissions.toString(before.permissions()));
+    Files.setPosixFilePermissions(file, before.permissions());
+    Files.setAttribute(file, "posix:group", before.group());
   }
 
   /** Deletes a file, if it is there, so that no power cut brings it back. */

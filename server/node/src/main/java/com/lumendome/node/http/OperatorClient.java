@@ -18,7 +18,9 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.TlsConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -69,6 +71,24 @@ public final class OperatorClient implements AutoCloseable {
 
   public OperatorClient(
       ClusterFile cluster, String token, List<X509Certificate> authorities, Duration timeout) {
+    this(
+        cluster,
+        token,
+        Tls.operatorClient(authorities, cluster.members(), Optional.empty()),
+        timeout);
+  }
+
+  /** For a node that has yet to start. It shows its certificate, and has no credential. */
+  public static OperatorClient asNode(ClusterFile cluster, String id, Duration timeout) {
+    Keys keys = new Keys(cluster.settings().keys());
+    return new OperatorClient(
+        cluster,
+        "none",
+        Tls.operatorClient(keys.authorities(), cluster.members(), Optional.of(keys.identity(id))),
+        timeout);
+  }
+
+  private OperatorClient(ClusterFile cluster, String token, SSLContext tls, Duration timeout) {
     this.cluster = cluster;
     this.token = token;
     Timeout silence = Timeout.of(timeout);
@@ -84,10 +104,7 @@ public final class OperatorClient implements AutoCloseable {
         HttpClients.createMinimal(
             PoolingHttpClientConnectionManagerBuilder.create()
                 .setTlsSocketStrategy(
-                    new DefaultClientTlsStrategy(
-                        Tls.operatorClient(authorities, cluster.members()),
-                        HostnameVerificationPolicy.BUILTIN,
-                        null))
+                    new DefaultClientTlsStrategy(tls, HostnameVerificationPolicy.BUILTIN, null))
                 .setDefaultConnectionConfig(connections)
                 .setDefaultTlsConfig(TlsConfig.custom().setHandshakeTimeout(silence).build())
                 .setMaxConnPerRoute(MOST_CONNECTIONS)

@@ -17,6 +17,8 @@ import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -78,7 +80,8 @@ public final class Tls {
   /**
    * For the operator's client. It sends nothing until the node that it dialed has proved itself.
    */
-  public static SSLContext operatorClient(List<X509Certificate> authorities, List<Member> nodes) {
+  public static SSLContext operatorClient(
+      List<X509Certificate> authorities, List<Member> nodes, Optional<Identity> shown) {
     try {
       KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
       anchors.load(null, null);
@@ -88,8 +91,21 @@ public final class Tls {
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(anchors);
       X509ExtendedTrustManager authority = (X509ExtendedTrustManager) trust.getTrustManagers()[0];
+      KeyManager[] own = null;
+      if (shown.isPresent()) {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setKeyEntry(
+            "own",
+            shown.get().key(),
+            new char[0],
+            shown.get().chain().toArray(X509Certificate[]::new));
+        KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+        keys.init(store, new char[0]);
+        own = keys.getKeyManagers();
+      }
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, new TrustManager[] {new NodesAtTheirAddresses(authority, nodes)}, null);
+      context.init(own, new TrustManager[] {new NodesAtTheirAddresses(authority, nodes)}, null);
       return context;
     } catch (GeneralSecurityException | IOException e) {
       throw unusable(e);

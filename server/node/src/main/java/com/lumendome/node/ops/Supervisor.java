@@ -5,11 +5,15 @@ import com.lumendome.node.Causes;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.KeptMap;
+import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,10 +21,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps nodes running on this machine, each in its own process. It restarts those that end, starts
- * those added to the cluster file, and stops those removed from it.
+ * those added to the cluster file or the map, and stops those removed from it.
  */
 public final class Supervisor implements AutoCloseable {
   /** A node that ends sooner than this is failing to start, so its pauses double. */
@@ -65,6 +70,7 @@ public final class Supervisor implements AutoCloseable {
   private final Consumer<String> log;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Set<String> unlaunched = new HashSet<>();
+  private MapEdition edition;
   private ClusterFile cluster;
   private String complaint = "";
   private boolean closed;
@@ -74,7 +80,12 @@ public final class Supervisor implements AutoCloseable {
     this.file = file;
     this.only = only;
     this.log = log;
-    cluster = ClusterFile.read(file);
+    ClusterFile own = ClusterFile.read(file);
+    edition =
+        only.isEmpty()
+            ? lastKept(own, own.members().stream().map(Member::id))
+            : latest(only.stream().map(id -> MapClient.atStart(own, id, file)));
+    cluster = own.under(edition, file);
     only.forEach(cluster::member);
     if (cluster.settings().tls()) {
       wanted().forEach(member -> keys().identity(member.id()));
@@ -143,7 +154,9 @@ public final class Supervisor implements AutoCloseable {
 
   private void followEdits() {
     try {
-      cluster = ClusterFile.read(file);
+      ClusterFile own = ClusterFile.read(file);
+      edition = latest(Stream.of(edition, lastKept(own, slots.keySet().stream())));
+      cluster = own.under(edition, file);
       complaint = "";
     } catch (RuntimeException e) {
       // Whatever is wrong with an edit, the nodes must run on.
@@ -152,6 +165,14 @@ public final class Supervisor implements AutoCloseable {
         log.accept("ignoring an edit: " + complaint);
       }
     }
+  }
+
+  private static MapEdition lastKept(ClusterFile own, Stream<String> nodes) {
+    return latest(nodes.map(id -> KeptMap.of(own, id).read()));
+  }
+
+  private static MapEdition latest(Stream<MapEdition> editions) {
+    return editions.max(Comparator.comparingLong(MapEdition::index)).orElse(MapEdition.NONE);
   }
 
   private void restartIfDue(String id, Slot slot, long nowMs)

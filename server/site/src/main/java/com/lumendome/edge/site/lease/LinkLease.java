@@ -61,6 +61,8 @@ public final class LinkLease implements LinkSupply {
   public void follow(LinkTerms edited) {
     terms = edited;
     siblings.follow(edited);
+    // A new sibling may start once this machine has the edit, even if no keeper reaches this one.
+    holder.presumeFloor(Math.min(holder.floor(), edited.floor()));
   }
 
   /** Takes the share of the last tick. */

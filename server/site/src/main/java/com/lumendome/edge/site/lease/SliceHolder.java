@@ -65,7 +65,7 @@ final class SliceHolder {
     return floor;
   }
 
-  /** For a machine whose file lists no other, and so no keeper that could give it one. */
+  /** For a floor that follows from the machine's own file, and not from a keeper's lease. */
   void presumeFloor(double rate) {
     floor = rate;
   }

@@ -207,4 +207,20 @@ class LinkLeaseTest {
     assertThatThrownBy(() -> file(160_000, "a", "b", "c", "d"))
         .hasMessageContaining("at least 1.34");
   }
+
+  @Test
+  void aMachineThatIsCutOffAsSoonAsItKnowsOfASiblingLeavesItRoom() {
+    LinkRig site = new LinkRig(5);
+    site.start(LinkRig.file(LinkRig.LINK, "a"));
+    site.run(4);
+    LinkTerms grown = LinkRig.file(LinkRig.LINK, "a", "b");
+    site.cutOff("a", List.of("r1", "r2", "r3", "b"));
+    site.run(2);
+    site.edit(grown, "a");
+    site.start("b", grown);
+    site.run(6);
+    assertThat(site.share("b").leased()).isTrue();
+    assertThat(site.share("a").slice()).isPositive();
+    assertThat(site.peak()).isLessThanOrEqualTo(LinkRig.LINK);
+  }
 }

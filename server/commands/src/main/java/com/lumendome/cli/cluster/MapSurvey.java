@@ -1,0 +1,86 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.node.NodeStatus;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which map each node says that it runs on.
+ *
+ * @param gone the silent nodes whose machines say that nothing listens there
+ */
+record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers, Set<String> gone) {
+  private static final int MOST_NAMED = 12;
+
+  static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
+    List<Member> nodes = cluster.members().stream().filter(it -> asked.test(it.id())).toList();
+    Set<String> gone = ConcurrentHashMap.newKeySet();
+    try (OperatorClient client = new OperatorClient(cluster, MapRollOut.SILENCE)) {
+      NodePoll.Question<NodeStatus> question =
+          id -> {
+            try {
+              return client.get(id, NodeStatus.PATH, NodeStatus.class);
+            } catch (IOException e) {
+              if (e.getCause() instanceof ConnectException) {
+                gone.add(id);
+              }
+              throw e;
+            }
+          };
+      return new MapSurvey(NodePoll.ask(nodes, question), gone);
+    }
+  }
+
+  List<String> silent() {
+    return answers.stream().filter(it -> it.value() == null).map(it -> it.node().id()).toList();
+  }
+
+  Map<NodeStatus.MapUsed, List<String>> idsByMap() {
+    Map<NodeStatus.MapUsed, List<String>> ids = new LinkedHashMap<>();
+    statuses()
+        .filter(it -> it.map() != null)
+        .forEach(it -> ids.computeIfAbsent(it.map(), _ -> new ArrayList<>()).add(it.id()));
+    return ids;
+  }
+
+  static String some(List<String> ids) {
+    return ids.size() <= MOST_NAMED
+        ? String.join(", ", ids)
+        : some(ids.subList(0, MOST_NAMED)) + " and " + (ids.size() - MOST_NAMED) + " more";
+  }
+
+  Stream<NodeStatus> statuses() {
+    return answers.stream().map(NodePoll.Answer::value).filter(Objects::nonNull);
+  }
+
+  List<String> idsWhere(Predicate<NodeStatus.MapUsed> wanted) {
+    return statuses()
+        .filter(it -> it.map() != null && wanted.test(it.map()))
+        .map(NodeStatus::id)
+        .toList();
+  }
+
+  /** A line for each map. Two of one version mean that a file was edited by hand. */
+  String describe() {
+    return idsByMap().entrySet().stream()
+        .map(
+            it ->
+                "Map %d (%s) is in force at %s."
+                    .formatted(it.getKey().version(), it.getKey().digest(), some(it.getValue())))
+        .collect(Collectors.joining("\n"));
+  }
+}

@@ -1,0 +1,57 @@
+package com.lumendome.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.http.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * One committed version of the cluster's map.
+ *
+ * @param cluster the id of the log that committed it
+ * @param index where that log has it. Unlike a version, a rebuilt log never uses it again
+ * @param packed the origins and sites as YAML, in gzip and Base64. Every node is sent it at once
+ */
+public record MapEdition(String cluster, long index, int version, String packed) {
+  public static final MapEdition NONE = new MapEdition("", 0, 0, "");
+  public static final int MAX_VERSION = 1_000_000_000;
+
+  public MapEdition {
+    Json.requirePresent(cluster, packed);
+  }
+
+  /** The map of a cluster that was read from this file. */
+  public static String pack(ClusterFile cluster, Path file) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(bytes)) {
+      out.write(ClusterWriter.yaml(ClusterWriter.mapOf(cluster, file)).getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Base64.getEncoder().encodeToString(bytes.toByteArray());
+  }
+
+  /** Whether a node that has {@code held} must take this, which its cluster has told it of. */
+  public boolean replaces(MapEdition held) {
+    return index > held.index || (held.index > 0 && !cluster.equals(held.cluster));
+  }
+
+  String yaml() {
+    try (InputStream in =
+        new GZIPInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(packed)))) {
+      return new String(in.readNBytes(YamlValue.MAX_BYTES + 1), UTF_8);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new BadInputException("the cluster's map " + version + " is damaged", e);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package com.lumendome.node.map;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.KeptMap;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.ops.NodePoll;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gets the cluster's map for a process that is no running node. Calls block. */
+public final class MapClient {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private MapClient() {}
+
+  public static MapState.Editions ask(OperatorClient client, String node) throws IOException {
+    return client.get(node, MapFeed.PATH, MapState.Editions.class);
+  }
+
+  /** What a node runs on, whether that is from the log or from its file. */
+  public static MapEdition inForceAt(OperatorClient client, String node) throws IOException {
+    return client.get(node, MapFeed.IN_FORCE, MapEdition.class);
+  }
+
+  /** The first answer of any node that has the log. */
+  public static Optional<MapState.Editions> askAround(OperatorClient client, ClusterFile cluster) {
+    AtomicReference<MapState.@Nullable Editions> answer = new AtomicReference<>();
+    return NodePoll.first(
+            MapFeed.sources(cluster), id -> answer.compareAndSet(null, ask(client, id)))
+        .map(_ -> answer.get());
+  }
+
+  /** For an operator's tool. It is the file's own if this machine cannot ask, or gets no answer. */
+  public static ClusterFile current(ClusterFile own, Path file) {
+    return withClient(() -> new OperatorClient(own, Privilege.METRICS, SILENCE), own)
+        .map(editions -> own.under(editions.general(), file))
+        .orElse(own);
+  }
+
+  /** The cluster on which a node of this machine starts. */
+  public static ClusterFile forNode(ClusterFile own, String id, Path file) {
+    return own.under(atStart(own, id, file), file);
+  }
+
+  /**
+   * The node's kept map, or a later one. It asks, with its own certificate, where the map may have
+   * added or moved it: if its file does not list it, or the cluster is known to have a map.
+   */
+  public static MapEdition atStart(ClusterFile own, String id, Path file) {
+    MapEdition kept = KeptMap.of(own, id).read();
+    ClusterFile known = own.under(kept, file);
+    Optional<Member> self = known.find(id);
+    if (self.isPresent() && (known.mapVersion() == 0 || !self.get().role().isOnTheMap())) {
+      return kept;
+    }
+    return withClient(() -> OperatorClient.asNode(known, id, SILENCE), known)
+        .map(editions -> editions.forNode(id))
+        .filter(edition -> edition.replaces(kept))
+        .orElse(kept);
+  }
+
+  private static Optional<MapState.Editions> withClient(
+      Supplier<OperatorClient> opener, ClusterFile cluster) {
+    try (OperatorClient client = opener.get()) {
+      return askAround(client, cluster);
+    } catch (BadInputException lacksKeys) {
+      // Whoever needs those keys says so.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package com.lumendome.node.map;
+
+import com.lumendome.node.Background;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
+import com.lumendome.node.http.Response;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/** Keeps a running node on the cluster's latest map. */
+public final class MapFeed {
+  static final String PATH = "/v1/map";
+  static final String IN_FORCE = PATH + "/in-force";
+  private static final int ASK_MS = 1_000;
+  private static final int MOST_ORIGINS = 3;
+
+  private MapFeed() {}
+
+  /** For a node with a copy of the control log, which also answers those that have none. */
+  public static void followLog(Node node, ControlLog log) {
+    serveMapInForce(node);
+    log.onChange(() -> known(log).ifPresent(editions -> node.hear(editions.forNode(node.id()))));
+    node.routes()
+        .get(
+            PATH,
+            Access.NODE_OR_METRICS,
+            request -> {
+              MapState.Editions editions =
+                  known(log)
+                      .orElseThrow(
+                          () -> new HttpError(503, "it has not caught up with the control log"));
+              return request.query("unless").equals(Optional.of(tag(editions.general())))
+                  ? Response.bytes("application/json", new byte[0])
+                  : Response.json(editions);
+            });
+  }
+
+  /** For a node without one. It asks another of those that have one each second. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A question that fails is followed by the next.
+  public static void followOthers(Node node) {
+    serveMapInForce(node);
+    ScheduledExecutorService timer = Background.timer("map");
+    node.own(timer::shutdownNow);
+    AtomicInteger turn = new AtomicInteger();
+    timer.scheduleWithFixedDelay(
+        () -> {
+          List<Member> sources = sources(node.cluster());
+          String source = sources.get(Math.floorMod(turn.getAndIncrement(), sources.size())).id();
+          node.client()
+              .get(source, PATH + "?unless=" + tag(node.lastMapHeard()), ASK_MS)
+              .thenAccept(
+                  json -> {
+                    if (json.length > 0) {
+                      node.hear(Json.read(json, MapState.Editions.class).general());
+                    }
+                  });
+        },
+        ASK_MS,
+        ASK_MS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private static Optional<MapState.Editions> known(ControlLog log) {
+    return log.caughtUp() ? Optional.of(MapState.in(log)) : Optional.empty();
+  }
+
+  /** The first map is compared with this, which may come from a file. */
+  private static void serveMapInForce(Node node) {
+    node.routes()
+        .get(
+            IN_FORCE,
+            Access.METRICS,
+            _ -> {
+              ClusterFile cluster = node.cluster();
+              String packed = MapEdition.pack(cluster, cluster.settings().data());
+              return Response.json(new MapEdition("", 0, cluster.mapVersion(), packed));
+            });
+  }
+
+  /** Origins answer while the registrars are down. */
+  static List<Member> sources(ClusterFile cluster) {
+    return Stream.concat(
+            cluster.registrarGroups().getFirst().stream(),
+            cluster.origins().stream().limit(MOST_ORIGINS))
+        .toList();
+  }
+
+  private static String tag(MapEdition edition) {
+    return edition.index() == 0 ? "none" : edition.cluster() + "-" + edition.index();
+  }
+}

@@ -1,0 +1,103 @@
+package com.lumendome.node.map;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.Proposer;
+import com.lumendome.node.http.Json;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's map, as a part of the control state. A map that changes how machines share a link
+ * goes first to those machines alone. The other nodes get it once those have confirmed it, and so
+ * trust no new machine before the old ones have made room for it.
+ */
+public final class MapState implements ControlPart {
+  public static final PartKind<MapState> KIND = new PartKind<>("map", MapState::new);
+
+  /** With no map, it confirms that version. */
+  record Change(int version, @Nullable String packed, List<String> firstFor) {}
+
+  /**
+   * The two are the same unless the latest waits for its confirmation.
+   *
+   * @param general what every node is to run on
+   * @param firstFor the machines that are to run on the latest already
+   */
+  public record Editions(MapEdition general, MapEdition latest, List<String> firstFor) {
+    public Editions {
+      Json.requirePresent(general, latest, firstFor);
+    }
+
+    public MapEdition forNode(String id) {
+      return firstFor.contains(id) ? latest : general;
+    }
+  }
+
+  private volatile Editions editions = new Editions(MapEdition.NONE, MapEdition.NONE, List.of());
+
+  /** It is refused unless its version is above that of the latest. */
+  public static CompletableFuture<Outcome> propose(
+      Proposer log, int version, String packed, List<String> firstFor) {
+    return log.propose(KIND, Json.write(new Change(version, packed, firstFor)));
+  }
+
+  /** Says that the machines which had to get this version first have it. */
+  public static CompletableFuture<Outcome> confirm(Proposer log, int version) {
+    return log.propose(KIND, Json.write(new Change(version, null, List.of())));
+  }
+
+  public static Editions in(ControlLog log) {
+    Editions now = log.part(KIND).editions;
+    UnaryOperator<MapEdition> named =
+        it -> new MapEdition(log.clusterId(), it.index(), it.version(), it.packed());
+    return new Editions(named.apply(now.general), named.apply(now.latest), now.firstFor);
+  }
+
+  public static BadInputException stale(int edited, int latest) {
+    return new BadInputException(
+        "the file is an edit of map %d, but the cluster has map %d by now. Run 'lumen map pull', and make the edit again"
+            .formatted(edited, latest));
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] bytes) {
+    Change change = Json.read(bytes, Change.class);
+    MapEdition latest = editions.latest;
+    if (change.version > MapEdition.MAX_VERSION) {
+      throw new BadInputException("map_version is at its limit");
+    }
+    if (change.packed != null && change.version > latest.version()) {
+      latest = new MapEdition("", index, change.version, change.packed);
+    } else if (change.packed != null || change.version != latest.version()) {
+      throw stale(change.version - 1, latest.version());
+    }
+    editions =
+        new Editions(
+            change.firstFor.isEmpty() ? latest : editions.general, latest, change.firstFor);
+    return new byte[0];
+  }
+
+  @Override
+  public void save(DataOutput out) throws IOException {
+    byte[] json = Json.write(editions);
+    out.writeInt(json.length);
+    out.write(json);
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    byte[] json = new byte[in.readInt()];
+    in.readFully(json);
+    editions = Json.read(json, Editions.class);
+  }
+}
