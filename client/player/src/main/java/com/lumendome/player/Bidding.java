@@ -16,12 +16,10 @@ import java.util.List;
 
 /** Decides when the player bids, and makes the bid. */
 final class Bidding {
-  static final double DEPARTURE_DEG = 15;
-
   /** Keeps an honest player far below a site's limit on messages. */
   private static final long MIN_GAP_US = 20_000;
 
-  static final long MAX_GAP_US = 500_000;
+  static final long MAX_GAP_US = Predictor.LONGEST_BID_GAP_US;
 
   /** The site paces itself by the link report, so a change by this factor is sent at once. */
   private static final double LINK_CHANGE = 2;
@@ -107,7 +105,7 @@ final class Bidding {
     }
     boolean watching = sharp && posed && !clock.paused() && !clock.ended();
     boolean still = sharp && posed && clock.paused() && !clock.ended();
-    boolean departed = (watching || still) && pose.isAtLeastFrom(bidPose, DEPARTURE_DEG);
+    boolean departed = (watching || still) && pose.isAtLeastFrom(bidPose, Predictor.DEPARTURE_DEG);
     boolean mayRefresh = sinceUs >= connection.pace.calmBidMs() * 1_000L;
     if (!changed
         && !departed

@@ -31,7 +31,7 @@ public final class CalibratedPredictor implements Predictor {
   private static final double SURPRISE_DEG = 5;
   private static final double GREAT_SURPRISE_DEG = 15;
 
-  /** While the crowd turns, each moment without a turn is lensChanged too. */
+  /** While the crowd turns, each moment without a turn is news too. */
   private static final long SURGE_REBID_US = 150_000;
 
   /** A playhead that runs this far ahead of the clock has been moved by a seek. */
@@ -113,9 +113,22 @@ public final class CalibratedPredictor implements Predictor {
   /** A head that does as foretold needs no new bid, however fast it moves. */
   @Override
   public boolean stale(long sinceLastBidUs) {
+    return isStale(head, observedPositionUs, sinceLastBidUs);
+  }
+
+  @Override
+  public Lookahead lookahead() {
+    HeadMotion later = head.copy();
+    return (nowUs, positionUs, pose, sinceLastBidUs) -> {
+      later.observe(nowUs, pose);
+      return isStale(later, positionUs, sinceLastBidUs);
+    };
+  }
+
+  private boolean isStale(HeadMotion motion, long positionUs, long sinceLastBidUs) {
     return lensChanged
-        || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(observedPositionUs))
-        || predicted.surpriseDeg(head, sinceLastBidUs / 1e6)
+        || (sinceLastBidUs >= SURGE_REBID_US && outlook.surging(positionUs))
+        || predicted.surpriseDeg(motion, sinceLastBidUs / 1e6)
             > (sinceLastBidUs >= MIN_REBID_US ? SURPRISE_DEG : GREAT_SURPRISE_DEG);
   }
 

@@ -27,6 +27,19 @@ final class HeadMotion {
   private double turnedDeg;
   private double topSpeed = REST_SPEED;
 
+  HeadMotion copy() {
+    HeadMotion copy = new HeadMotion();
+    copy.pose = pose;
+    copy.stepPose = stepPose;
+    copy.stepUs = stepUs;
+    copy.yawSpeed = yawSpeed;
+    copy.pitchSpeed = pitchSpeed;
+    copy.growthPerS = growthPerS;
+    copy.turnedDeg = turnedDeg;
+    copy.topSpeed = topSpeed;
+    return copy;
+  }
+
   void observe(long nowUs, Pose latest) {
     pose = latest;
     long sinceUs = nowUs - stepUs;

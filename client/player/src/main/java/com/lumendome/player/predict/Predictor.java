@@ -7,6 +7,18 @@ import java.util.List;
 
 /** Turns one viewer's poses into bids. Every call comes on the player's one thread. */
 public interface Predictor {
+  /** The player bids whenever the head is this far from its last bid. */
+  double DEPARTURE_DEG = 15;
+
+  /** It also bids at least this often. */
+  long LONGEST_BID_GAP_US = 500_000;
+
+  /** Foretells {@link #stale} for poses that are yet to be observed, and changes nothing. */
+  interface Lookahead {
+    /** Takes the poses in order. It may err towards true. */
+    boolean staleAfter(long nowUs, long positionUs, Pose pose, long sinceLastBidUs);
+  }
+
   /**
    * The head's latest pose.
    *
@@ -24,12 +36,14 @@ public interface Predictor {
    */
   List<Window> predict(long nowUs, long positionUs, long waitUs);
 
-  /**
-   * Whether the last prediction should be replaced. The player also bids whenever the head is 15
-   * degrees from its last bid, and at least twice a second.
-   */
+  /** Whether the last prediction should be replaced sooner than the player would anyway. */
   default boolean stale(long sinceLastBidUs) {
     return sinceLastBidUs >= 250_000;
+  }
+
+  /** Lets a test crowd, which knows its heads' traces, put off the frames that bring no bid. */
+  default Lookahead lookahead() {
+    return (nowUs, positionUs, pose, sinceLastBidUs) -> true;
   }
 
   /**

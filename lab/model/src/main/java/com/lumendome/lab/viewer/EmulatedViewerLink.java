@@ -2,6 +2,7 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.player.Dialer;
+import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.ConnectionCost;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * small, and waits only for the other half.
  */
 final class EmulatedViewerLink implements Dialer {
+  /** A player suspects nothing for this long after a good beat. It allows 350 ms for the next. */
+  private static final long CALM_US = 300_000;
+
+  /** A site that has heard no bid for this long may have missed one. */
+  private static final long UNHEARD_US = Predictor.LONGEST_BID_GAP_US + 200_000;
+
   private final Stage stage;
   private final Sockets sockets;
   private final PlayerObserver witness;
@@ -35,6 +42,8 @@ final class EmulatedViewerLink implements Dialer {
   private long nextUrgentUs = Long.MAX_VALUE;
   private long nextDepartureUs = Long.MAX_VALUE;
 
+  private long calmUntilUs = Long.MIN_VALUE;
+  private long bidDelayUs;
   private long departureCount;
   private int connectionCount;
   private long nowUs;
@@ -101,6 +110,16 @@ final class EmulatedViewerLink implements Dialer {
 
   long nextUrgentUs() {
     return nextUrgentUs;
+  }
+
+  /** Until then, the site that is bid at has given the player no reason to look for another. */
+  long calmUntilUs() {
+    return calmUntilUs;
+  }
+
+  /** How long a bid waits before it is handed to its socket. */
+  long bidDelayUs() {
+    return bidDelayUs;
   }
 
   long nextDepartureUs() {
@@ -196,6 +215,14 @@ final class EmulatedViewerLink implements Dialer {
         case SiteMessage.MoveTo _, SiteMessage.Ready _, SiteMessage.Directions _ -> hurry(arrival);
         // The first base layer makes the player leave its old site, and bid here.
         case SiteMessage.BasePiece _ when !hasBid -> hurry(arrival);
+        case SiteMessage.Beat beat when hasBid -> {
+          boolean good =
+              beat.standing() == SiteMessage.Standing.SEATED
+                  && !beat.leave()
+                  && beat.siteUs() - beat.echoAtUs() < UNHEARD_US;
+          calmUntilUs = good ? arrival.atUs() + CALM_US : Math.min(calmUntilUs, arrival.atUs());
+          bidDelayUs = delayUs;
+        }
         case null -> hurry(arrival);
         default -> {}
       }

@@ -2,6 +2,7 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.SiteTally;
 import com.lumendome.media.Pose;
+import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * the next bid. It follows the connection that was seated last.
  */
 final class RegrantTimer implements PlayerObserver {
-  private static final double DEPARTURE_DEG = 15;
   private static final int NONE = -1;
 
   private final SiteTally tally;
@@ -49,7 +49,9 @@ final class RegrantTimer implements PlayerObserver {
 
   @Override
   public void posed(Pose pose, long nowUs) {
-    if (departedUs == NONE && bidPose != null && pose.isAtLeastFrom(bidPose, DEPARTURE_DEG)) {
+    if (departedUs == NONE
+        && bidPose != null
+        && pose.isAtLeastFrom(bidPose, Predictor.DEPARTURE_DEG)) {
       departedUs = nowUs;
     }
   }

@@ -50,6 +50,9 @@ public final class SimulatedViewer {
   /** A shorter delay is the crowd's own scheduling, which the player need not see. */
   private static final long HELD_UP_US = 80_000;
 
+  /** With less base layer in hand, a player may ask a second site for it before its next bid. */
+  private static final long LULL_BUFFER_US = 3_000_000;
+
   private static final long TURN_SPAN_US = 1_500_000;
   private static final double TURN_DEG = 60;
 
@@ -59,6 +62,7 @@ public final class SimulatedViewer {
   private final Predictor predictor;
   private final PlayerObserver witness;
   private final EmulatedViewerLink link;
+  private final Lull lull = new Lull();
   private final Player player;
   private final long leaveUs;
 
@@ -71,7 +75,15 @@ public final class SimulatedViewer {
   /** Null unless the scenario limits them, and until the show is known. */
   private @Nullable SimulatedDecoders decoders;
 
+  /** The frames before this time may wait for it, while the link is calm. */
+  private long lullUntilUs = Long.MIN_VALUE;
+
+  // Both as of the last frame.
+  private long playheadLeadUs;
+  private Lens lens = Lens.STANDARD;
+
   private Phase phase = Phase.WAITING;
+  private boolean takesLulls;
   private boolean paused;
   private @Nullable PlayerException failure;
 
@@ -104,7 +116,7 @@ public final class SimulatedViewer {
     trace = role.trace();
     headset = stage.scenario().headset().wornBy(viewer);
     predictor = role.predictor();
-    witness = witnesses(stage, role);
+    witness = witnesses(stage, role, lull);
     link = new EmulatedViewerLink(stage, viewer, sockets, witness);
     leaveUs = stage.scenario().leaveUs(viewer);
     SplittableRandom random =
@@ -142,9 +154,14 @@ public final class SimulatedViewer {
             startAtUs);
   }
 
+  /** From now on it plays the frames of each {@link Lull} together, with the same outcome. */
+  public void takeLulls() {
+    takesLulls = true;
+  }
+
   /** When {@link #advance} is next needed. A message from a socket may bring that forward. */
   public long wakeAtUs() {
-    return Math.min(nextStepUs(), link.nextDepartureUs());
+    return Math.min(stepDueUs(), link.nextDepartureUs());
   }
 
   /**
@@ -153,15 +170,20 @@ public final class SimulatedViewer {
    */
   public void advance(long nowUs) {
     long frameUs = Grid.SEGMENT_US / Scorer.FRAMES_PER_SECOND;
-    boolean heldUp = nextStepUs() < nowUs - HELD_UP_US;
-    for (long stepUs = nextStepUs(); stepUs <= nowUs; stepUs = nextStepUs()) {
-      step(stepUs, heldUp && stepUs <= nowUs - frameUs);
+    long dueUs = stepDueUs();
+    if (dueUs <= nowUs) {
+      boolean heldUp = dueUs < nowUs - HELD_UP_US;
+      for (long stepUs = nextStepUs(); stepUs <= nowUs; stepUs = nextStepUs()) {
+        step(stepUs, heldUp && stepUs >= dueUs && stepUs <= nowUs - frameUs);
+      }
+      lullUntilUs = endOfLullUs();
     }
     link.release(nowUs);
   }
 
   /** Stops or restarts the playhead. Frames are not due while it is stopped. */
   public void setPaused(boolean pause, long nowUs) {
+    lullUntilUs = Long.MIN_VALUE;
     advance(nowUs);
     deliver(nowUs);
     paused = pause;
@@ -183,7 +205,7 @@ public final class SimulatedViewer {
     return failure;
   }
 
-  private static PlayerObserver witnesses(Stage stage, ViewerScript role) {
+  private static PlayerObserver witnesses(Stage stage, ViewerScript role, Lull lull) {
     Scenario.Viewer viewer = role.viewer();
     SiteTally home = stage.scores().site(viewer.site());
     SteeringTimer steering = new SteeringTimer(stage, viewer);
@@ -200,6 +222,7 @@ public final class SimulatedViewer {
     all.add(new RegrantTimer(home, site -> stage.scenario().roundTripUs(viewer, site)));
     all.add(new ReadyTimer(home, viewer.joinUs()));
     all.add(new MoveTimer(stage.scores()));
+    all.add(lull);
     if (stage.record() != null) {
       all.add(
           new ViewerRecord(
@@ -212,6 +235,31 @@ public final class SimulatedViewer {
     return new PlayerObservers(all);
   }
 
+  /** When the next step must be taken, which in a lull is after its own time. */
+  private long stepDueUs() {
+    long putOffUntilUs = Math.min(Math.min(lullUntilUs, link.calmUntilUs()), link.nextUrgentUs());
+    return Math.max(nextStepUs(), putOffUntilUs);
+  }
+
+  /** The next bid is not needed until it is to be handed to its socket. */
+  private long endOfLullUs() {
+    if (!takesLulls || phase != Phase.WATCHING || frame <= 0 || !lull.isPossible()) {
+      return Long.MIN_VALUE;
+    }
+    if (player.stats().bufferedUs() < LULL_BUFFER_US) {
+      return Long.MIN_VALUE;
+    }
+    Predictor.Lookahead ahead = predictor.lookahead();
+    for (long coming = frame; ; coming++) {
+      long atUs = timeOfFrameUs(coming);
+      long positionUs = atUs + playheadLeadUs;
+      if (!lull.lastsThrough(ahead, atUs, positionUs, trace.poseAt(positionUs))
+          || !headset.lensAt(positionUs).equals(lens)) {
+        return Math.min(leaveUs, atUs + link.bidDelayUs());
+      }
+    }
+  }
+
   private long nextStepUs() {
     return switch (phase) {
       case WAITING -> viewer.joinUs();
@@ -222,7 +270,11 @@ public final class SimulatedViewer {
   }
 
   private long frameUs() {
-    return firstFrameUs + frame * Grid.SEGMENT_US / Scorer.FRAMES_PER_SECOND;
+    return timeOfFrameUs(frame);
+  }
+
+  private long timeOfFrameUs(long number) {
+    return firstFrameUs + number * Grid.SEGMENT_US / Scorer.FRAMES_PER_SECOND;
   }
 
   private void step(long nowUs, boolean skipped) {
@@ -273,7 +325,8 @@ public final class SimulatedViewer {
     long positionUs = player.positionUs(nowUs);
     Pose pose = trace.poseAt(positionUs);
     witness.posed(pose, nowUs);
-    Lens lens = headset.lensAt(positionUs);
+    playheadLeadUs = positionUs - nowUs;
+    lens = headset.lensAt(positionUs);
     predictor.lens(lens);
     if (!skipped) {
       player.pose(pose, nowUs);

@@ -5,6 +5,7 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ final class KnownTiles {
       if (digest.equals(index.tileDigest(tile, level))) {
         checksums.set(level * TILES + tile, checksum);
       }
+    }
+
+    /** The index's own proof if this equals it, which a player then need not hash. */
+    List<Digest> sameProof(int tile, int level, List<Digest> received) {
+      List<Digest> own = index.proof(tile, level);
+      return own.equals(received) ? own : received;
     }
 
     /** The digest of a copy that equals the known one, or else one that no index vouches for. */

@@ -56,10 +56,11 @@ final class PieceHasher {
               piece.offset(),
               begin(base.nextBase(piece.offset(), piece.payload().length() + bytesToCome), piece));
       case TilePiece piece -> {
+        List<Digest> proof = piece.proof();
         if (piece.offset() == 0) {
-          sharp =
-              new Tiles(
-                  sharpSums, known.of(piece.segment()), piece.tile(), piece.level(), piece.size());
+          KnownTiles.OfSegment segment = known.of(piece.segment());
+          sharp = new Tiles(sharpSums, segment, piece.tile(), piece.level(), piece.size());
+          proof = segment == null ? proof : segment.sameProof(piece.tile(), piece.level(), proof);
         }
         yield new TilePiece(
             piece.grant(),
@@ -68,7 +69,7 @@ final class PieceHasher {
             piece.level(),
             piece.size(),
             piece.offset(),
-            piece.proof(),
+            proof,
             begin(sharp.next(piece.payload().length() + bytesToCome), piece));
       }
       default -> message;

@@ -173,6 +173,7 @@ final class Section {
       name = role.player();
       tiles = Objects.requireNonNull(known.get(role.show()));
       viewer = SimulatedViewer.withNewViewing(stage, role, this);
+      viewer.takeLulls();
     }
 
     void moveTo(int newPlace) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Storefront implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** A player is sent base layers up to this far past where it stops. */
+  private static final int BUFFER_SEGMENTS = 12;
+
   /** A show's id, and a ticket to it for each viewer. */
   record Tickets(Digest show, Map<String, String> byViewer) {
     String of(String viewer) {
@@ -77,7 +80,7 @@ final class Storefront implements AutoCloseable {
       long endUs = viewer.startUs() + scenario.leaveUs(viewer) - viewer.joinUs();
       reached.set(
           (int) (viewer.startUs() / Grid.SEGMENT_US),
-          (int) Math.min(segments, endUs / Grid.SEGMENT_US + 1));
+          (int) Math.min(segments, endUs / Grid.SEGMENT_US + 1 + BUFFER_SEGMENTS));
     }
     ByteBuffer catalog = file(show, "catalog");
     KnownTiles.@Nullable OfSegment[] known = new KnownTiles.OfSegment[segments];

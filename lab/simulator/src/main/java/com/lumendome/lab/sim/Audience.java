@@ -13,6 +13,7 @@ import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The viewers of one lane. Each exists only from when it joins until it has left. */
@@ -41,7 +42,18 @@ final class Audience {
 
   /** Takes a name for the player that is unique in the run. */
   void invite(Scenario.Viewer viewer, String player, Cheat cheat) {
-    lane.at(viewer.joinUs(), () -> new Guest(viewer, player, cheat).wake());
+    invite(viewer, player, cheat, _ -> {});
+  }
+
+  void invite(
+      Scenario.Viewer viewer, String player, Cheat cheat, Consumer<SimulatedViewer> prepare) {
+    lane.at(
+        viewer.joinUs(),
+        () -> {
+          Guest guest = new Guest(viewer, player, cheat);
+          prepare.accept(guest.viewer);
+          guest.wake();
+        });
   }
 
   /** Ends the record, and hands over the scores. */
