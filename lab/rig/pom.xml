@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>com.lumendome</groupId>
-      <artifactId>lumen-origin</artifactId>
+      <artifactId>lumen-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

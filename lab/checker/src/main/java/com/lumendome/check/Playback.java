@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Follows one player's playhead: what it displayed, in what order, and when each part was due. */
 final class Playback {
@@ -20,6 +21,9 @@ final class Playback {
 
   /** The playhead is seen only at frames, which are up to 33 ms apart. */
   private static final long FRAME_SLACK_US = 50_000;
+
+  /** A viewer of a showing may catch up until it is this far ahead of the showing's clock. */
+  private static final long IN_STEP_US = 100_000;
 
   /** TCP, TLS 1.3 and the WebSocket request. */
   private static final int HANDSHAKE_ROUND_TRIPS = 3;
@@ -41,6 +45,9 @@ final class Playback {
 
   /** A pause before a scheduled start does not put that start off. */
   private long startsUs;
+
+  /** When position 0 is due, for a viewer of a showing. */
+  private OptionalLong showingUs = OptionalLong.empty();
 
   private Entry entry = new Entry(0, 0);
   private int onScreen = -1;
@@ -77,8 +84,13 @@ final class Playback {
     still = Spans.of(nowUs, dueUs);
   }
 
+  void showing(long startUs) {
+    showingUs = OptionalLong.of(startUs);
+  }
+
   void play(long nowUs, int segment, long positionUs, long digest) {
     advance(nowUs);
+    showingUs.ifPresent(startUs -> allowCatchingUp(startUs, nowUs, positionUs));
     if (show.hasBase(segment, digest)) {
       findings.kept(TILE_BYTES);
     } else {
@@ -112,6 +124,17 @@ final class Playback {
     nextPositionUs = (segment + 1L) * SEGMENT_US;
     dueUs = nowUs + nextPositionUs - positionUs;
     earliestUs = dueUs + aheadUs;
+  }
+
+  /** The time that it has lost was a stall, and stays one. */
+  private void allowCatchingUp(long startUs, long nowUs, long positionUs) {
+    if (positionUs / SEGMENT_US > nextPositionUs / SEGMENT_US
+        && nowUs - dueUs > IN_STEP_US
+        && startUs + positionUs <= nowUs + IN_STEP_US) {
+      stopWaiting(nowUs);
+      nextPositionUs = positionUs;
+    }
+    earliestUs = Math.min(earliestUs, startUs + nextPositionUs - IN_STEP_US + FRAME_SLACK_US);
   }
 
   void show(int segment, int tile, int level, long digest) {

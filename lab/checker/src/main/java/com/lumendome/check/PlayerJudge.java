@@ -70,7 +70,8 @@ final class PlayerJudge {
       }
       long nowUs = in.number();
       switch (word) {
-        case START, PLAY, SHOW, PAUSE, UNPAUSE, SEEK, LEAVE -> readPlayback(word, nowUs, in);
+        case START, SHOWING, PLAY, SHOW, PAUSE, UNPAUSE, SEEK, LEAVE ->
+            readPlayback(word, nowUs, in);
         default -> readNetwork(word, nowUs, in);
       }
       in.endLine();
@@ -112,6 +113,7 @@ final class PlayerJudge {
     playbackUs = nowUs;
     switch (word) {
       case START -> playback.start(nowUs, in.number(), position(in));
+      case SHOWING -> playback.showing(in.number());
       case PLAY -> playback.play(nowUs, in.count(), position(in), in.digest());
       case SHOW -> playback.show(in.count(), in.count(), in.count(), in.digest());
       case PAUSE -> playback.pause(nowUs);

@@ -20,6 +20,7 @@ enum Word {
   CLOSE,
   SAVED,
   START,
+  SHOWING,
   PLAY,
   SHOW,
   PAUSE,

@@ -1,5 +1,7 @@
 package com.lumendome.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 
 class OrderTest extends GoodRecord {
@@ -26,6 +28,29 @@ class OrderTest extends GoodRecord {
   void rejectsASegmentCutShort() {
     viewer("play 6s 4", "play 5.5s 4");
     assertBroken("order", "skipped 0.500 s");
+  }
+
+  @Test
+  void aViewerOfAShowingMayCatchUpButItsStallCounts() {
+    viewerEnds("play 5s", "play 6.3s 4 4.3s base(4)\nleave 6.9s\n");
+    assertBroken("order", "played segment 4");
+
+    viewer("start 0s 2s 0s", "start 0s 2s 0s\nshowing 0s 2s");
+    assertThat(tally("order").violations()).isZero();
+    assertBroken("base_deadline", "waited 1.300 s for segment 3");
+  }
+
+  @Test
+  void aViewerOfAShowingMayNotPassIt() {
+    viewer("start 0s 2s 0s", "start 0s 2s 0s\nshowing 0s 2s");
+    viewer("play 6s 4", "play 5.9s 4");
+    assertHeld("order", 0);
+
+    viewer("play 5.9s 4", "play 5.899s 4");
+    assertBroken("order", "to reach segment 4");
+
+    viewerEnds("play 5s", "play 5.3s 4 4.3s base(4)\nleave 5.9s\n");
+    assertBroken("order", "played segment 4");
   }
 
   @Test

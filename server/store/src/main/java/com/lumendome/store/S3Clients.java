@@ -22,7 +22,7 @@ import software.amazon.awssdk.services.s3.S3Client;
  * Sets the SDK up from the cluster file and the keys folder alone. It talks to that endpoint and no
  * other: not to a proxy, an instance metadata service, or whatever the user's own profile names.
  */
-final class S3Clients {
+public final class S3Clients {
   /** As many as an origin has threads for its storage. */
   private static final int CONNECTIONS = 4_096;
 
@@ -50,7 +50,7 @@ final class S3Clients {
   private S3Clients() {}
 
   /** A patient client sits out a store that throttles, or is away, for half a minute. */
-  static S3Client of(Bucket bucket, Keys keys, boolean patient) {
+  public static S3Client of(Bucket bucket, Keys keys, boolean patient) {
     // Fails now, with advice, if the file is missing or wrong.
     credentials(keys);
     return S3Client.builder()

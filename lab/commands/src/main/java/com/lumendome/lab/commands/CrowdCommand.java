@@ -99,7 +99,7 @@ final class CrowdCommand implements Callable<Integer> {
     CrowdRehearsal.play(scenario, nodes, CrowdRehearsal.siteFor(homes), chosen, own, loops, out);
     PrintWriter lines = spec.commandLine().getOut();
     lines.println(CrowdLines.READY);
-    crowd.play(start(), loops, out, progress -> lines.println(CrowdLines.format(progress)));
+    crowd.play(start(scenario), loops, out, progress -> lines.println(CrowdLines.format(progress)));
     return ExitStatus.OK;
   }
 
@@ -112,9 +112,9 @@ final class CrowdCommand implements Callable<Integer> {
     return homes.isEmpty() ? all : all.homeAt(homes);
   }
 
-  private Instant start() {
+  private Instant start(Scenario scenario) {
     if (startAt == null) {
-      return Instant.now().plusMillis(500);
+      return Instant.now().plusMillis(500).plus(Crowd.timeToBook(scenario));
     }
     Instant start = time(startAt.equals("-") ? String.valueOf(IO.readln()) : startAt);
     if (start.isBefore(Instant.now())) {

@@ -43,6 +43,7 @@ public record Report(
     @Nullable OriginLoad origins,
     FailoverTimes failover,
     SteeringTally.Figures steering,
+    Map<String, ShowingTally.Figures> showings,
     @Nullable Map<String, Tally> promises,
     List<Share> distribution,
     List<Timeline.Point> timeline) {
@@ -104,6 +105,7 @@ public record Report(
         facts.origins(),
         FailoverTimes.of(scores, facts.faults()),
         scores.steering().figures(),
+        scores.showings(),
         verdict == null ? null : verdict.promises(),
         distribution(all.quality().view()),
         scores.timeline().points());

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ public final class Scores {
   private SortedMap<String, SiteTally> sites = new TreeMap<>();
   private Timeline timeline = new Timeline();
   private SteeringTally steering = new SteeringTally();
+  private SortedMap<String, ShowingTally> showings = new TreeMap<>();
   private List<Move> moves = new ArrayList<>();
   private List<Move> flights = new ArrayList<>();
   private List<ViewerFigures> viewers = new ArrayList<>();
@@ -50,6 +52,17 @@ public final class Scores {
   /** The tally of the viewers whose home this is. */
   public SiteTally site(String id) {
     return sites.computeIfAbsent(id, _ -> new SiteTally());
+  }
+
+  public ShowingTally showing(String show) {
+    return showings.computeIfAbsent(show, _ -> new ShowingTally());
+  }
+
+  /** By show. */
+  Map<String, ShowingTally.Figures> showings() {
+    Map<String, ShowingTally.Figures> figures = new TreeMap<>();
+    showings.forEach((show, tally) -> figures.put(show, tally.figures()));
+    return figures;
   }
 
   public Timeline timeline() {
@@ -85,6 +98,7 @@ public final class Scores {
 
   public void add(Scores other) {
     other.sites.forEach((id, tally) -> site(id).add(tally));
+    other.showings.forEach((show, tally) -> showing(show).add(tally));
     timeline.add(other.timeline);
     steering.add(other.steering);
     moves.addAll(other.moves);

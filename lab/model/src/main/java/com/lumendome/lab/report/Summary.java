@@ -138,6 +138,17 @@ record Summary(Report report) {
       text.append(cell("  Without the sites that have no neighbor: mean %.2f", helped.meanDb()));
       text.append(cell(", worst 5%% %.2f dB\n", helped.worst5Db()));
     }
+    report
+        .showings()
+        .forEach(
+            (show, it) ->
+                text.append(
+                    String.format(
+                        Locale.ROOT,
+                        "  Of the %,d viewers of %s, %.2f%% stayed within 100 ms of each other.\n",
+                        it.viewers(),
+                        show,
+                        100 * it.inStepShare())));
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));
     }

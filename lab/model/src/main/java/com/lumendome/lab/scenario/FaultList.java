@@ -6,6 +6,7 @@ import com.lumendome.lab.scenario.Scenario.Backend;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.config.YamlValue;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,7 +23,7 @@ final class FaultList {
 
   private final long durationUs;
   private final Set<String> sites;
-  private final Map<String, List<String>> machinesOfSite = new HashMap<>();
+  private final Map<String, List<String>> machinesByName = new HashMap<>();
   private final List<String> otherNodes;
   private final List<String> registrars;
   private final Map<String, Long> slowUntilUs = new HashMap<>();
@@ -32,7 +33,14 @@ final class FaultList {
   FaultList(long durationUs, List<Site> sites, Backend backend) {
     this.durationUs = durationUs;
     this.sites = sites.stream().map(Site::id).collect(Collectors.toSet());
-    sites.forEach(site -> machinesOfSite.put(site.machines().site(), site.machines().ids()));
+    for (Site site : sites) {
+      site.place()
+          .region()
+          .ifPresent(
+              region ->
+                  machinesByName.computeIfAbsent(region, _ -> new ArrayList<>()).add(site.id()));
+    }
+    sites.forEach(site -> machinesByName.put(site.machines().site(), site.machines().ids()));
     this.otherNodes = backend.nodes();
     this.registrars = backend.registrars().stream().flatMap(List::stream).toList();
   }
@@ -44,12 +52,12 @@ final class FaultList {
         .toList();
   }
 
-  /** A fault on a site of several machines befalls them all. */
+  /** A fault on a region, or on a site of several machines, befalls them all. */
   private List<String> targets(YamlValue entry) {
     String target = entry.get("target").text();
-    return sites.contains(target)
+    return sites.contains(target) || otherNodes.contains(target)
         ? List.of(target)
-        : machinesOfSite.getOrDefault(target, List.of(target));
+        : machinesByName.getOrDefault(target, List.of(target));
   }
 
   private Fault fault(YamlValue entry, String target) {

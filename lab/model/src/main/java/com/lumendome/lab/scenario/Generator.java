@@ -78,7 +78,9 @@ final class Generator {
   private List<Sitting> makeShows(SplittableRandom random) {
     boolean synthetic = recipe.videos().isEmpty();
     int[] limits = IntStream.generate(recipe::viewers).limit(recipe.shows()).toArray();
-    int[] audiences = apportion(limits, synthetic ? SHOW_SKEW : 0);
+    int atPremiere =
+        (int) Math.round(recipe.viewers() * recipe.premiere().map(Premiere::share).orElse(0.0));
+    int[] audiences = apportion(recipe.viewers() - atPremiere, limits, synthetic ? SHOW_SKEW : 0);
     List<Sitting> sittings = new ArrayList<>();
     for (int i = 0; i < recipe.shows(); i++) {
       String id = "show" + (i + 1);
@@ -87,12 +89,27 @@ final class Generator {
           synthetic
               ? syntheticShow(id, seed, audiences[i], random.split())
               : recordedShow(id, seed, recipe.videos().get(i), random.split());
-      shows.add(distinct.getFirst().show());
-      for (int viewer = 0; viewer < audiences[i]; viewer++) {
-        sittings.add(distinct.get(viewer % distinct.size()));
-      }
+      sittings.addAll(seat(audiences[i], distinct));
+    }
+    if (recipe.premiere().isPresent()) {
+      Show show =
+          new Show(
+              Premiere.SHOW,
+              recipe.showSeconds(),
+              random.nextInt(Integer.MAX_VALUE),
+              List.of(),
+              false,
+              recipe.video(),
+              recipe.premiere().map(Premiere::atUs));
+      sittings.addAll(seat(atPremiere, syntheticHeads(show, atPremiere, random.split())));
     }
     return sittings;
+  }
+
+  /** Adds the show of these sittings, and deals them to its audience. */
+  private List<Sitting> seat(int audience, List<Sitting> distinct) {
+    shows.add(distinct.getFirst().show());
+    return IntStream.range(0, audience).mapToObj(i -> distinct.get(i % distinct.size())).toList();
   }
 
   /** Sites at real size play only the first show, since each takes 18 MB a second on disk. */
@@ -125,15 +142,19 @@ final class Generator {
                         recipe.heads(), recipe.historyFireworks(), seed, head, 0, showUs))
             .toList();
     Show show = new Show(id, recipe.showSeconds(), seed, history, false, recipe.video());
+    return syntheticHeads(show, audience, random);
+  }
+
+  private List<Sitting> syntheticHeads(Show show, int audience, SplittableRandom random) {
     long heads =
         Math.clamp((long) audience * MAX_HEADS / recipe.viewers(), 1, Math.max(1, audience));
     List<Sitting> sittings = new ArrayList<>();
     while (sittings.size() < heads) {
       long startUs = startUs(show, random);
-      long untilUs = Math.min(showUs, startUs + durationUs + 4 * SEGMENT_US);
+      long untilUs = Math.min(show.seconds() * SEGMENT_US, startUs + durationUs + 4 * SEGMENT_US);
       TraceSource trace =
           new SyntheticHead(
-              recipe.heads(), recipe.fireworks(), seed, random.nextLong(), startUs, untilUs);
+              recipe.heads(), recipe.fireworks(), show.seed(), random.nextLong(), startUs, untilUs);
       sittings.add(new Sitting(show, startUs, trace));
     }
     return sittings;
@@ -147,7 +168,9 @@ final class Generator {
 
   private long startUs(Show show, SplittableRandom random) {
     long latestMs = (show.seconds() * SEGMENT_US - durationUs) / 1_000;
-    return recipe.timing() == Recipe.Timing.SCATTERED && latestMs > 0
+    return recipe.timing() == Recipe.Timing.SCATTERED
+            && latestMs > 0
+            && show.showingAtUs().isEmpty()
         ? random.nextLong(latestMs) * 1_000
         : 0;
   }
@@ -196,7 +219,7 @@ final class Generator {
           "the sites admit %d viewers, not %d; give more sites or faster links"
               .formatted(room, recipe.viewers()));
     }
-    return homes(bySize, apportion(limits, recipe.siteSkew()));
+    return homes(bySize, apportion(recipe.viewers(), limits, recipe.siteSkew()));
   }
 
   /** The sites' numbers from 0, the one with the most viewers first. */
@@ -205,7 +228,7 @@ final class Generator {
     if (recipe.siteViewers().isEmpty()) {
       Collections.shuffle(ranking.subList(1, ranking.size()), random);
     } else {
-      ranking.sort(Comparator.comparing(site -> -recipe.siteViewers().get(site)));
+      ranking.sort(Comparator.comparingInt(site -> -recipe.siteViewers().get(site)));
     }
     return ranking;
   }
@@ -291,9 +314,9 @@ final class Generator {
   }
 
   /** Deals the viewers out by Zipf's law. What a full place cannot take goes to the others. */
-  private int[] apportion(int[] limits, double skew) {
+  private static int[] apportion(int viewers, int[] limits, double skew) {
     int[] counts = new int[limits.length];
-    int left = recipe.viewers();
+    int left = viewers;
     while (left > 0) {
       int[] open = IntStream.range(0, limits.length).filter(i -> counts[i] < limits[i]).toArray();
       double perWeight = left / IntStream.of(open).mapToDouble(i -> Math.pow(i + 1, -skew)).sum();
@@ -324,7 +347,7 @@ final class Generator {
         home.id(),
         show.id(),
         joinUs,
-        startUs % (show.seconds() * SEGMENT_US),
+        show.startUs(joinUs, startUs) % (show.seconds() * SEGMENT_US),
         durationUs - joinUs,
         linkMbps.draw(random),
         Math.round(recipe.rttMs().draw(random) * 1_000),

@@ -37,6 +37,7 @@ record Recipe(
     Optional<Range> realSizeLinkMbps,
     int shows,
     int showSeconds,
+    Optional<Premiere> premiere,
     @Nullable Film video,
     Timing timing,
     double joinOverS,
@@ -100,6 +101,7 @@ record Recipe(
         "real_size_link_mbps",
         "shows",
         "show_seconds",
+        "premiere",
         "video",
         "codec",
         "timing",
@@ -131,7 +133,13 @@ record Recipe(
     for (String key :
         traces.isPresent()
             ? List.of(
-                "shows", "show_seconds", "heads", "fireworks", "firework_kinds", "mirror_history")
+                "shows",
+                "show_seconds",
+                "premiere",
+                "heads",
+                "fireworks",
+                "firework_kinds",
+                "mirror_history")
             : List.of("videos")) {
       if (block.find(key).isPresent()) {
         String rule = traces.isPresent() ? "' does not go with" : "' needs";
@@ -160,6 +168,7 @@ record Recipe(
         block.find("real_size_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
         videos.isEmpty() ? integer(block, "shows", 1, MAX_SHOWS, 1) : videos.size(),
         integer(block, "show_seconds", 1, Manifest.MAX_SEGMENTS, runSeconds),
+        block.find("premiere").map(it -> Premiere.read(it, durationUs)),
         Film.read(block).orElse(null),
         block.find("timing").map(timing -> timing.choice(Timing.class)).orElse(Timing.ALIGNED),
         block

@@ -38,7 +38,7 @@ public record Scenario(
     SteeringMode steering,
     Headset headset) {
 
-  /** A viewer's first frame is due this long after it joins. */
+  /** A viewer's first frame is due this long after it joins, unless it waits for a showing. */
   public static final long STARTUP_US = 2_000_000;
 
   /** History is uploaded under names that start with this, and only those make crowd maps. */
@@ -50,6 +50,7 @@ public record Scenario(
    * @param history traces of earlier viewers
    * @param realSize whether it is exempt from the byte scale
    * @param video a film that is cut or repeated to the show's length; null for a synthetic show
+   * @param showingAtUs when its showing starts, if its viewers are those of one
    */
   public record Show(
       String id,
@@ -57,9 +58,32 @@ public record Scenario(
       long seed,
       List<TraceSource> history,
       boolean realSize,
-      @Nullable Film video) {
+      @Nullable Film video,
+      Optional<Long> showingAtUs) {
+    public Show(
+        String id,
+        int seconds,
+        long seed,
+        List<TraceSource> history,
+        boolean realSize,
+        @Nullable Film video) {
+      this(id, seconds, seed, history, realSize, video, Optional.empty());
+    }
+
     public Show(String id, int seconds, long seed, List<TraceSource> history) {
       this(id, seconds, seed, history, false, null);
+    }
+
+    public Show withShowing(Optional<Long> atUs) {
+      return new Show(id, seconds, seed, history, realSize, video, atUs);
+    }
+
+    /**
+     * Where a viewer starts who asks for {@code wantedUs}. At a showing, it is where the others
+     * are.
+     */
+    long startUs(long joinUs, long wantedUs) {
+      return showingAtUs.map(atUs -> Math.max(0, joinUs + STARTUP_US - atUs)).orElse(wantedUs);
     }
   }
 
@@ -151,7 +175,7 @@ public record Scenario(
    * One row of the viewers file.
    *
    * @param site the viewer's home site
-   * @param startUs the media position that is due {@link #STARTUP_US} after {@code joinUs}
+   * @param startUs the media position that is due at {@link Scenario#startAtUs}
    * @param linkMbps of a link with a trace, the mean
    */
   public record Viewer(
@@ -205,9 +229,15 @@ public record Scenario(
    * The nodes behind the sites, which a scenario counts but does not list.
    *
    * @param routed whether players ask the front door for their homes
+   * @param bucketServers how many S3 servers hold the shows in a real run; with none, origins do
    */
   public record Backend(
-      int registrarGroups, int traceGroups, Cache cache, OriginLink originLink, boolean routed) {
+      int registrarGroups,
+      int traceGroups,
+      Cache cache,
+      OriginLink originLink,
+      boolean routed,
+      int bucketServers) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
 
     private static final int GROUP_SIZE = 3;
@@ -217,11 +247,15 @@ public record Scenario(
     }
 
     public Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
-      this(registrarGroups, traceGroups, cache, originLink, false);
+      this(registrarGroups, traceGroups, cache, originLink, false, 0);
     }
 
     public List<String> origins() {
       return List.of("origin1", "origin2");
+    }
+
+    public List<String> buckets() {
+      return IntStream.rangeClosed(1, bucketServers).mapToObj(number -> "bucket" + number).toList();
     }
 
     /** The groups of registrars: {@code registrar1-3}, {@code registrar4-6} and so on. */
@@ -400,17 +434,6 @@ public record Scenario(
     }
   }
 
-  /** For a {@code mode} that cannot put several edges behind one shaper. */
-  public void refuseEdges(String mode) {
-    for (Site site : sites) {
-      if (site.machines().count() > 1) {
-        throw new BadInputException(
-            "%s has 'edges', whose shared link %s cannot produce"
-                .formatted(site.machines().site(), mode));
-      }
-    }
-  }
-
   public boolean isSite(String node) {
     return sites.stream().anyMatch(site -> site.id().equals(node));
   }
@@ -418,6 +441,27 @@ public record Scenario(
   /** Every node that a fault may target. */
   public List<String> nodes() {
     return Stream.concat(backend.nodes().stream(), sites.stream().map(Site::id)).toList();
+  }
+
+  /** Those, and then the bucket's servers. */
+  public List<String> nodesAndBuckets() {
+    return Stream.concat(nodes().stream(), backend.buckets().stream()).toList();
+  }
+
+  /** The viewers whose shows are at their sites when the run starts. A showing begins cold. */
+  public Stream<Viewer> warmViewers() {
+    return backend.cache().warm()
+        ? viewers.stream().filter(viewer -> showingAtUs(viewer).isEmpty())
+        : Stream.empty();
+  }
+
+  public Optional<Long> showingAtUs(Viewer viewer) {
+    return show(viewer.show()).showingAtUs();
+  }
+
+  /** When a viewer's first frame is due. */
+  public long startAtUs(Viewer viewer) {
+    return Math.max(viewer.joinUs() + STARTUP_US, showingAtUs(viewer).orElse(0L));
   }
 
   /** The most viewers that are present at once. */
@@ -439,8 +483,8 @@ public record Scenario(
   /** When a viewer leaves: after its watch time, or when its show or the run ends. */
   public long leaveUs(Viewer viewer) {
     long restOfShowUs = show(viewer.show()).seconds() * 1_000_000L - viewer.startUs();
-    long stayUs = Math.min(viewer.watchUs(), STARTUP_US + restOfShowUs);
-    return Math.min(durationUs, viewer.joinUs() + stayUs);
+    long untilUs = viewer.joinUs() + Math.min(viewer.watchUs(), durationUs - viewer.joinUs());
+    return Math.min(untilUs, startAtUs(viewer) + restOfShowUs);
   }
 
   /** Only the viewers whose home is one of these sites. */

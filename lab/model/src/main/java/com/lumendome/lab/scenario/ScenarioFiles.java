@@ -42,13 +42,16 @@ public final class ScenarioFiles {
         files.put("%s/%04d.csv".formatted(history, i + 1), show.history().get(i));
       }
       yaml.append(
-          "  - {id: %s, seconds: %d, %s%s%s}\n"
+          "  - {id: %s, seconds: %d, %s%s%s%s}\n"
               .formatted(
                   show.id(),
                   show.seconds(),
                   source(show),
                   show.history().isEmpty() ? "" : ", history: " + history,
-                  realSize(show.realSize())));
+                  realSize(show.realSize()),
+                  show.showingAtUs()
+                      .map(us -> ", showing_at_s: " + plain(BigDecimal.valueOf(us, 6)))
+                      .orElse("")));
     }
     yaml.append("sites:\n");
     for (Site site : MachineSpread.wholeSites(scenario)) {

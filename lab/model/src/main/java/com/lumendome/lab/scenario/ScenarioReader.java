@@ -17,6 +17,7 @@ import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.node.config.YamlValue;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.packager.VideoShow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,10 @@ public final class ScenarioReader {
   static final int MAX_CORES = 1_024;
 
   private static final int MAX_GROUPS = 100;
+  private static final int MAX_BUCKET_SERVERS = 64;
+
+  /** Its lobby must be open when the run starts. */
+  private static final int LATEST_SHOWING_S = Showing.MAX_LOBBY_S;
 
   private ScenarioReader() {}
 
@@ -62,6 +67,7 @@ public final class ScenarioReader {
         "byte_scale",
         "steering",
         "routed",
+        "bucket_servers",
         "headset",
         "shows",
         "sites",
@@ -86,10 +92,14 @@ public final class ScenarioReader {
             groups(root, "trace_groups", cluster == null ? 1 : cluster.traceGroups().size()),
             root.find("cache").map(ScenarioReader::cache).orElse(Cache.DEFAULT),
             OriginLink.read(root),
-            root.find("routed").map(YamlValue::flag).orElse(false));
+            root.find("routed").map(YamlValue::flag).orElse(false),
+            root.find("bucket_servers")
+                .map(count -> count.integer(0, MAX_BUCKET_SERVERS))
+                .orElse(0));
     List<SiteSpec> deployed = cluster == null ? List.of() : deployed(root, cluster, backend);
     Optional<Generator> made = generator(root, seed, durationUs, deployed);
-    List<Show> shows = made.map(Generator::shows).orElseGet(() -> shows(root.get("shows"), folder));
+    List<Show> shows =
+        made.map(Generator::shows).orElseGet(() -> shows(root.get("shows"), folder, durationUs));
     for (Show show : shows) {
       if (show.video() != null && byteScale < 1 && !show.realSize()) {
         throw root.get("byte_scale")
@@ -184,11 +194,11 @@ public final class ScenarioReader {
         cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
   }
 
-  private static List<Show> shows(YamlValue list, Path folder) {
+  private static List<Show> shows(YamlValue list, Path folder, long durationUs) {
     List<Show> shows = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     for (YamlValue show : list.items()) {
-      show.only("id", "seconds", "seed", "video", "codec", "history", "real_size");
+      show.only("id", "seconds", "seed", "video", "codec", "history", "real_size", "showing_at_s");
       YamlValue id = show.get("id");
       if (!ids.add(id.text())) {
         throw id.error("there is already a show '" + id.text() + "'");
@@ -207,7 +217,8 @@ public final class ScenarioReader {
               video.isPresent() ? 0 : seed(show),
               show.find("history").map(path -> history(path, folder)).orElse(List.of()),
               realSize(show),
-              video.orElse(null)));
+              video.orElse(null),
+              show.find("showing_at_s").map(at -> showingAtUs(at, durationUs))));
     }
     return shows;
   }
@@ -246,7 +257,9 @@ public final class ScenarioReader {
           "network_share",
           "detour_ms");
       YamlValue id = site.get("id");
-      if (backend.nodes().contains(id.text()) || byId.put(id.as(Member::checkId), site) != null) {
+      if (backend.nodes().contains(id.text())
+          || backend.buckets().contains(id.text())
+          || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
       }
     }
@@ -294,6 +307,11 @@ public final class ScenarioReader {
           .ifPresent(ms -> detoursUs.put(neighbor, detourUs(ms)));
     }
     return detoursUs;
+  }
+
+  static long showingAtUs(YamlValue seconds, long durationUs) {
+    return Math.round(seconds.number(0, Math.min(durationUs / 1e6, LATEST_SHOWING_S)) * 1e3)
+        * 1_000;
   }
 
   static int edges(YamlValue count) {

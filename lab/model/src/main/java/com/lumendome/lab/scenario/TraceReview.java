@@ -61,7 +61,7 @@ public final class TraceReview {
       }
     }
     for (Scenario.Viewer viewer : scenario.viewers()) {
-      long playedUs = scenario.leaveUs(viewer) - viewer.joinUs() - Scenario.STARTUP_US;
+      long playedUs = scenario.leaveUs(viewer) - scenario.startAtUs(viewer);
       long untilUs = Math.min(viewer.startUs() + playedUs, showUs.getOrDefault(viewer.show(), 0L));
       if (untilUs > viewer.startUs()) {
         review.use(viewer.trace(), new Span(viewer.startUs(), untilUs), true);

@@ -74,9 +74,10 @@ final class ViewersFile {
     if (joinUs >= durationUs) {
       throw row.error("join_s " + row.text("join_s") + " is not before the end of the run");
     }
-    long startUs = microseconds(row, "start_s");
+    long startUs = show.startUs(joinUs, microseconds(row, "start_s"));
     if (startUs >= show.seconds() * 1_000_000L) {
-      throw row.error("start_s " + row.text("start_s") + " is not before the end of the show");
+      String column = show.showingAtUs().isPresent() ? "join_s" : "start_s";
+      throw row.error(column + " " + row.text(column) + " is not before the end of the show");
     }
     long watchUs = microseconds(row, "watch_s");
     LinkTrace linkTrace = linkTrace(row);

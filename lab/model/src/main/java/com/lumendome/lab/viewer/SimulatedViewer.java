@@ -21,6 +21,7 @@ import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Ability;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -53,6 +54,9 @@ public final class SimulatedViewer {
   /** With less base layer in hand, a player may ask a second site for it before its next bid. */
   private static final long LULL_BUFFER_US = 3_000_000;
 
+  /** A player reckons a showing's start by itself, and has not stalled if it is this late. */
+  private static final long SHOWING_SLACK_US = 50_000;
+
   private static final long TURN_SPAN_US = 1_500_000;
   private static final double TURN_DEG = 60;
 
@@ -70,7 +74,7 @@ public final class SimulatedViewer {
   private final long firstFrameUs;
 
   /** Frames with a negative number come before the start, and are not scored. */
-  private long frame = -Scenario.STARTUP_US * Scorer.FRAMES_PER_SECOND / Grid.SEGMENT_US;
+  private long frame;
 
   /** Null unless the scenario limits them, and until the show is known. */
   private @Nullable SimulatedDecoders decoders;
@@ -122,8 +126,18 @@ public final class SimulatedViewer {
     SplittableRandom random =
         new SplittableRandom(stage.scenario().seed() << Integer.SIZE ^ role.player().hashCode());
     long phaseUs = random.nextLong(Grid.SEGMENT_US / Scorer.FRAMES_PER_SECOND);
-    long startAtUs = viewer.joinUs() + Scenario.STARTUP_US;
-    firstFrameUs = startAtUs + phaseUs;
+    long startAtUs = stage.scenario().startAtUs(viewer);
+    boolean atShowing = stage.scenario().showingAtUs(viewer).isPresent();
+    long scoredFromUs = startAtUs + (atShowing ? SHOWING_SLACK_US : 0);
+    firstFrameUs = scoredFromUs + phaseUs;
+    frame = (viewer.joinUs() - scoredFromUs) * Scorer.FRAMES_PER_SECOND / Grid.SEGMENT_US;
+    Set<Ability> abilities = EnumSet.noneOf(Ability.class);
+    if (stage.scenario().backend().routed()) {
+      abilities.add(Ability.ROUTE);
+    }
+    if (atShowing) {
+      abilities.add(Ability.SHOWING);
+    }
     List<String> sites =
         Stream.concat(
                 Stream.of(viewer.site()), stage.scenario().site(viewer.site()).neighbors().stream())
@@ -142,7 +156,7 @@ public final class SimulatedViewer {
             true,
             headset.headset().decoders().orElse(DecoderLimits.DEFAULT),
             null,
-            stage.scenario().backend().routed() ? Set.of(Ability.ROUTE) : Set.of());
+            abilities);
     player =
         new Player(
             config,
@@ -223,14 +237,13 @@ public final class SimulatedViewer {
     all.add(new ReadyTimer(home, viewer.joinUs()));
     all.add(new MoveTimer(stage.scores()));
     all.add(lull);
+    stage
+        .scenario()
+        .showingAtUs(viewer)
+        .ifPresent(atUs -> all.add(new ShowingTimer(stage.scores(), viewer, atUs)));
     if (stage.record() != null) {
       all.add(
-          new ViewerRecord(
-              stage.record(),
-              role.player(),
-              viewer,
-              role.show(),
-              stage.scenario().leaveUs(viewer)));
+          new ViewerRecord(stage.record(), role.player(), viewer, role.show(), stage.scenario()));
     }
     return new PlayerObservers(all);
   }

@@ -50,7 +50,11 @@ final class ViewerRecord implements PlayerObserver {
 
   /** Names the player {@code player}, which must be unique in the run. */
   ViewerRecord(
-      ViewerRecordWriter file, String player, Scenario.Viewer viewer, Digest show, long leaveUs) {
+      ViewerRecordWriter file,
+      String player,
+      Scenario.Viewer viewer,
+      Digest show,
+      Scenario scenario) {
     this.file = file;
     this.player = name(player);
     String linkMbps = BigDecimal.valueOf(viewer.linkMbps()).toPlainString();
@@ -59,10 +63,11 @@ final class ViewerRecord implements PlayerObserver {
     lines.append(name(file.clock())).append('\n');
     long joinUs = viewer.joinUs();
     line("clock", joinUs).add(file.runUs(joinUs)).end();
-    line("start", joinUs).add(joinUs + Scenario.STARTUP_US).add(viewer.startUs()).end();
+    line("start", joinUs).add(scenario.startAtUs(viewer)).add(viewer.startUs()).end();
+    scenario.showingAtUs(viewer).ifPresent(atUs -> line("showing", joinUs).add(atUs).end());
     LinkTrace trace = viewer.conditions().trace();
     if (trace != null) {
-      for (LinkTrace.Step step : trace.steps(leaveUs - joinUs, RATE_US)) {
+      for (LinkTrace.Step step : trace.steps(scenario.leaveUs(viewer) - joinUs, RATE_US)) {
         line("rate", joinUs + step.atUs()).add(Decimals.plain(step.mbps())).end();
       }
     }

@@ -10,8 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * One {@code *.viewers} file of lab/checker/README.md. One thread owns it. It is open only while
- * it is written to, so a simulation may have thousands.
+ * One {@code *.viewers} file of lab/checker/README.md. One thread owns it. It is open only while it
+ * is written to, so a simulation may have thousands.
  */
 public final class ViewerRecordWriter implements Closeable {
   private static final int BUFFER_CHARS = 128 * 1024;

@@ -21,6 +21,10 @@ public record ViewerScript(
     IntFunction<SegmentIndex> indexes,
     Trace trace,
     Predictor predictor) {
+  public ViewerScript withTicket(String other) {
+    return new ViewerScript(viewer, player, other, show, indexes, trace, predictor);
+  }
+
   public ViewerScript with(Predictor other) {
     return new ViewerScript(viewer, player, ticket, show, indexes, trace, other);
   }

@@ -42,6 +42,29 @@ class GeneratorTest {
   }
 
   @Test
+  void aPremiereTakesItsShareOfTheViewersAndHoldsThemInStep() throws IOException {
+    Scenario peak =
+        generate(
+            "viewers: 400, shows: 3, show_seconds: 7200, timing: scattered, join_over_s: 8, premiere: {share: 0.25, at_s: 6}");
+
+    assertThat(peak.viewers())
+        .filteredOn(viewer -> viewer.show().equals("premiere"))
+        .hasSize(100)
+        .allMatch(viewer -> peak.startAtUs(viewer) - viewer.startUs() == 6_000_000)
+        .anyMatch(viewer -> viewer.startUs() == 0)
+        .anyMatch(viewer -> viewer.startUs() > 0);
+  }
+
+  @Test
+  void aFaultOnARegionBefallsEveryMachineOfIt() throws IOException {
+    Scenario fleet =
+        read(
+            "generate: {sites: 4, regions: 2, site_edges: [1, 1, 1, 2]}\nfaults: [{at_s: 1, do: crash, target: r2}]");
+
+    assertThat(fleet.faults()).extracting(Fault::target).containsExactly("s3", "s4-1", "s4-2");
+  }
+
+  @Test
   void theDefaultIsTheReferenceShow() throws IOException {
     Scenario show = generate("");
     assertThat(show.sites()).containsExactly(new Site("s1", 10_000, List.of()));

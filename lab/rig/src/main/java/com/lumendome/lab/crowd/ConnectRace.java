@@ -6,7 +6,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,7 +27,11 @@ final class ConnectRace {
   }
 
   /** It fails when the first attempt does. To cancel the result closes them all. */
-  static Future<Channel> start(EventLoop loop, Supplier<ChannelFuture> connect) {
+  static Future<Channel> start(
+      EventLoop loop, BooleanSupplier hasFile, Supplier<ChannelFuture> connect) {
+    if (!hasFile.getAsBoolean()) {
+      return loop.newFailedFuture(new IOException("too many open files"));
+    }
     ConnectRace race = new ConnectRace(loop, connect);
     ChannelFuture first = race.attempt();
     first.addListener(
@@ -35,13 +41,15 @@ final class ConnectRace {
           }
         });
     for (int gaps = 1; gaps < Dialer.ATTEMPTS; gaps++) {
-      race.whileUndecided(gaps, race::attemptBriefly);
+      race.whileUndecided(gaps, () -> race.attemptBriefly(hasFile));
     }
     return race.winner;
   }
 
-  private void attemptBriefly() {
-    whileUndecided(1, attempt().channel()::close);
+  private void attemptBriefly(BooleanSupplier hasFile) {
+    if (hasFile.getAsBoolean()) {
+      whileUndecided(1, attempt().channel()::close);
+    }
   }
 
   private ChannelFuture attempt() {

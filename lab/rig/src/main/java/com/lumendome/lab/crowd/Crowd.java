@@ -4,6 +4,7 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.run.net.PacketPaths;
+import com.lumendome.lab.run.os.SlowClock;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.viewer.Stage;
@@ -75,14 +76,18 @@ public final class Crowd {
   public record Progress(int watching, long tcpBytes) {}
 
   /**
-   * A viewer has up to four sockets while it looks for a site, and a process may have as few as
+   * A viewer has about five sockets while it looks for a site, and a process may have as few as
    * 20,000 files.
    */
-  private static final int MAX_VIEWERS = 4_800;
+  private static final int MAX_VIEWERS = 4_000;
+
+  /** Twice what one core of an origin takes to sign a ticket. */
+  private static final Duration BOOKING = Duration.ofMillis(1);
 
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
   private final Scenario scenario;
+  private final ClusterFile cluster;
   private final Part part;
   private final SiteDialer dialer;
   private final Map<Digest, KnownTiles> known = new HashMap<>();
@@ -93,6 +98,7 @@ public final class Crowd {
   public Crowd(Scenario scenario, ClusterFile cluster, Policy policy, Part part)
       throws IOException, InterruptedException {
     this.scenario = scenario;
+    this.cluster = cluster;
     this.part = part;
     scenario.sites().forEach(site -> cluster.site(site.id()));
     dialer = new SiteDialer(cluster);
@@ -126,8 +132,9 @@ public final class Crowd {
   }
 
   private void cast(List<Viewer> audience, Storefront store, Policy policy) throws IOException {
-    Storefront.Tickets tickets =
-        store.tickets(audience.getFirst().show(), audience.stream().map(Viewer::id).toList());
+    // A showing's tickets must wait for its start to be known. One tells the show's id.
+    boolean later = scenario.showingAtUs(audience.getFirst()).isPresent();
+    Storefront.Tickets tickets = store.ticketsFor(later ? audience.subList(0, 1) : audience, null);
     KnownTiles tiles = store.tiles(tickets.show(), scenario, audience);
     known.put(tickets.show(), tiles);
     Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
@@ -137,12 +144,43 @@ public final class Crowd {
                 new ViewerScript(
                     viewer,
                     viewer.id(),
-                    tickets.of(viewer.id()),
+                    later ? "" : tickets.of(viewer.id()),
                     tickets.show(),
                     tiles::index,
                     traces.computeIfAbsent(viewer.trace(), TraceSource::load),
                     policy.predictor()))
         .forEachOrdered(roles::add);
+  }
+
+  /** How long before the run crowds must know its start, to get the tickets of its showings. */
+  public static Duration timeToBook(Scenario scenario) {
+    long tickets =
+        scenario.viewers().stream().filter(it -> scenario.showingAtUs(it).isPresent()).count();
+    return tickets == 0 ? Duration.ZERO : BOOKING.multipliedBy(tickets).plusSeconds(3);
+  }
+
+  private void bookShowings(Instant start) throws IOException {
+    Map<Digest, List<Viewer>> audiences =
+        roles.stream()
+            .filter(role -> role.ticket().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    ViewerScript::show,
+                    Collectors.mapping(ViewerScript::viewer, Collectors.toList())));
+    for (Map.Entry<Digest, List<Viewer>> audience : audiences.entrySet()) {
+      long atUs = scenario.showingAtUs(audience.getValue().getFirst()).orElseThrow();
+      try (Storefront store = new Storefront(cluster)) {
+        String showing = store.schedule(audience.getKey(), start.plus(atUs, ChronoUnit.MICROS));
+        Storefront.Tickets tickets = store.ticketsFor(audience.getValue(), showing);
+        roles.replaceAll(
+            role ->
+                role.withTicket(
+                    tickets.byViewer().getOrDefault(role.viewer().id(), role.ticket())));
+      }
+      if (Instant.now().isAfter(start)) {
+        throw new IOException("the run began before the origins had sold a showing's tickets");
+      }
+    }
   }
 
   /** Leaves a third of the cores to the nodes, or one if the edges have cores of their own. */
@@ -161,7 +199,8 @@ public final class Crowd {
     if (isLight(scenario)) {
       return List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", QUICK_COMPILER_ONLY);
     }
-    long heapMb = 128L + scenario.peakViewers() / part.of();
+    // Most of it is room for garbage, which comes more slowly on a slowed clock.
+    long heapMb = 128L + scenario.peakViewers() / part.of() / (SlowClock.inEffect() ? 3 : 1);
     return List.of(
         "-XX:+UseZGC",
         "-XX:+AlwaysPreTouch",
@@ -184,6 +223,7 @@ public final class Crowd {
   /** Plays to the end, and writes the viewers' record and scores into the run's folder. */
   public CrowdFacts play(Instant start, int threads, Path runFolder, Consumer<Progress> eachSecond)
       throws IOException, InterruptedException {
+    bookShowings(start);
     long startUs = ChronoUnit.MICROS.between(Instant.EPOCH, start);
     long zeroNs = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
     LongSupplier clockUs = () -> (System.nanoTime() - zeroNs) / 1_000;
@@ -218,6 +258,7 @@ public final class Crowd {
             dialer.receivedBytes(),
             outcomes.stream().mapToLong(Section.Outcome::messageBytes).sum(),
             outcomes.stream().mapToLong(Section.Outcome::longestCycleUs).max().orElse(0) / 1e3,
+            dialer.dialsWithoutFiles(),
             outcomes.stream().flatMap(outcome -> outcome.failures().stream()).toList());
     facts.write(runFolder, part.name());
     return facts;

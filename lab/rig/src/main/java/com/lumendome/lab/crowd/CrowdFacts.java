@@ -26,6 +26,7 @@ public record CrowdFacts(
     Map<String, Long> tcpBytes,
     long messageBytes,
     double longestCycleMs,
+    long dialsWithoutFiles,
     List<String> failures) {
   private static final String FOLDER = "crowds";
 

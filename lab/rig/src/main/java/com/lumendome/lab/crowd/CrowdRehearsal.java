@@ -2,8 +2,10 @@ package com.lumendome.lab.crowd;
 
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
+import com.lumendome.media.Grid;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.files.Folders;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +29,7 @@ public final class CrowdRehearsal {
   private static final int VIEWERS = 900;
   private static final long JOIN_OVER_US = 5_000_000;
   private static final long WATCH_US = 3_200_000;
+  private static final long FROM_END_US = 20_000_000;
 
   private CrowdRehearsal() {}
 
@@ -42,7 +46,7 @@ public final class CrowdRehearsal {
     List<Site> sites =
         Stream.concat(scenario.sites().stream(), Stream.of(site(SITE, Crowd.partsFor(scenario))))
             .toList();
-    return recast(scenario, scenario.durationUs(), sites, scenario.viewers());
+    return recast(scenario, scenario.durationUs(), scenario.shows(), sites, scenario.viewers());
   }
 
   /** The scenario with a site for each crowd that needs one. A crowd is given by its home sites. */
@@ -52,7 +56,7 @@ public final class CrowdRehearsal {
             .filter(homes -> needsOwnSite(scenario.homeAt(homes)))
             .map(homes -> site(siteFor(homes), 1));
     List<Site> sites = Stream.concat(scenario.sites().stream(), added).toList();
-    return recast(scenario, scenario.durationUs(), sites, scenario.viewers());
+    return recast(scenario, scenario.durationUs(), scenario.shows(), sites, scenario.viewers());
   }
 
   /** Where the crowd of these home sites rehearses. With none, it is where the parts of all do. */
@@ -94,9 +98,11 @@ public final class CrowdRehearsal {
     int count = Math.min(VIEWERS, Math.ceilDiv(room, part.of()));
     List<Viewer> viewers =
         IntStream.range(0, count)
-            .mapToObj(i -> extra(models.get(i % models.size()), site, part, i, count))
+            .mapToObj(i -> extra(scenario, models.get(i % models.size()), site, part, i, count))
             .toList();
-    return recast(scenario, JOIN_OVER_US + WATCH_US, List.of(site(site, 1)), viewers);
+    List<Show> shows =
+        scenario.shows().stream().map(it -> it.withShowing(Optional.empty())).toList();
+    return recast(scenario, JOIN_OVER_US + WATCH_US, shows, List.of(site(site, 1)), viewers);
   }
 
   /** The viewers whose shows suit the rehearsal's site, which is at the scenario's byte scale. */
@@ -110,13 +116,17 @@ public final class CrowdRehearsal {
   }
 
   private static Scenario recast(
-      Scenario scenario, long durationUs, List<Site> sites, List<Viewer> viewers) {
+      Scenario scenario,
+      long durationUs,
+      List<Show> shows,
+      List<Site> sites,
+      List<Viewer> viewers) {
     return new Scenario(
         scenario.name(),
         scenario.seed(),
         durationUs,
         scenario.byteScale(),
-        scenario.shows(),
+        shows,
         sites,
         viewers,
         List.of(),
@@ -125,13 +135,16 @@ public final class CrowdRehearsal {
         scenario.headset());
   }
 
-  private static Viewer extra(Viewer model, String site, Crowd.Part part, int number, int count) {
+  private static Viewer extra(
+      Scenario scenario, Viewer model, String site, Crowd.Part part, int number, int count) {
+    // Its site fetches through the scenario's own, where a showing must find its start cold.
+    long lastUs = scenario.show(model.show()).seconds() * Grid.SEGMENT_US - FROM_END_US;
     return new Viewer(
         site + "-" + part.number() + "-" + number,
         site,
         model.show(),
         JOIN_OVER_US * number / count,
-        model.startUs(),
+        scenario.showingAtUs(model).isPresent() ? Math.max(0, lastUs) : model.startUs(),
         WATCH_US,
         model.linkMbps(),
         model.rttUs(),

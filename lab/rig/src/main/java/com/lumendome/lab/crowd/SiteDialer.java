@@ -1,5 +1,6 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.lab.run.os.Usage;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Address;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -58,6 +60,12 @@ final class SiteDialer {
 
   private record Target(String site, String host, InetSocketAddress socket, ByteCounter counter) {}
 
+  /** For the record and the JVM. */
+  private static final double SPARE_SHARE_OF_FILES = 0.05;
+
+  private final long mostSockets = (long) (Usage.mostOpenFiles() * (1 - SPARE_SHARE_OF_FILES));
+  private final AtomicInteger sockets = new AtomicInteger();
+  private final LongAdder dialsWithoutFiles = new LongAdder();
   private final ClusterFile cluster;
   private final Map<String, Target> byUrl = new ConcurrentHashMap<>();
   private volatile Supplier<ClusterFile> latest;
@@ -94,6 +102,11 @@ final class SiteDialer {
     return bytes;
   }
 
+  /** How many dials failed because the process may open no more files. */
+  long dialsWithoutFiles() {
+    return dialsWithoutFiles.sum();
+  }
+
   /** Call this on {@code loop}, which then owns the socket. */
   CrowdSocket dial(
       EventLoop loop,
@@ -113,7 +126,7 @@ final class SiteDialer {
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .handler(target.counter());
     Future<Channel> connected =
-        ConnectRace.start(loop, () -> bootstrap.connect(target.socket(), from));
+        ConnectRace.start(loop, this::hasFile, () -> bootstrap.connect(target.socket(), from));
     CrowdSocket socket = new CrowdSocket(connected);
     SiteFrameReader frames =
         new SiteFrameReader(known, message -> receiver.received(message, clockUs.getAsLong()));
@@ -135,6 +148,12 @@ final class SiteDialer {
           }
         });
     return socket;
+  }
+
+  private boolean hasFile() {
+    boolean has = sockets.get() < mostSockets;
+    dialsWithoutFiles.add(has ? 0 : 1);
+    return has;
   }
 
   /** It must come before the channel's handlers hear that it is active. */
@@ -200,8 +219,18 @@ final class SiteDialer {
   }
 
   @ChannelHandler.Sharable
-  private static final class ByteCounter extends ChannelInboundHandlerAdapter {
+  private final class ByteCounter extends ChannelInboundHandlerAdapter {
     final LongAdder bytes = new LongAdder();
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      sockets.incrementAndGet();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      sockets.decrementAndGet();
+    }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object read) {

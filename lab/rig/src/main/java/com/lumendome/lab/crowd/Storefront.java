@@ -9,17 +9,22 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.ShowingOffice;
 import com.lumendome.origin.TicketOffice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +57,56 @@ final class Storefront implements AutoCloseable {
     client = new OperatorClient(cluster, TIMEOUT);
   }
 
+  /** Tickets that say nothing of where their viewers are. */
   Tickets tickets(String title, List<String> viewers) throws IOException {
+    return order(title, null, viewers, _ -> null);
+  }
+
+  /** Takes a null showing for tickets to the show alone. */
+  Tickets ticketsFor(List<Scenario.Viewer> audience, @Nullable String showing) throws IOException {
+    Map<String, String> homes =
+        audience.stream().collect(Collectors.toMap(Scenario.Viewer::id, Scenario.Viewer::site));
+    return order(
+        audience.getFirst().show(),
+        showing,
+        List.copyOf(homes.keySet()),
+        viewer -> HomeAddresses.of(Objects.requireNonNull(homes.get(viewer))));
+  }
+
+  /**
+   * Returns the showing's name. Every crowd asks for the same one. It is private, so that no site
+   * fetches its show beforehand.
+   */
+  String schedule(Digest show, Instant start) throws IOException {
+    String name = Long.toHexString(show.word0()) + "-" + start.toEpochMilli();
+    ShowingOffice.Plan plan =
+        new ShowingOffice.Plan(show.toString(), name, start, null, Showing.MAX_LOBBY_S);
+    return ask(
+            "a showing",
+            origin -> client.post(origin, ShowingOffice.PRIVATE_PATH, plan, Showing.class))
+        .name();
+  }
+
+  private Tickets order(
+      String title,
+      @Nullable String showing,
+      List<String> viewers,
+      Function<String, @Nullable String> addressOf)
+      throws IOException {
     Map<String, String> tickets = new HashMap<>();
     String show = title;
     for (List<String> batch :
         viewers.stream().gather(Gatherers.windowFixed(TicketOffice.MAX_BATCH)).toList()) {
-      TicketOffice.Order order = new TicketOffice.Order(show, List.copyOf(batch), null);
+      TicketOffice.Order order =
+          new TicketOffice.Order(
+              show,
+              List.copyOf(batch),
+              null,
+              null,
+              null,
+              showing,
+              null,
+              batch.stream().map(addressOf).toList());
       TicketOffice.Issued issued =
           ask(
               "tickets to '" + title + "'",
@@ -77,7 +126,8 @@ final class Storefront implements AutoCloseable {
     int segments = scenario.show(viewers.getFirst().show()).seconds();
     BitSet reached = new BitSet(segments);
     for (Scenario.Viewer viewer : viewers) {
-      long endUs = viewer.startUs() + scenario.leaveUs(viewer) - viewer.joinUs();
+      long endUs =
+          viewer.startUs() + Math.max(0, scenario.leaveUs(viewer) - scenario.startAtUs(viewer));
       reached.set(
           (int) (viewer.startUs() / Grid.SEGMENT_US),
           (int) Math.min(segments, endUs / Grid.SEGMENT_US + 1 + BUFFER_SEGMENTS));

@@ -6,7 +6,7 @@ import com.lumendome.lab.scenario.Scenario;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What origins, registrars and trace stores use while viewers play: {@code backend.json}. */
+/** What all but the sites use while viewers play: {@code backend.json}. */
 final class BackendMeters {
   record Figures(double cpuCores, double peakRssMb) {}
 
@@ -18,8 +18,8 @@ final class BackendMeters {
   BackendMeters(Scenario scenario, Rig rig) {
     this.rig = rig;
     seconds = scenario.durationUs() / 1e6;
-    scenario.backend().nodes().stream()
-        .filter(rig::has)
+    scenario.nodesAndBuckets().stream()
+        .filter(node -> !scenario.isSite(node) && rig.has(node))
         .forEach(node -> atStart.put(node, rig.node(node).usage()));
   }
 

@@ -2,7 +2,11 @@ package com.lumendome.lab.run;
 
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdRehearsal;
+import com.lumendome.lab.crowd.HomeAddresses;
+import com.lumendome.lab.run.bucket.MinioServer;
+import com.lumendome.lab.run.net.FillShaper;
 import com.lumendome.lab.run.net.NodeLocation;
+import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
@@ -15,8 +19,10 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 
@@ -27,7 +33,7 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
     Scenario.Backend backend = scenario.backend();
     ClusterFile cluster =
         new ClusterFile(
-            settings(),
+            settings(places),
             backend.origins().stream()
                 .map(id -> member(id, Role.ORIGIN, places.apply(id)))
                 .map(origin -> origin.withLinkMbps(backend.originLink().statedMbps()))
@@ -35,8 +41,20 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
             groups(backend.registrars(), Role.REGISTRAR, places),
             groups(backend.traceStores(), Role.TRACES, places),
             scenario.sites().stream().map(site -> site(site, places.apply(site.id()))).toList());
+    if (backend.routed()) {
+      Files.write(
+          folder.addressRanges(),
+          scenario.viewers().stream()
+              .map(Scenario.Viewer::site)
+              .distinct()
+              .map(HomeAddresses::range)
+              .toList());
+    }
     cluster.write(folder.clusterFile());
     KeyMaker.issueMissing(cluster);
+    if (backend.bucketServers() > 0) {
+      MinioServer.makeKey(cluster.settings().keys());
+    }
     return cluster;
   }
 
@@ -61,7 +79,36 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
     return command;
   }
 
-  private Settings settings() {
+  /** Shapes the fill links of those of the nodes that have one. */
+  void shapeFills(ClusterFile cluster, List<Member> nodes, RunNetwork network) {
+    nodes.parallelStream()
+        .map(Member::id)
+        .filter(scenario::isSite)
+        .map(scenario::site)
+        .forEach(
+            site ->
+                site.place()
+                    .fillMbps()
+                    .ifPresent(mbps -> network.shapeFill(site.id(), fillOf(site, mbps, cluster))));
+  }
+
+  /** Seats, traces and what the machines of one site ask of each other take no part of it. */
+  private FillShaper fillOf(Scenario.Site site, double mbps, ClusterFile cluster) {
+    List<String> siblings = site.machines().without(site.id());
+    return new FillShaper(
+        Math.round(mbps * 1e6 * scenario.byteScaleOf(site) / site.machines().count()),
+        cluster.members().stream()
+            .filter(
+                it ->
+                    it.role() == Role.REGISTRAR
+                        || it.role() == Role.TRACES
+                        || siblings.contains(it.id()))
+            .map(Member::address)
+            .toList(),
+        plan.slowdown());
+  }
+
+  private Settings settings(Function<String, NodeLocation> places) {
     Settings usual = Settings.defaults(folder.root());
     // Crowds get their tickets before the run, so a ticket must last until its viewer has joined.
     int ticketLifeS = usual.ticketLifeS() + (int) (scenario.durationUs() / 1_000_000);
@@ -74,7 +121,10 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         usual.leaseMs(),
         ticketLifeS,
         Scenario.HISTORY_PREFIX,
-        scenario.steering());
+        scenario.steering(),
+        Buckets.settings(scenario, places),
+        Optional.empty(),
+        scenario.backend().routed() ? Optional.of(folder.addressRanges()) : Optional.empty());
   }
 
   /** Each origin has a folder of its own, so that one can lose its disk. */

@@ -144,6 +144,12 @@ final class Finish {
               "A crowd was short of CPU and ran up to %.0f ms late, which its viewers' timings include.%n",
               lateMs));
     }
+    long undialed = crowds.stream().mapToLong(CrowdFacts::dialsWithoutFiles).sum();
+    if (undialed > 0) {
+      note(
+          undialed
+              + " dials failed because a crowd could open no more files; raise 'ulimit -Hn'.\n");
+    }
     List<String> failures = crowds.stream().flatMap(crowd -> crowd.failures().stream()).toList();
     if (!failures.isEmpty()) {
       note(failures.size() + " players gave up, such as " + failures.getFirst() + "\n");

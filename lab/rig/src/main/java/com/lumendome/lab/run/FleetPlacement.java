@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * the machine with the fewest viewers so far, and its crowd goes with it.
  *
  * @param sites the machines for the sites, best first
- * @param backendHosts origins, registrars and trace stores are dealt to these in turn
+ * @param backendHosts origins, registrars, trace stores and the bucket's servers are dealt to these
+ *     in turn
  * @param crowdHosts if any are given, the crowds go to these instead
  */
 public record FleetPlacement(Placement sites, List<String> backendHosts, List<String> crowdHosts) {
@@ -48,7 +49,7 @@ public record FleetPlacement(Placement sites, List<String> backendHosts, List<St
     }
 
     List<String> nodes =
-        new ArrayList<>(CrowdRehearsal.withSitesFor(scenario, crowds.values()).nodes());
+        new ArrayList<>(CrowdRehearsal.withSitesFor(scenario, crowds.values()).nodesAndBuckets());
     crowds.forEach((host, homes) -> hostOf.put(CrowdRehearsal.siteFor(homes), host));
     hostOf.keySet().retainAll(nodes);
     hostOf.putAll(sites.pinned());

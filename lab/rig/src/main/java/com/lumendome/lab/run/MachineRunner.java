@@ -1,6 +1,8 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
+import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.net.MachineNetwork;
 import com.lumendome.lab.run.net.NodeLocation;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plays one machine's share of a run on separate machines: its nodes, its sites' crowd, and their
@@ -74,7 +77,7 @@ final class MachineRunner {
     this.folder = folder;
     this.listener = listener;
     cluster = ClusterFile.read(folder.clusterFile());
-    if (hasBucket() && scenario.shows().stream().anyMatch(Scenario.Show::realSize)) {
+    if (hasOutsideBucket() && scenario.shows().stream().anyMatch(Scenario.Show::realSize)) {
       throw new BadInputException(
           "a bucket's shows are all at the byte scale, so none can be 'real_size'");
     }
@@ -111,15 +114,19 @@ final class MachineRunner {
         cluster.members().stream().filter(node -> node.address().host().equals(host)).toList();
     linkShows(members, shows);
     WarmDisks.lay(scenario, cluster, members, shows, listener::step);
-    if (leads && hasBucket()) {
+    if (leads && hasOutsideBucket()) {
       publishToBucket();
     }
     Finish finish = new Finish(folder);
     try (RunNetwork network = network(members);
         OperatorClient operator = new OperatorClient(cluster, Runner.CALL_TIMEOUT)) {
+      Map<String, NodeProcess> buckets =
+          new Buckets(scenario, folder, cluster, network, children, alarm)
+              .start(List.copyOf(ownBuckets().keySet()), shows, listener);
       meeting.reach("published");
-      Rig rig =
-          new Rig(folder, cluster, network, operator, start(members, network), children, alarm);
+      Map<String, NodeProcess> nodes = start(members, network);
+      nodes.putAll(buckets);
+      Rig rig = new Rig(folder, cluster, network, operator, nodes, children, alarm);
       if (leads) {
         new Warmup(machines.staged(scenario), cluster, operator, listener, alarm).run();
       }
@@ -161,13 +168,31 @@ final class MachineRunner {
     return cluster.settings().store().s3().isPresent();
   }
 
+  private boolean hasOutsideBucket() {
+    return hasBucket() && scenario.backend().bucketServers() == 0;
+  }
+
+  /** Those of the scenario's bucket servers that are on this machine. */
+  private Map<String, NodeLocation> ownBuckets() {
+    Map<String, NodeLocation> own = new LinkedHashMap<>();
+    List<String> ids = scenario.backend().buckets();
+    for (int i = 0; i < ids.size(); i++) {
+      Address address = Address.parse(cluster.settings().store().urls().get(i).getAuthority());
+      if (address.host().equals(host)) {
+        own.put(ids.get(i), Placement.location(address, address));
+      }
+    }
+    return own;
+  }
+
   /**
    * As an operator would. The same seed or video gives the same show as the one that is checked
    * against.
    */
   private void publishToBucket() throws IOException {
     if (SegmentPool.isNeededOnDisk(scenario)) {
-      throw new BadInputException("shows this large are made of links, which a bucket cannot hold");
+      throw new BadInputException(
+          "shows this large are made of links, which only 'bucket_servers' can hold");
     }
     for (Scenario.Show show : scenario.shows()) {
       listener.step("Publishing " + show.id() + " to the bucket");
@@ -189,7 +214,7 @@ final class MachineRunner {
   }
 
   private RunNetwork network(List<Member> members) throws IOException {
-    Map<String, NodeLocation> places = new LinkedHashMap<>();
+    Map<String, NodeLocation> places = ownBuckets();
     Map<String, MachineNetwork.Link> links = new HashMap<>();
     Scenario staged = machines.staged(scenario);
     for (Member member : members) {
@@ -209,6 +234,7 @@ final class MachineRunner {
       throws IOException {
     Files.createDirectories(folder.disks());
     ClusterLayout layout = new ClusterLayout(plan, machines.staged(scenario), folder);
+    layout.shapeFills(cluster, members, network);
     Map<String, NodeProcess> nodes = new LinkedHashMap<>();
     for (Member member : members) {
       String id = member.id();
@@ -229,7 +255,7 @@ final class MachineRunner {
     showing.awaitCrowdsReady();
     meeting.reach("rehearsed");
     showing.retireRehearsalSites();
-    Instant start = meeting.reach("ready").plus(LEAD);
+    Instant start = meeting.reach("ready").plus(LEAD).plus(Crowd.timeToBook(scenario));
     MachineUse.Reading before = MachineUse.Reading.now();
     Performance.Seen seen = showing.playFrom(start);
     List<String> running =
@@ -269,7 +295,12 @@ final class MachineRunner {
     audit.write(folder.root());
     finish.note(audit.summary());
     finish.note(busiest(all));
-    return finish.judge(plan.facts(scenario, "machines", faults, sites, null), folders);
+    OriginLoad origins =
+        all.values().stream()
+            .flatMap(it -> Stream.ofNullable(it.seen().origins()))
+            .max(Comparator.comparingLong(OriginLoad::sentBytes))
+            .orElse(null);
+    return finish.judge(plan.facts(scenario, "machines", faults, sites, origins), folders);
   }
 
   private static String busiest(Map<String, MachineFacts> all) {

@@ -32,7 +32,7 @@ public enum NetworkMode {
 
   /** Refuses a scenario that this network cannot play. */
   void check(Scenario scenario, RunPlan plan) {
-    if (scenario.nodes().size() > KernelNetwork.MAX_NODES) {
+    if (scenario.nodesAndBuckets().size() > KernelNetwork.MAX_NODES) {
       throw new BadInputException(
           "a run on one machine has at most " + KernelNetwork.MAX_NODES + " nodes");
     }
@@ -81,7 +81,7 @@ public enum NetworkMode {
     }
     Function<String, SiteMachines> machinesWith = edge -> scenario.site(edge).machines();
     if (this == LOOPBACK) {
-      return new LoopbackNetwork(scenario.nodes(), linkBitsPerS, machinesWith);
+      return new LoopbackNetwork(scenario.nodesAndBuckets(), linkBitsPerS, machinesWith);
     }
     NearLinks near =
         new NearLinks(
@@ -93,6 +93,10 @@ public enum NetworkMode {
           default -> near;
         };
     return new KernelNetwork(
-        scenario.nodes(), linkBitsPerS.keySet(), links, new OriginPaths(scenario), children);
+        scenario.nodesAndBuckets(),
+        linkBitsPerS.keySet(),
+        links,
+        new OriginPaths(scenario),
+        children);
   }
 }

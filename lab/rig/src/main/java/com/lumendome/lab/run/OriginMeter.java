@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.report.OriginLoad;
+import com.lumendome.lab.run.bucket.MinioServer;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -15,12 +17,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the origins send while viewers play, by the log of each answer that a run has them keep. */
+/** What the origins and the bucket send while viewers play. A run has origins log each answer. */
 final class OriginMeter {
   private final Map<Path, Long> earlierLines = new HashMap<>();
+  private final List<URI> buckets;
+  private final long earlierBucketBytes;
 
   /** Starts to measure. */
   OriginMeter(Scenario scenario, Rig rig) throws IOException {
+    buckets = rig.has("bucket1") ? rig.cluster().settings().store().urls() : List.of();
+    earlierBucketBytes = bucketBytes();
     List<String> origins = scenario.backend().origins();
     for (String origin : origins.stream().allMatch(rig::has) ? origins : List.<String>of()) {
       Path log = rig.folder().log(origin);
@@ -30,7 +36,7 @@ final class OriginMeter {
     }
   }
 
-  /** Null unless every origin is on this machine, and one has logged an answer. */
+  /** Origins count only if all are on this machine, and the bucket if its first server is. */
   @Nullable OriginLoad finish() throws IOException {
     DistinctBytes distinct = new DistinctBytes();
     long sentBytes = 0;
@@ -42,6 +48,17 @@ final class OriginMeter {
         }
       }
     }
+    if (!buckets.isEmpty()) {
+      return new OriginLoad(sentBytes + bucketBytes() - earlierBucketBytes, null);
+    }
     return sentBytes == 0 ? null : OriginLoad.of(sentBytes, distinct);
+  }
+
+  private long bucketBytes() throws IOException {
+    long sum = 0;
+    for (URI bucket : buckets) {
+      sum += MinioServer.sentBytes(bucket);
+    }
+    return sum;
   }
 }

@@ -52,10 +52,11 @@ final class Performance {
     this.crowds = crowds;
   }
 
-  Seen play() throws IOException, InterruptedException {
+  /** Takes how long the crowds need, once they know the start. */
+  Seen play(Duration notice) throws IOException, InterruptedException {
     awaitCrowdsReady();
     retireRehearsalSites();
-    return play(() -> Instant.now().plus(LEAD));
+    return play(() -> Instant.now().plus(LEAD).plus(notice));
   }
 
   Seen playFrom(Instant start) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.run.os.SymbolicLinks;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -7,11 +8,7 @@ import com.lumendome.origin.ShowDraft;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.ShowMaker;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Makes a show whose segments' folders are links into the published {@link SegmentPool}. */
 final class PooledShow implements ShowMaker {
@@ -52,18 +49,12 @@ final class PooledShow implements ShowMaker {
 
   @Override
   public int write(ShowDraft draft) throws IOException {
-    Map<Integer, Path> firstLinks = new HashMap<>();
+    SymbolicLinks links = new SymbolicLinks();
     for (int segment = 0; segment < numbers.length; segment++) {
-      Path link = draft.folder().segment(segment);
-      Path first = firstLinks.putIfAbsent(numbers[segment], link);
-      if (first == null) {
-        // Relative, so that it outlasts a move of the cache. A draft lies as deep as its show.
-        Files.createSymbolicLink(
-            link, draft.folder().path().relativize(pool.segment(numbers[segment])));
-      } else {
-        // Another name for the same symbolic link takes neither an inode nor a block.
-        Files.createLink(link, first);
-      }
+      // Relative, so that it outlasts a move of the cache. A draft lies as deep as its show.
+      links.create(
+          draft.folder().segment(segment),
+          draft.folder().path().relativize(pool.segment(numbers[segment])));
     }
     return numbers.length;
   }

@@ -20,6 +20,7 @@ public record RunFolder(Path root) {
       List.of(
           "cluster.yaml",
           "plan.json",
+          "addresses.csv",
           "report.json",
           "links.json",
           "backend.json",
@@ -79,6 +80,10 @@ public record RunFolder(Path root) {
   /** Holds a folder for each of a run's separate machines, with what it sent. */
   Path gathered() {
     return root.resolve("machines");
+  }
+
+  Path addressRanges() {
+    return root.resolve("addresses.csv");
   }
 
   Path shows() {

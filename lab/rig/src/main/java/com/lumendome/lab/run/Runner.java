@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.disk.ThrottledDisk;
@@ -75,7 +76,7 @@ public final class Runner {
   }
 
   public JudgedRun run() throws IOException, InterruptedException {
-    return withCluster(true, rig -> finish(rig, showing(rig).play()));
+    return withCluster(true, rig -> finish(rig, play(rig)));
   }
 
   /** Plays it again and again, unjudged, until Ctrl-C. Its faults must leave every node running. */
@@ -84,7 +85,7 @@ public final class Runner {
         false,
         rig -> {
           while (true) {
-            showing(rig).play();
+            play(rig);
             new Warmup(scenario, rig.cluster(), rig.operator(), listener, alarm).awaitNodes();
           }
         });
@@ -98,7 +99,9 @@ public final class Runner {
         ExitHook _ = new ExitHook(this::cleanUp)) {
       warnOfFiles();
       List<Path> shelves = new ArrayList<>(List.of(folder.shows()));
-      scenario.backend().origins().forEach(origin -> shelves.add(folder.data(origin)));
+      if (scenario.backend().bucketServers() == 0) {
+        scenario.backend().origins().forEach(origin -> shelves.add(folder.data(origin)));
+      }
       shows.linkInto(shelves, scenario, listener::step);
       listener.step(
           "Starting " + scenario.nodes().size() + " nodes on the " + mode.label() + " network");
@@ -106,6 +109,10 @@ public final class Runner {
         ClusterLayout layout = new ClusterLayout(plan, staged, folder);
         ClusterFile cluster = layout.write(network::place);
         WarmDisks.lay(scenario, cluster, cluster.members(), shows, listener::step);
+        layout.shapeFills(cluster, cluster.members(), network);
+        Map<String, NodeProcess> buckets =
+            new Buckets(scenario, folder, cluster, network, children, alarm)
+                .start(scenario.backend().buckets(), shows, listener);
         Map<String, NodeProcess> nodes = new LinkedHashMap<>();
         for (String id : staged.nodes()) {
           List<String> command =
@@ -115,6 +122,7 @@ public final class Runner {
               id, new NodeProcess(id, command, folder, network, disk, children, alarm::raise));
         }
         start(nodes.values(), cluster);
+        nodes.putAll(buckets);
         try (OperatorClient operator = new OperatorClient(cluster, CALL_TIMEOUT)) {
           new Warmup(staged, cluster, operator, listener, alarm).run();
           listener.ready(folder.clusterFile());
@@ -124,9 +132,10 @@ public final class Runner {
     }
   }
 
-  private Performance showing(Rig rig) {
+  private Performance.Seen play(Rig rig) throws IOException, InterruptedException {
     return new Performance(
-        scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig));
+            scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig))
+        .play(Crowd.timeToBook(scenario).dividedBy((long) plan.slowdown()));
   }
 
   private void warnOfFiles() {

@@ -25,12 +25,27 @@ public record SegmentPool(int stretches, double byteScale) {
 
   /** Whether the scenario asks for a pool, or has shows that are too large to be written whole. */
   static boolean isNeededOnDisk(Scenario scenario) {
-    long wholeBytes =
-        scenario.shows().stream()
-            .filter(show -> show.video() == null)
-            .mapToLong(show -> Publisher.diskBytes(show.seconds(), scenario.byteScaleOf(show)))
-            .sum();
-    return wholeBytes > MOST_WHOLE_BYTES || scenario.backend().cache().poolSeconds().isPresent();
+    return wholeBytes(scenario) > MOST_WHOLE_BYTES
+        || scenario.backend().cache().poolSeconds().isPresent();
+  }
+
+  /** About what one copy of the scenario's synthetic shows takes. */
+  static long diskBytes(Scenario scenario) {
+    return isNeededOnDisk(scenario)
+        ? scenario.shows().stream()
+            .map(show -> of(scenario, show))
+            .distinct()
+            .mapToLong(
+                pool -> Publisher.diskBytes(pool.stretches * STRETCH_SEGMENTS, pool.byteScale))
+            .sum()
+        : wholeBytes(scenario);
+  }
+
+  private static long wholeBytes(Scenario scenario) {
+    return scenario.shows().stream()
+        .filter(show -> show.video() == null)
+        .mapToLong(show -> Publisher.diskBytes(show.seconds(), scenario.byteScaleOf(show)))
+        .sum();
   }
 
   public static SegmentPool of(Scenario scenario, Scenario.Show show) {

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * published by one of them, and is not evicted while one of them has it open.
  *
  * <pre>
- * KEY/ID/...   a show; KEY ends in its size in bytes, or a video's usual size
+ * KEY/ID/...   a show, or a bucket of them; KEY ends in its size in bytes, or a video's usual size
  * KEY.lock     byte 0 is held shared while in use, byte 1 exclusively while publishing
  * </pre>
  */
@@ -49,6 +49,10 @@ public final class ShowCache implements Closeable {
   private final long limitBytes;
   private final Map<String, FileChannel> inUse = new HashMap<>();
   private final Map<SegmentPool, ShowFolder> pools = new HashMap<>();
+
+  interface EntryWriter {
+    void write(Path draft) throws IOException;
+  }
 
   ShowCache(Path folder, long limitBytes) throws IOException {
     this.folder = Files.createDirectories(folder);
@@ -129,6 +133,21 @@ public final class ShowCache implements Closeable {
 
   private Path obtain(String key, ShowMaker maker, Runnable announce, IntConsumer progress)
       throws IOException {
+    Path entry =
+        obtain(
+            key,
+            draft -> {
+              announce.run();
+              new Publisher(draft).publish(maker, progress);
+            });
+    return list(entry).stream()
+        .filter(path -> Files.exists(path.resolve("manifest")))
+        .findFirst()
+        .orElseThrow(() -> new IOException(entry + " is damaged; delete it"));
+  }
+
+  /** The folder of this key, which is written first if it is not cached. */
+  Path obtain(String key, EntryWriter writer) throws IOException {
     Path entry = folder.resolve(key);
     FileChannel locks = inUse.get(key);
     if (locks == null) {
@@ -138,19 +157,15 @@ public final class ShowCache implements Closeable {
     }
     try (FileLock _ = locks.lock(1, 1, false)) {
       if (!Files.isDirectory(entry)) {
-        announce.run();
         evictFor(bytesOf(key));
         Path draft = folder.resolve("draft-" + key);
         Folders.delete(draft);
-        new Publisher(draft).publish(maker, progress);
+        writer.write(draft);
         Files.move(draft, entry);
       }
     }
     Files.setLastModifiedTime(entry, FileTime.from(Instant.now()));
-    return list(entry).stream()
-        .filter(path -> Files.exists(path.resolve("manifest")))
-        .findFirst()
-        .orElseThrow(() -> new IOException(entry + " is damaged; delete it"));
+    return entry;
   }
 
   /** The id of a tiny show stands for the synthesiser and the file formats, should they change. */

@@ -64,6 +64,10 @@ public final class Staging {
   public static ClusterFile prepare(RunPlan plan, Path out, Placement placement)
       throws IOException {
     Scenario staged = CrowdRehearsal.withSite(checked(plan));
+    if (staged.backend().bucketServers() > 0) {
+      throw new BadInputException(
+          "the separate steps start no 'bucket_servers'; use 'lumen stage place'");
+    }
     return write(plan, staged, placement.places(staged.nodes()), null, out);
   }
 
@@ -83,7 +87,6 @@ public final class Staging {
 
   private static Scenario checked(RunPlan plan) {
     Scenario scenario = plan.checkedScenario();
-    scenario.refuseEdges("a run on separate machines");
     scenario.refuseCores("a run on separate machines");
     scenario.refuseLinkConditions("a run on separate machines");
     scenario.refuseQueues("a run on separate machines");

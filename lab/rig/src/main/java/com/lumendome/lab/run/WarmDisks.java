@@ -92,7 +92,8 @@ final class WarmDisks {
   }
 
   private static List<Scenario.Show> showsAt(String site, Scenario scenario) {
-    return scenario.viewers().stream()
+    return scenario
+        .warmViewers()
         .filter(
             viewer ->
                 CrowdRehearsal.isItsSite(site)

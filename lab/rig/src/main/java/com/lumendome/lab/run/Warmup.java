@@ -66,7 +66,8 @@ record Warmup(
     List<FolderStorage.Show> shelf =
         List.of(operator.get(origin, OriginServer.SHOWS_PATH, FolderStorage.Show[].class));
     Set<Map.Entry<String, String>> wanted =
-        scenario.viewers().stream()
+        scenario
+            .warmViewers()
             .map(viewer -> Map.entry(viewer.site(), viewer.show()))
             .collect(Collectors.toSet());
     Instant deadline = Instant.now().plus(PATIENCE);

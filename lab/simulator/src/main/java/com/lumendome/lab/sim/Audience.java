@@ -81,7 +81,15 @@ final class Audience {
       PhantomShow show = world.show(row.show());
       Trace trace = world.assets().trace(row.trace());
       List<ViewerAction> deafness = antics(row, ViewerAction.Kind.STOPS_READING);
-      caller = new Pipe.Caller(row.id(), row.site(), show.id(), 0, lane, deafness, this::setAlarm);
+      caller =
+          new Pipe.Caller(
+              row.id(),
+              row.site(),
+              show.id(),
+              world.scenario().showingAtUs(row).orElse(0L),
+              lane,
+              deafness,
+              this::setAlarm);
       var predictor =
           settings.policy() instanceof Clairvoyant oracle
               ? oracle.predictor(trace)

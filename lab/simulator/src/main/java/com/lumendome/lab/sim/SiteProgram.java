@@ -144,8 +144,9 @@ final class SiteProgram implements Program, SiteLog {
     if (log != null && spec.machines().count() > 1) {
       log.tieClocks(host::clockUs, host.lane()::nowUs);
     }
-    if (scenario.backend().cache().warm() && starts.isEmpty()) {
-      scenario.viewers().stream()
+    if (starts.isEmpty()) {
+      scenario
+          .warmViewers()
           .filter(viewer -> viewer.site().equals(spec.id()))
           .map(Scenario.Viewer::show)
           .distinct()

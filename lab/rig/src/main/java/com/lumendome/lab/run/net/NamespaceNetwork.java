@@ -63,6 +63,13 @@ abstract class NamespaceNetwork implements RunNetwork {
   }
 
   @Override
+  public final void shapeFill(String site, FillShaper shaper) {
+    Tool.run(launcher(site), shaper.script("cluster", /* towardsEdge= */ false));
+    Tool.run(
+        List.of(), shaper.script(prefix + "c" + machine(site).number(), /* towardsEdge= */ true));
+  }
+
+  @Override
   public final void powerOff(String node, Process process) {
     Children.signal(process, "STOP");
     poweredOff.put(node, cut(node, From.ALL, Direction.BOTH));

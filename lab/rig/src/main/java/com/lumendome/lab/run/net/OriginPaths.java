@@ -2,6 +2,7 @@ package com.lumendome.lab.run.net;
 
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.SharedLink;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import java.lang.foreign.MemorySegment;
@@ -41,7 +42,10 @@ public final class OriginPaths implements AutoCloseable {
 
   public OriginPaths(Scenario scenario) {
     OriginLink link = scenario.backend().originLink();
-    origins = link.equals(OriginLink.NEAR) ? List.of() : scenario.backend().origins();
+    origins =
+        link.equals(OriginLink.NEAR)
+            ? List.of()
+            : Tool.concat(scenario.backend().origins(), scenario.backend().buckets());
     oneWayUs = link.rttUs() / 2;
     bitsPerS = link.mbps() * 1e6 * scenario.byteScale();
   }

@@ -40,6 +40,9 @@ public interface RunNetwork extends AutoCloseable {
   /** Starts dropping packets, and returns what ends it. */
   Runnable isolate(Fault.Isolate fault);
 
+  /** A network that has no line for each node leaves it unshaped. */
+  default void shapeFill(String site, FillShaper shaper) {}
+
   Counters counters(String site);
 
   /** The most that the site has offered its link in 100 ms of the showing, if that can be seen. */
