@@ -20,7 +20,6 @@ public final class Auction implements Allocator {
 
   private final List<AuctionShard> shards = new ArrayList<>();
   private final List<WorstViewWeight> hardships = new ArrayList<>();
-  private final List<Book> settling = new ArrayList<>();
   private final Credit credit = new Credit();
   private final PriceSearch search = new PriceSearch();
   private final BaseReadAhead reservoir = new BaseReadAhead();
@@ -80,7 +79,8 @@ public final class Auction implements Allocator {
     sinceRoundUs += tickUs;
     if (sinceRoundUs >= ROUND_US) {
       sinceRoundUs -= ROUND_US;
-      settleRound();
+      credit.settle(
+          shards.stream().map(shard -> shard.books).toList(), search.price(), market::inShards);
     }
     shards.forEach(shard -> shard.poll(market.nowUs()));
     reservoir.open(market, hardships.getFirst().habitSteps());
@@ -115,14 +115,5 @@ public final class Auction implements Allocator {
   private void addShard(Ladders ladders) {
     shards.add(new AuctionShard(credit, search, hardshipStrength, ladders));
     hardships.add(shards.getLast().hardship);
-  }
-
-  private void settleRound() {
-    for (AuctionShard shard : shards) {
-      shard.books.removeIf(book -> book.left);
-      shard.books.forEach(settling::add); // addAll would copy them first
-    }
-    credit.settle(settling, search.price());
-    settling.clear();
   }
 }

@@ -1,8 +1,11 @@
 package com.lumendome.auction;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * Viewers pay for what they buy, and each round's takings are returned to all in equal parts. A
@@ -39,6 +42,8 @@ final class Credit {
   private final List<Account> active = new ArrayList<>();
 
   private double fairShare;
+
+  private record Takings(double spent, int bidding) {}
 
   /** One viewer's standing. */
   final class Account {
@@ -94,13 +99,23 @@ final class Credit {
     open(viewer).setBalance(balance);
   }
 
-  void settle(List<Book> books, int price) {
-    double dividend = dividend(books, price);
+  /**
+   * Ends a round, and drops the books of those who have left.
+   *
+   * @param books each shard's
+   * @param shards see {@link Market#inShards}
+   */
+  void settle(List<List<Book>> books, int price, BiConsumer<Integer, IntConsumer> shards) {
+    Takings[] takings = new Takings[books.size()];
+    shards.accept(books.size(), shard -> takings[shard] = count(books.get(shard), price));
+    double dividend =
+        Arrays.stream(takings).mapToDouble(Takings::spent).sum()
+            / Math.max(1, Arrays.stream(takings).mapToInt(Takings::bidding).sum());
     double writeDown = dividend > 0 ? Math.min(1, MAX_RISE * fairShare / dividend) : 1;
     fairShare = Math.max(dividend, fairShare + (dividend - fairShare) / 8);
-    for (int i = 0; i < books.size(); i++) {
-      settle(books.get(i).account, dividend, writeDown);
-    }
+    shards.accept(
+        books.size(),
+        shard -> books.get(shard).forEach(book -> settle(book.account, dividend, writeDown)));
     for (int i = 0; i < active.size(); i++) {
       Account account = active.get(i);
       if (account.bidding) { // it has left, and must pay all the same
@@ -120,7 +135,8 @@ final class Credit {
   }
 
   /** Viewers that their own links hold back are left out, or all others would sink into debt. */
-  private static double dividend(List<Book> books, int price) {
+  private static Takings count(List<Book> books, int price) {
+    books.removeIf(book -> book.left);
     double takings = 0;
     int bidding = 0;
     for (int i = 0; i < books.size(); i++) {
@@ -130,6 +146,6 @@ final class Credit {
         bidding += book.account.bidding ? 1 : 0;
       }
     }
-    return takings / Math.max(1, bidding);
+    return new Takings(takings, bidding);
   }
 }

@@ -1,5 +1,8 @@
 package com.lumendome.auction;
 
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
 /** One tick of a site's link, after the base layer that is due and the tiles under way. */
 public interface Market {
   long nowUs();
@@ -28,4 +31,9 @@ public interface Market {
 
   /** How full the viewers' base buffers are: 0 if all hold only what is due, 1 if all are full. */
   double readAheadFill();
+
+  /** Calls {@code work} for each of so many shards, perhaps all at once, and waits for them. */
+  default void inShards(int shards, IntConsumer work) {
+    IntStream.range(0, shards).forEach(work);
+  }
 }

@@ -2,6 +2,7 @@ package com.lumendome.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,7 +67,7 @@ class CreditTest {
     for (int round = 0; round < 10; round++) {
       spender.pay(1_000, DEAR);
       credit.open("dodger").pay(9_000, DEAR);
-      credit.settle(books, DEAR);
+      settle(DEAR);
     }
     assertThat(credit.open("dodger").boostSteps()).isLessThan(-4 * Price.STEPS_PER_OCTAVE);
     assertThat(spender.boostSteps()).isZero();
@@ -77,6 +78,10 @@ class CreditTest {
       book.account.bids();
       book.account.pay(book.equals(books.getFirst()) ? spenderBytes : othersBytes, price);
     }
-    credit.settle(books, price);
+    settle(price);
+  }
+
+  private void settle(int price) {
+    credit.settle(List.of(new ArrayList<>(books)), price, (_, work) -> work.accept(0));
   }
 }

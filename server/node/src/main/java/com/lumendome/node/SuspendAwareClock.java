@@ -29,16 +29,23 @@ final class SuspendAwareClock {
 
   static final SuspendAwareClock SYSTEM =
       new SuspendAwareClock(
-          System::nanoTime, () -> read(CLOCK_MONOTONIC), () -> read(CLOCK_BOOTTIME));
+          System::nanoTime,
+          System::currentTimeMillis,
+          () -> read(CLOCK_MONOTONIC),
+          () -> read(CLOCK_BOOTTIME));
 
   private final LongSupplier jvmNs;
+  private final LongSupplier dateMs;
   private final LongSupplier awakeNs;
   private final LongSupplier sinceBootNs;
   private final long earlierSuspendsNs;
   private final AtomicLong suspendedNs = new AtomicLong();
+  private volatile long lookedAtMs = Long.MIN_VALUE;
 
-  SuspendAwareClock(LongSupplier jvmNs, LongSupplier awakeNs, LongSupplier sinceBootNs) {
+  SuspendAwareClock(
+      LongSupplier jvmNs, LongSupplier dateMs, LongSupplier awakeNs, LongSupplier sinceBootNs) {
     this.jvmNs = jvmNs;
+    this.dateMs = dateMs;
     this.awakeNs = awakeNs;
     this.sinceBootNs = sinceBootNs;
     long leastNs = Long.MAX_VALUE;
@@ -50,13 +57,24 @@ final class SuspendAwareClock {
     earlierSuspendsNs = leastNs;
   }
 
+  /**
+   * The date runs on in a suspend, so there was none while it stands. It costs far less to read.
+   */
   long nowUs() {
+    long atMs = dateMs.getAsLong();
+    if (atMs != lookedAtMs) {
+      lookForSuspend();
+      lookedAtMs = atMs;
+    }
+    return (jvmNs.getAsLong() + suspendedNs.get()) / 1_000;
+  }
+
+  private void lookForSuspend() {
     // And in this order too small, so a pause of the thread is never taken for a suspend.
     long seenNs = sinceBootNs.getAsLong() - awakeNs.getAsLong() - earlierSuspendsNs;
     if (seenNs > suspendedNs.get()) {
       suspendedNs.accumulateAndGet(seenNs, Math::max);
     }
-    return (jvmNs.getAsLong() + suspendedNs.get()) / 1_000;
   }
 
   long sinceBootMs() {

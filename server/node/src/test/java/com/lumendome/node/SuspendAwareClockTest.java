@@ -9,7 +9,11 @@ class SuspendAwareClockTest {
   private long asleepNs = 70_000_000;
   private long pauseAfterReadingNs;
   private final SuspendAwareClock clock =
-      new SuspendAwareClock(() -> awakeNs, () -> read(0), () -> read(asleepNs));
+      new SuspendAwareClock(
+          () -> awakeNs,
+          () -> (awakeNs + asleepNs) / 1_000_000,
+          () -> read(0),
+          () -> read(asleepNs));
 
   private long read(long aheadNs) {
     long valueNs = awakeNs + aheadNs;

@@ -310,18 +310,20 @@ final class SiteProgram implements Program, SiteLog {
   }
 
   @Override
-  public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
+  public void tick(
+      long fromUs, long untilUs, long baseBytes, long peerBytes, List<List<Granted>> grants) {
     if (log != null) {
-      log.grant(viewer, number, fromUs, untilUs, bytes);
+      log.tick(fromUs, untilUs, baseBytes, peerBytes, grants);
       Host host = world.host(spec.id());
-      starts.getLast().add(viewer, host.trueUs(fromUs), host.trueUs(untilUs));
-    }
-  }
-
-  @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
-    if (log != null) {
-      log.tick(fromUs, untilUs, baseBytes, grantedBytes, peerBytes);
+      GrantTimes times = starts.getLast();
+      grants.stream()
+          .flatMap(List::stream)
+          .forEach(
+              it ->
+                  times.add(
+                      it.viewer(),
+                      host.trueUs(it.grant().fromUs()),
+                      host.trueUs(it.grant().untilUs())));
     }
   }
 

@@ -17,6 +17,7 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class Admission {
   private final NeighborWatch watch;
   private final Capacity figure;
   private final CpuGovernor cpu;
+  private final ShardRunner runner;
   private final double usualBaseRate;
   private int capacity;
   private int reserve;
@@ -84,8 +86,34 @@ final class Admission {
   private double baseRate;
   private long reviewAtUs = Long.MIN_VALUE;
 
+  /** Counts residents. The others' grounds depend on each other, so they are only listed. */
+  private record Count(
+      int residents, double residentsBaseRate, int unserved, List<Session> others) {
+    static Count of(List<Session> sessions, long nowUs) {
+      List<Session> others = new ArrayList<>();
+      double rate = 0;
+      int unserved = 0;
+      for (Session session : sessions) {
+        AdmissionState place = session.place();
+        if (place.ground == Ground.RESIDENT) {
+          unserved += isUnserved(session, place, nowUs) ? 1 : 0;
+          rate += place.baseBytesPerSecond;
+        } else {
+          others.add(session);
+        }
+      }
+      return new Count(sessions.size() - others.size(), rate, unserved, others);
+    }
+  }
+
   Admission(
-      SiteConfig config, Roster roster, NeighborWatch watch, Capacity figure, CpuGovernor cpu) {
+      SiteConfig config,
+      Roster roster,
+      NeighborWatch watch,
+      Capacity figure,
+      CpuGovernor cpu,
+      ShardRunner runner) {
+    this.runner = runner;
     this.figure = figure;
     this.cpu = cpu;
     this.roster = roster;
@@ -216,28 +244,28 @@ final class Admission {
     }
     reviewAtUs = nowUs + REVIEW_EVERY_US;
     boolean nowhereElse = !watch.roomForNewcomers();
-    int vacancies = capacity - elsewhere;
-    for (Session session : roster.sessions()) {
-      vacancies -= session.place().ground == Ground.RESIDENT ? 1 : 0;
-    }
-    residents = 0;
+    List<Count> counts = runner.inParts(roster.sessions(), part -> Count.of(part, nowUs));
+    residents = counts.stream().mapToInt(Count::residents).sum();
     displaced = 0;
     stranded = 0;
     unconfirmed = 0;
     guests = 0;
-    unserved = 0;
+    unserved = counts.stream().mapToInt(Count::unserved).sum();
     guestsBaseRate = 0;
-    baseRate = 0;
-    for (Session session : roster.sessions()) {
-      AdmissionState place = session.place();
-      if (place.ground != Ground.RESIDENT && place.ground != Ground.GUEST) {
-        move(
-            place,
-            vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, nowhereElse),
-            nowUs);
+    baseRate = counts.stream().mapToDouble(Count::residentsBaseRate).sum();
+    int vacancies = capacity - elsewhere - residents;
+    for (Count count : counts) {
+      for (Session session : count.others) {
+        AdmissionState place = session.place();
+        if (place.ground != Ground.GUEST) {
+          move(
+              place,
+              vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, nowhereElse),
+              nowUs);
+        }
+        book(place);
+        unserved += isUnserved(session, place, nowUs) ? 1 : 0;
       }
-      book(place);
-      unserved += isUnserved(session, place, nowUs) ? 1 : 0;
     }
   }
 

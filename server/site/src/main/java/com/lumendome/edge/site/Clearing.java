@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
 
 /** Spends one tick: base layer that is due, tiles under way, the allocator's, then read-ahead. */
@@ -76,12 +77,12 @@ final class Clearing implements Market {
     // More at once than the CPU can write would only hold up everybody's beats.
     long dueBytes = (long) (LEAST_BASE_PACE * playedBytes);
     long keptBytes = Math.clamp(budget.left() - dueBytes, 0, withheldBytes);
+    boolean shortOfCpu = capacity.limit() == Capacity.Limit.CPU;
+    if (sales.size() > 1) {
+      sendDueInShards(shortOfCpu);
+    }
     base.sendDue(
-        gather(shard -> shard.dueBase),
-        baseBytesPerSecond(),
-        keptBytes,
-        capacity.limit() == Capacity.Limit.CPU,
-        nowUs);
+        gather(shard -> shard.dueBase), baseBytesPerSecond(), keptBytes, shortOfCpu, nowUs);
     budget.spendOnPeers(peers.takeBeforeSale(budget.left()));
     continueTiles(gather(shard -> shard.midTile));
     sell();
@@ -90,6 +91,18 @@ final class Clearing implements Market {
     }
     budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
     capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
+  }
+
+  /**
+   * Base layer takes about a quarter of a link, so as a rule all that is due fits in half of each
+   * shard's part. The other half is kept for the most urgent of the whole site.
+   */
+  private void sendDueInShards(boolean shortOfCpu) {
+    inSlices(
+        Portions.of(sellableBytes(), weigh(shard -> shard.baseDemand().bytesPerSecond())),
+        sale ->
+            base.sendDueInShard(
+                sale.shard.dueBase, sale.shard.shared.budget(), sale.bytesLeft() / 2, shortOfCpu));
   }
 
   /** If the tick runs out among the tiles under way, the next one starts with other viewers. */
@@ -204,6 +217,11 @@ final class Clearing implements Market {
       sentBytes += shard.filler.readAhead(Math.min(maxBytes - sentBytes, bytesLeft()), nowUs);
     }
     return sentBytes;
+  }
+
+  @Override
+  public void inShards(int count, IntConsumer work) {
+    shards.runner.run(count, work);
   }
 
   @Override

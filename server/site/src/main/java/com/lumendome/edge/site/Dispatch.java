@@ -16,6 +16,9 @@ final class Dispatch {
   private final List<MediaSession> prompted = new ArrayList<>();
   private final List<MediaSession> others = new ArrayList<>();
 
+  /** The last run's grants. Each run makes a new list. */
+  List<SiteLog.Granted> grants = List.of();
+
   Dispatch(SiteLists siteLists, TraceDesk traces, Paces paces) {
     this.paces = paces;
     this.siteLists = siteLists;
@@ -28,6 +31,7 @@ final class Dispatch {
    * @param onTime whether the writers keep up
    */
   void run(List<Session> visited, boolean onTime, long nowUs) {
+    grants = new ArrayList<>(grants.size());
     for (Session session : visited) {
       BurstBuilder outbox = session.outbox;
       if (session.open()
@@ -49,6 +53,9 @@ final class Dispatch {
       paces.addTo(session);
       traces.addMaps(stream, nowUs);
       stream.reports.add(nowUs);
+      if (session.outbox.granted()) {
+        grants.add(new SiteLog.Granted(session.viewer, session.outbox.grant()));
+      }
       session.outbox.flush(session.beat(nowUs));
     }
     streams.clear();

@@ -7,6 +7,7 @@ import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes a site's {@link SiteReport} from what it hears of its viewers. */
@@ -24,12 +25,14 @@ final class OwnCondition {
   private static final long CROWD_LEAVES_US = 4_000_000;
 
   private final Roster roster;
+  private final ShardRunner runner;
   private boolean naming;
   private int heardViewers;
   private long unheardUntilUs = Long.MIN_VALUE;
   private long crowdUntilUs = Long.MIN_VALUE;
 
-  OwnCondition(Roster roster) {
+  OwnCondition(Roster roster, ShardRunner runner) {
+    this.runner = runner;
     this.roster = roster;
   }
 
@@ -40,7 +43,7 @@ final class OwnCondition {
    */
   SiteReport report(Offer offer, boolean draining, boolean cutOff, long lateUs, long nowUs) {
     naming = !naming;
-    List<String> heard = naming ? listen(UNHEARD_US + lateUs, nowUs) : List.of();
+    int[] heard = naming ? listen(UNHEARD_US + lateUs, nowUs) : new int[0];
     Condition condition = Condition.WELL;
     if (draining || cutOff) {
       condition = draining ? Condition.DRAINING : Condition.CUT_OFF;
@@ -49,7 +52,7 @@ final class OwnCondition {
     }
     Offer open = draining || cutOff ? new Offer(Room.NOBODY, 0, offer.capacity()) : offer;
     return naming
-        ? SiteReport.of(condition, open, heard)
+        ? SiteReport.ofHashes(condition, open, heard)
         : SiteReport.brief(condition, open, heardViewers);
   }
 
@@ -58,20 +61,28 @@ final class OwnCondition {
     return nowUs < unheardUntilUs;
   }
 
-  private List<String> listen(long withinUs, long nowUs) {
-    List<String> heard = new ArrayList<>(roster.size());
-    for (Session session : roster.sessions()) {
-      if (session.clock.silentUs(nowUs) < withinUs) {
-        heard.add(session.viewer);
-      }
-    }
-    heardViewers = heard.size();
+  private int[] listen(long withinUs, long nowUs) {
+    int[] heard =
+        runner.inParts(roster.sessions(), part -> heardAmong(part, withinUs, nowUs)).stream()
+            .flatMapToInt(Arrays::stream)
+            .toArray();
+    heardViewers = heard.length;
     if (roster.size() > 0) {
-      unheardUntilUs = heard.isEmpty() ? nowUs + UNHEARD_FOR_US : nowUs;
+      unheardUntilUs = heardViewers == 0 ? nowUs + UNHEARD_FOR_US : nowUs;
     }
     if (heardViewers >= CROWD) {
       crowdUntilUs = nowUs + CROWD_LEAVES_US;
     }
     return heard;
+  }
+
+  private static int[] heardAmong(List<Session> sessions, long withinUs, long nowUs) {
+    List<String> heard = new ArrayList<>(sessions.size());
+    for (Session session : sessions) {
+      if (session.clock.silentUs(nowUs) < withinUs) {
+        heard.add(session.viewer);
+      }
+    }
+    return SiteReport.hashesOf(heard);
   }
 }

@@ -17,8 +17,8 @@ public final class Shards {
   /** Up to here one thread has time to spare, and waking others would only cost CPU. */
   private static final int MOST_UNSHARDED = 2_500;
 
+  final ShardRunner runner;
   private final List<Shard> all;
-  private final ShardRunner runner;
 
   Shards(List<Shard> all, ShardRunner runner) {
     this.all = all;

@@ -20,7 +20,6 @@ import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.Agenda;
 import com.lumendome.edge.site.session.BaseDemand;
 import com.lumendome.edge.site.session.BaseSchedule;
-import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Paces;
 import com.lumendome.edge.site.session.ReportNotices;
 import com.lumendome.edge.site.session.Roster;
@@ -136,8 +135,8 @@ public final class Site implements PeerMachine {
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
     watch = new NeighborWatch(ports.peers(), nowUs);
     siteLists = new SiteLists(config.neighbors(), watch);
-    condition = new OwnCondition(roster);
-    admission = new Admission(config, roster, watch, capacity, cpu);
+    condition = new OwnCondition(roster, ports.runner());
+    admission = new Admission(config, roster, watch, capacity, cpu, ports.runner());
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
     base = new BaseSchedule(budget);
@@ -437,32 +436,17 @@ public final class Site implements PeerMachine {
     clearing.run(nowUs);
     cpuOnlyForBase = shortOfCpu() && clearing.sharpBytesPerSecond() == 0;
     meter.record(budget);
-    logTick();
+    ports.log().cleared();
     boolean onTime = !shortOfCpu();
     shards.step(shard -> shard.send(onTime, nowUs));
-  }
-
-  /** It comes before any of the tick's bursts is sent. */
-  private void logTick() {
-    for (Shard shard : shards.all()) {
-      for (Session session : shard.visited()) {
-        if (session.outbox.granted()) {
-          SiteMessage.Grant grant = session.outbox.grant();
-          ports
-              .log()
-              .grant(
-                  session.viewer, grant.number(), grant.fromUs(), grant.untilUs(), grant.bytes());
-        }
-      }
-    }
     ports
         .log()
         .tick(
             budget.fromUs(),
             budget.untilUs(),
             budget.baseBytes(),
-            budget.grantedBytes(),
-            budget.peerBytes());
+            budget.peerBytes(),
+            shards.all().stream().map(shard -> shard.dispatch.grants).toList());
   }
 
   private int drainStep() {
@@ -504,7 +488,7 @@ public final class Site implements PeerMachine {
   }
 
   public SiteStatus status() {
-    List<MediaSession> streams = roster.streams();
+    Heatmaps maps = Heatmaps.sum(ports.runner().inParts(roster.streams(), Heatmaps::of));
     return new SiteStatus(
         config.id(),
         roster.size(),
@@ -521,12 +505,17 @@ public final class Site implements PeerMachine {
         arrivals.refused(),
         clearing.droppedTiles(),
         cpu.shortTicks(),
-        (int) roster.sessions().stream().filter(session -> session.bid() == null).count(),
+        ports.runner().inParts(roster.sessions(), Site::countUnbid).stream()
+            .reduce(0, Integer::sum),
         standbys.size(),
         standbys.refused(),
         steering.status(),
-        Heatmaps.gaze(streams),
-        Heatmaps.levels(streams));
+        maps.gaze(),
+        maps.levels());
+  }
+
+  private static int countUnbid(List<Session> sessions) {
+    return (int) sessions.stream().filter(session -> session.bid() == null).count();
   }
 
   /** The groups of registrars of which no majority has answered for a lease. */

@@ -9,8 +9,10 @@ import com.lumendome.edge.steering.Obstacle;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.SteeringSite;
 import com.lumendome.media.Digest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,15 @@ record SteeringView(
     implements SteeringSite {
   @Override
   public List<SteerableSession> viewers() {
-    return roster.sessions().stream().map(SteerableSession::new).toList();
+    List<SteerableSession> all = new ArrayList<>(roster.size());
+    inParts(roster.sessions(), part -> part.stream().map(SteerableSession::new).toList())
+        .forEach(all::addAll);
+    return all;
+  }
+
+  @Override
+  public <T, R> List<R> inParts(List<T> items, Function<List<T>, R> walk) {
+    return ports.runner().inParts(items, walk);
   }
 
   @Override

@@ -24,6 +24,31 @@ record Census(
     Set<Digest> shows,
     LinkPrice price) {
 
+  private record Part(
+      List<Steerable> staying,
+      Map<String, List<Steerable>> guests,
+      Set<Digest> shows,
+      LinkPrice.Rates rates) {
+    static Part of(List<? extends Steerable> viewers, long nowUs) {
+      List<Steerable> staying = new ArrayList<>(viewers.size());
+      Map<String, List<Steerable>> guests = new TreeMap<>();
+      Set<Digest> shows = new LinkedHashSet<>();
+      for (Steerable viewer : viewers) {
+        Residence residence = viewer.residence();
+        if (residence.leavingUntilUs <= nowUs) {
+          staying.add(viewer);
+          shows.add(viewer.show());
+          if (residence.home != null) {
+            guests.computeIfAbsent(residence.home, _ -> new ArrayList<>()).add(viewer);
+          }
+        }
+      }
+      return new Part(staying, guests, shows, new LinkPrice.Rates(staying));
+    }
+  }
+
+  private record Levels(double sum, int count) {}
+
   /**
    * Walks the viewers.
    *
@@ -34,20 +59,17 @@ record Census(
     List<Steerable> staying = new ArrayList<>(site.viewerCount());
     Map<String, List<Steerable>> guests = new TreeMap<>();
     Set<Digest> shows = new LinkedHashSet<>();
-    for (Steerable viewer : site.viewers()) {
-      Residence residence = viewer.residence();
-      if (residence.leavingUntilUs <= nowUs) {
-        staying.add(viewer);
-        shows.add(viewer.show());
-        if (residence.home != null) {
-          guests.computeIfAbsent(residence.home, _ -> new ArrayList<>()).add(viewer);
-        }
-      }
+    List<Part> parts = site.inParts(site.viewers(), viewers -> Part.of(viewers, nowUs));
+    for (Part part : parts) {
+      staying.addAll(part.staying);
+      shows.addAll(part.shows);
+      part.guests.forEach(
+          (home, some) -> guests.computeIfAbsent(home, _ -> new ArrayList<>()).addAll(some));
     }
     LinkPrice price =
         mode == SteeringMode.LOAD
             ? new LinkPrice(staying.size(), site.linkRate())
-            : LinkPrice.of(staying, rate);
+            : LinkPrice.of(parts.stream().map(Part::rates).toList(), rate);
     return new Census(mode, nowUs, staying, guests, shows, price.with(arriving));
   }
 
@@ -69,11 +91,17 @@ record Census(
    * Samples each viewer's picture, and returns the mean level of those that the price holds back.
    * It is NaN if there are none.
    */
-  double sampleLevels() {
+  double sampleLevels(SteeringSite site) {
+    List<Levels> parts = site.inParts(staying, this::sample);
+    int count = parts.stream().mapToInt(Levels::count).sum();
+    return count == 0 ? Double.NaN : parts.stream().mapToDouble(Levels::sum).sum() / count;
+  }
+
+  private Levels sample(List<Steerable> viewers) {
     double present = price.value();
     double sum = 0;
     int count = 0;
-    for (Steerable viewer : staying) {
+    for (Steerable viewer : viewers) {
       Picture picture = viewer.residence().picture;
       picture.sample(viewer.level(atUs), atUs);
       if (!Double.isNaN(picture.level()) && viewer.usableRate() * present > viewer.baseRate()) {
@@ -81,6 +109,6 @@ record Census(
         count++;
       }
     }
-    return count == 0 ? Double.NaN : sum / count;
+    return new Levels(sum, count);
   }
 }

@@ -41,17 +41,26 @@ record LinkPrice(List<Line> lines) {
     this(List.of(new Line(budgets, supply)));
   }
 
-  /** Prices a site that can send {@code rate} bytes a second. */
-  static LinkPrice of(List<Steerable> viewers, double rate) {
-    double[] bases = new double[viewers.size()];
-    double[] usables = new double[viewers.size()];
-    for (int i = 0; i < bases.length; i++) {
-      bases[i] = viewers.get(i).baseRate();
-      usables[i] = viewers.get(i).usableRate();
+  /** What some viewers have to spend, and can use. */
+  static final class Rates {
+    private final double[] bases;
+    private final double[] usables;
+
+    Rates(List<Steerable> viewers) {
+      bases = new double[viewers.size()];
+      usables = new double[viewers.size()];
+      for (int i = 0; i < bases.length; i++) {
+        bases[i] = viewers.get(i).baseRate();
+        usables[i] = viewers.get(i).usableRate();
+      }
     }
-    Line exact = at(Double.POSITIVE_INFINITY, bases, usables, rate);
+  }
+
+  /** Prices a site that can send {@code rate} bytes a second. */
+  static LinkPrice of(List<Rates> viewers, double rate) {
+    Line exact = at(Double.POSITIVE_INFINITY, viewers, rate);
     for (int pass = 0; pass < MAX_PASSES && exact.budgets > 0; pass++) {
-      Line next = at(exact.with(0), bases, usables, rate);
+      Line next = at(exact.with(0), viewers, rate);
       if (next.budgets == exact.budgets) {
         break;
       }
@@ -59,21 +68,23 @@ record LinkPrice(List<Line> lines) {
     }
     List<Line> lines = new ArrayList<>(List.of(exact));
     for (double multiple : OTHER_PRICES) {
-      lines.add(at(multiple * Math.max(AMPLE, exact.with(0)), bases, usables, rate));
+      lines.add(at(multiple * Math.max(AMPLE, exact.with(0)), viewers, rate));
     }
     // A line with no supply left says nothing: it would be 0 once its few viewers had gone.
     return new LinkPrice(
         lines.stream().filter(line -> line.supply > 1 || line.equals(lines.getFirst())).toList());
   }
 
-  private static Line at(double price, double[] bases, double[] usables, double rate) {
+  private static Line at(double price, List<Rates> viewers, double rate) {
     double budgets = 0;
     double supply = rate;
-    for (int i = 0; i < bases.length; i++) {
-      if (usables[i] <= bases[i] / price) {
-        supply -= usables[i];
-      } else {
-        budgets += bases[i];
+    for (Rates some : viewers) {
+      for (int i = 0; i < some.bases.length; i++) {
+        if (some.usables[i] <= some.bases[i] / price) {
+          supply -= some.usables[i];
+        } else {
+          budgets += some.bases[i];
+        }
       }
     }
     return new Line(budgets, Math.max(1, supply));

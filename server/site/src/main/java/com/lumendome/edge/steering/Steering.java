@@ -159,7 +159,7 @@ public final class Steering implements PeerMachine {
   private void round(long nowUs) {
     roundUs = nowUs;
     Census census = census(config.mode(), nowUs);
-    level = census.sampleLevels();
+    level = census.sampleLevels(site);
     outbound.review(nowUs);
     double linkPrice = census.price().value() * capacity.share();
     for (Map.Entry<String, List<Steerable>> home : census.guests().entrySet()) {

@@ -2,6 +2,7 @@ package com.lumendome.edge.steering;
 
 import com.lumendome.media.Digest;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What steering needs from its site. */
@@ -10,6 +11,11 @@ public interface SteeringSite {
 
   /** Those that it has admitted, oldest first. */
   List<? extends Steerable> viewers();
+
+  /** Walks stretches of a list, perhaps all at once, and returns their results in order. */
+  default <T, R> List<R> inParts(List<T> items, Function<List<T>, R> walk) {
+    return List.of(walk.apply(items));
+  }
 
   /** How many those are, which it knows without a walk. */
   int viewerCount();

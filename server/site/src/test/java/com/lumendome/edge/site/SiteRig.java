@@ -292,7 +292,10 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
+  public void tick(
+      long fromUs, long untilUs, long baseBytes, long peerBytes, List<List<Granted>> grants) {
+    long grantedBytes =
+        grants.stream().flatMap(List::stream).mapToLong(it -> it.grant().bytes()).sum();
     ticks.add(new Tick(fromUs, untilUs, baseBytes + grantedBytes));
     this.peerBytes += peerBytes;
   }

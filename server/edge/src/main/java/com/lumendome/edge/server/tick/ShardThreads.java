@@ -3,14 +3,14 @@ package com.lumendome.edge.server.tick;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.ShardRunner;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a site's shards on its own thread and on one helper for each further shard. A thread begins
@@ -42,16 +42,13 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
       return;
     }
     WriteDispatcher.Lanes lanes = outbox.new Lanes(shards);
-    List<FutureTask<Boolean>> tasks =
-        IntStream.range(0, shards)
-            .mapToObj(shard -> new FutureTask<>(() -> lanes.gather(shard, work), true))
-            .toList();
+    Step step = new Step(shards, shard -> lanes.gather(shard, work));
     for (int shard = 1; shard < shards; shard++) {
       int own = shard;
-      helpers.get(shard - 1).execute(() -> runFrom(own, tasks));
+      helpers.get(shard - 1).execute(() -> step.runFrom(own));
     }
-    runFrom(0, tasks);
-    tasks.forEach(ShardThreads::await);
+    step.runFrom(0);
+    step.await();
     lanes.merge();
   }
 
@@ -65,21 +62,42 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
     helpers.forEach(ExecutorService::close);
   }
 
-  /** A task that another thread has begun does nothing. */
-  private static void runFrom(int first, List<FutureTask<Boolean>> tasks) {
-    for (int i = 0; i < tasks.size(); i++) {
-      tasks.get((first + i) % tasks.size()).run();
-    }
-  }
+  private static final class Step {
+    private final IntConsumer work;
+    private final AtomicIntegerArray begun;
+    private final CountDownLatch unfinished;
+    private volatile @Nullable Throwable failure;
 
-  private static void await(FutureTask<Boolean> task) {
-    try {
-      task.get();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("a shard failed", e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException("the site was stopped within a tick", e);
+    Step(int shards, IntConsumer work) {
+      this.work = work;
+      begun = new AtomicIntegerArray(shards);
+      unfinished = new CountDownLatch(shards);
+    }
+
+    void runFrom(int first) {
+      for (int i = 0; i < begun.length(); i++) {
+        int shard = (first + i) % begun.length();
+        if (begun.get(shard) == 0 && begun.compareAndSet(shard, 0, 1)) {
+          try {
+            work.accept(shard);
+          } catch (RuntimeException | Error e) {
+            failure = e;
+          }
+          unfinished.countDown();
+        }
+      }
+    }
+
+    void await() {
+      try {
+        unfinished.await();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException("the site was stopped within a tick", e);
+      }
+      if (failure != null) {
+        throw new IllegalStateException("a shard failed", failure);
+      }
     }
   }
 }

@@ -11,6 +11,7 @@ import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -64,7 +65,7 @@ final class SiteFigures implements SiteLog {
   }
 
   @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
+  public void cleared() {
     if (timed) {
       long tookUs = nowUs() - tickStartUs;
       clearings.add(tookUs);
@@ -72,12 +73,12 @@ final class SiteFigures implements SiteLog {
     } else {
       clearings.skip();
     }
-    record.tick(fromUs, untilUs, baseBytes, grantedBytes, peerBytes);
   }
 
   @Override
-  public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
-    record.grant(viewer, number, fromUs, untilUs, bytes);
+  public void tick(
+      long fromUs, long untilUs, long baseBytes, long peerBytes, List<List<Granted>> grants) {
+    record.tick(fromUs, untilUs, baseBytes, peerBytes, grants);
   }
 
   @Override

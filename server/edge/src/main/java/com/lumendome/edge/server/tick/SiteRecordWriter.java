@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.protocol.SiteMessage;
 import java.io.IOException;
 import java.io.Writer;
 import java.net.URLEncoder;
@@ -39,11 +40,8 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   private final Writer out;
   private final @Nullable ExecutorService writer;
   private final StringBuilder text = new StringBuilder(); // the writer only
-  private List<Grant> grants = new ArrayList<>(); // the site's thread only
   private Supplier<String> clockLine = () -> ""; // the site's thread only
   private volatile boolean broken;
-
-  private record Grant(String viewer, long number, long untilUs, int bytes) {}
 
   private SiteRecordWriter(Path folder, String site, long incarnation, boolean background)
       throws IOException {
@@ -95,16 +93,13 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   }
 
   @Override
-  public void grant(String viewer, long number, long fromUs, long untilUs, int bytes) {
-    grants.add(new Grant(viewer, number, untilUs, bytes));
-  }
-
-  @Override
-  public void tick(long fromUs, long untilUs, long baseBytes, long grantedBytes, long peerBytes) {
-    List<Grant> granted = grants;
-    grants = new ArrayList<>(granted.size());
+  public void tick(
+      long fromUs, long untilUs, long baseBytes, long peerBytes, List<List<Granted>> grants) {
     String clock = clockLine.get();
-    if (baseBytes == 0 && peerBytes == 0 && granted.isEmpty() && clock.isEmpty()) {
+    if (baseBytes == 0
+        && peerBytes == 0
+        && grants.stream().allMatch(List::isEmpty)
+        && clock.isEmpty()) {
       return;
     }
     String head =
@@ -117,20 +112,23 @@ public final class SiteRecordWriter implements SiteLog, AutoCloseable {
             + baseBytes
             + (peerBytes == 0 ? "" : " " + peerBytes);
     if (writer == null) {
-      write(head, untilUs, granted);
+      write(head, untilUs, grants);
     } else {
-      writer.execute(() -> write(head, untilUs, granted));
+      writer.execute(() -> write(head, untilUs, grants));
     }
   }
 
-  private void write(String head, long untilUs, List<Grant> granted) {
+  private void write(String head, long untilUs, List<List<Granted>> grants) {
     text.append(head).append('\n');
-    granted.sort(Comparator.comparingLong(Grant::number));
-    for (Grant grant : granted) {
-      text.append("grant ").append(grant.number).append(' ');
-      text.append(URLEncoder.encode(grant.viewer, UTF_8)).append(' ').append(grant.bytes);
-      if (grant.untilUs != untilUs) {
-        text.append(' ').append(grant.untilUs);
+    List<Granted> all = new ArrayList<>();
+    grants.forEach(all::addAll);
+    all.sort(Comparator.comparingLong(granted -> granted.grant().number()));
+    for (Granted granted : all) {
+      SiteMessage.Grant grant = granted.grant();
+      text.append("grant ").append(grant.number()).append(' ');
+      text.append(URLEncoder.encode(granted.viewer(), UTF_8)).append(' ').append(grant.bytes());
+      if (grant.untilUs() != untilUs) {
+        text.append(' ').append(grant.untilUs());
       }
       text.append('\n');
     }

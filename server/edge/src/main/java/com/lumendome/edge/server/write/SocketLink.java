@@ -78,8 +78,7 @@ public final class SocketLink implements ViewerLink {
     sentBytes += bound;
     lastWrite = new WriteQueue.Write(bound, lastWrite, () -> write(burst, bound));
     lastWrite.waitWhile(() -> UnreadMedia.isReading(burst));
-    outbox.add(
-        channel.eventLoop(), fromUs -> outbox.plan.place(bound, tcp(), fromUs), lastWrite, first);
+    outbox.add(channel.eventLoop(), lastWrite, bound, tcp(), first);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.lumendome.edge.server.write;
 
 import com.lumendome.edge.server.write.WriteQueue.Write;
+import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.WirePlan;
 import com.lumendome.node.MachineLoop;
 import io.netty.channel.EventLoop;
@@ -12,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteDispatcher {
   public final BatchedReads naps = new BatchedReads();
-  final WirePlan plan;
+  private final WirePlan plan;
   public final TcpControl tcp;
   private final WireGate gate;
 
@@ -34,8 +34,9 @@ public final class WriteDispatcher {
   private final ThreadLocal<List<Gathered>> lane = ThreadLocal.withInitial(() -> gathered);
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
 
+  /** It holds all that the plan needs, since each further object would be a cache miss. */
   private record Gathered(
-      WriteQueue queue, @Nullable LongUnaryOperator turn, Write write, boolean passes) {}
+      WriteQueue queue, Write write, int bytes, @Nullable TcpState farPath, boolean passes) {}
 
   /** Keeps apart what shards write at the same time. */
   public final class Lanes {
@@ -99,17 +100,17 @@ public final class WriteDispatcher {
 
   /** Adds a write that needs no time on the wire. It follows those before it on its thread. */
   void add(EventLoop loop, Runnable write) {
-    lane.get().add(new Gathered(queueOf(loop), null, new Write(0, null, write), false));
+    lane.get().add(new Gathered(queueOf(loop), new Write(0, null, write), 0, null, false));
   }
 
   /**
-   * Takes a function from the earliest time of the write to its actual time, which books it in the
-   * plan.
+   * Adds a burst of so many bytes, for a socket in this state.
    *
    * @param passes whether it need not wait for what earlier cycles have booked, or left unwritten
    */
-  void add(EventLoop loop, LongUnaryOperator turn, Write write, boolean passes) {
-    lane.get().add(new Gathered(queueOf(loop), turn, write, passes));
+  void add(EventLoop loop, Write write, int bytes, @Nullable TcpState path, boolean passes) {
+    TcpState farPath = path == null || path.near() ? null : path;
+    lane.get().add(new Gathered(queueOf(loop), write, bytes, farPath, passes));
   }
 
   /**
@@ -131,7 +132,8 @@ public final class WriteDispatcher {
     long fromUs = MachineLoop.nowUs();
     long backlogUs = plan.backlogUs(fromUs);
     for (Gathered each : gathered) {
-      long atUs = each.turn == null ? WriteQueue.UNTIMED : each.turn.applyAsLong(fromUs);
+      long atUs =
+          each.bytes == 0 ? WriteQueue.UNTIMED : plan.place(each.bytes, each.farPath, fromUs);
       each.queue.add(each.write, atUs);
       if (each.passes) {
         each.queue.letPass(each.write, atUs - backlogUs);

@@ -54,7 +54,7 @@ final class WriteQueue {
     private BooleanSupplier unread = () -> false;
 
     /** When it goes without what it waits for, once it has been set aside. */
-    private long leavesAtUs = NEVER;
+    private volatile long leavesAtUs = NEVER;
 
     Write(int bytes, @Nullable Write earlier, Runnable action) {
       this.bytes = bytes;
@@ -130,10 +130,10 @@ final class WriteQueue {
     }
   }
 
-  /** How long the oldest write has been due. */
+  /** How long the oldest write has been due. One that waits for a disk lacks no CPU. */
   long behindUs(long nowUs) {
     return writes.stream()
-        .filter(write -> write.atUs != UNTIMED && !write.made())
+        .filter(write -> write.atUs != UNTIMED && !write.made() && !write.isAside())
         .findFirst()
         .map(write -> Math.max(0, nowUs - write.atUs))
         .orElse(0L);

@@ -3,8 +3,11 @@ package com.lumendome.edge.server.tick;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.edge.site.SiteLog.Granted;
+import com.lumendome.protocol.SiteMessage.Grant;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,10 +22,10 @@ class SiteRecordWriterTest {
     try (SiteRecordWriter record = SiteRecordWriter.inBackground(folder, "s1", -1)) {
       assertThat(file).hasContent(HEAD);
 
-      record.tick(75, 100, 0, 0, 0);
-      record.grant("v17", 1, 100, 125, 412);
-      record.grant("Zoë B\n", 2, 100, 150, 16);
-      record.tick(100, 125, 7_500, 428, 0);
+      record.tick(75, 100, 0, 0, List.of(List.of()));
+      Granted first = new Granted("v17", new Grant(1, 100, 125, 412));
+      Granted second = new Granted("Zoë B\n", new Grant(2, 100, 150, 16));
+      record.tick(100, 125, 7_500, 0, List.of(List.of(second), List.of(first)));
 
       await().untilAsserted(() -> assertThat(file).hasContent(HEAD + TICK));
     }

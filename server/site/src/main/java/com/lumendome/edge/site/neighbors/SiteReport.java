@@ -59,7 +59,15 @@ public final class SiteReport {
   }
 
   public static SiteReport of(Condition condition, Offer offer, List<String> viewers) {
-    int[] hashes = viewers.stream().mapToInt(String::hashCode).toArray();
+    return ofHashes(condition, offer, hashesOf(viewers));
+  }
+
+  public static int[] hashesOf(List<String> viewers) {
+    return viewers.stream().mapToInt(String::hashCode).toArray();
+  }
+
+  /** It keeps the array, and sorts it. */
+  public static SiteReport ofHashes(Condition condition, Offer offer, int[] hashes) {
     Arrays.sort(hashes);
     return new SiteReport(condition, offer, hashes.length, hashes);
   }

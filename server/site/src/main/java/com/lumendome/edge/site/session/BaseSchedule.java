@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkSlice;
 import com.lumendome.media.Grid;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,9 @@ public final class BaseSchedule {
   /** A viewer that waits for the CPU is looked at again within this time. */
   private static final long MOST_PUT_OFF_US = 200_000;
 
+  /** With room for so many usual segments, a shard's slice does not end within a viewer's turn. */
+  private static final int AMPLE_SEGMENTS = 2;
+
   private static final int INDEX_BITS = 24;
 
   private final LinkBudget budget;
@@ -54,6 +58,25 @@ public final class BaseSchedule {
   public boolean isDue(MediaSession stream, long nowUs) {
     boolean unfed = nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
     return stream.baseWanted() > 0 && (dueInUs(stream) <= 0 || unfed) && stream.mayDrawDueBase();
+  }
+
+  /**
+   * For one shard, while the tick is divided. It serves the most urgent, with about so many bytes
+   * at most, and leaves the others in the list.
+   */
+  public void sendDueInShard(
+      List<MediaSession> due, LinkSlice slice, long mostBytes, boolean shortOfCpu) {
+    List<MediaSession> inTurn = bySlack(due);
+    due.clear();
+    long untilBytes = slice.baseBytes() + mostBytes;
+    for (MediaSession stream : inTurn) {
+      double ampleBytes = AMPLE_SEGMENTS * stream.session.place().baseBytesPerSecond;
+      if (due.isEmpty() && slice.baseBytes() + ampleBytes <= untilBytes) {
+        sendDue(stream, slice.left(), shortOfCpu);
+      } else {
+        due.add(stream);
+      }
+    }
   }
 
   /**
@@ -87,7 +110,7 @@ public final class BaseSchedule {
       if (stream.base.send(2 * BEHIND_QUEUE_US, mostBytes)
           && stream.lacksNextSegment()
           && stream.mayDrawDueBase()) {
-        stream.base.send(2 * BEHIND_QUEUE_US, budget.left());
+        stream.base.send(2 * BEHIND_QUEUE_US, Long.MAX_VALUE);
       }
     } else {
       stream.base.send(
