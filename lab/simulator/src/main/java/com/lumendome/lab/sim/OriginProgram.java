@@ -6,6 +6,7 @@ import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.SegmentIndex;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** An origin: its shows, which a wipe takes for good, its disk and its link. */
@@ -113,9 +115,14 @@ final class OriginProgram implements Program, PeerMachine {
   public PeerMachine start(Host host) {
     host.disk().clear();
     Scenario scenario = world.scenario();
+    OriginLink link = scenario.backend().originLink();
     starts.add(
-        new OriginUplink(host, scenario.backend().originLink().mbps() * scenario.byteScale()));
-    double statedMbps = scenario.backend().originLink().statedMbps() * scenario.byteScale();
+        new OriginUplink(
+            host,
+            link.mbps() * scenario.byteScale(),
+            link.rttUs(),
+            new SplittableRandom(scenario.seed() + host.name().hashCode())));
+    double statedMbps = link.statedMbps() * scenario.byteScale();
     queues.add(new QueuedLink(host, SendQueue.usableBytesPerSecond(statedMbps)));
     return this;
   }

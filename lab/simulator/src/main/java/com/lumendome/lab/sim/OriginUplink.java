@@ -5,17 +5,25 @@ import com.lumendome.lab.viewer.Line;
 import com.lumendome.node.fill.SendQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
 
 /**
  * The link of one start of an origin, as TCP shares it. Answers take turns at a queue as long as a
  * real run's, and wait in their sockets while it is full. So every answer under way slows every
- * other, and one whose site has hung up takes no further turn. No packet is lost.
+ * other, and one whose site has hung up takes no further turn.
+ *
+ * <p>A connection begins with ten packets however full the path is. So when more are under way than
+ * the path holds of such windows, the excess share of turns and pings is lost whole, and only TCP's
+ * timer repairs that.
  */
 final class OriginUplink {
   private static final long QUEUE_US = Scenario.Site.USUAL_QUEUE_US;
 
   /** One connection's turn: ten packets, or on a wide link what it carries in a millisecond. */
   private static final int LEAST_TURN_BYTES = 14_480;
+
+  /** Linux adds at least this to the round trip, and doubles the sum with each loss in a row. */
+  private static final long TIMEOUT_US = 200_000;
 
   /** Where an answer goes. Every call comes on the origin's lane. */
   interface Receiver {
@@ -27,17 +35,26 @@ final class OriginUplink {
     void progress();
   }
 
-  private record Transfer(Receiver to, long leftBytes, Runnable left) {}
+  private record Transfer(Receiver to, long leftBytes, int losses, Runnable left) {
+    long windowBytes() {
+      return Math.min(leftBytes, (long) to.connections() * LEAST_TURN_BYTES);
+    }
+  }
 
   private final Queue<Transfer> waiting = new ArrayDeque<>();
   private final Host host;
   private final Line line;
   private final double turnBytes;
   private final double mbps;
+  private final long rttUs;
+  private final SplittableRandom random;
+  private long windowsBytes;
   private long sentBytes;
   private boolean asleep;
 
-  OriginUplink(Host host, double mbps) {
+  OriginUplink(Host host, double mbps, long rttUs, SplittableRandom random) {
+    this.rttUs = rttUs;
+    this.random = random;
     this.host = host;
     this.mbps = mbps;
     line = new Line(mbps);
@@ -51,12 +68,36 @@ final class OriginUplink {
 
   /** {@code left} runs when the last byte has left, and never if the receiver hangs up first. */
   void send(Receiver to, long bytes, Runnable left) {
-    if (bytes == 0) {
-      host.runAt(carry(0), left);
-    } else {
-      waiting.add(new Transfer(to, bytes, left));
+    offer(new Transfer(to, bytes, 0, left));
+  }
+
+  private void offer(Transfer transfer) {
+    if (transfer.leftBytes() > 0) {
+      await(transfer);
       takeTurns();
+    } else if (!loses(transfer)) {
+      host.runAt(carry(0), transfer.left());
     }
+  }
+
+  private void await(Transfer transfer) {
+    waiting.add(transfer);
+    windowsBytes += transfer.windowBytes();
+  }
+
+  /** If so, it is offered again when its timer ends. */
+  private boolean loses(Transfer transfer) {
+    double pathBytes = (rttUs + QUEUE_US) * mbps / 8;
+    if (windowsBytes <= pathBytes || random.nextDouble((double) windowsBytes) < pathBytes) {
+      return false;
+    }
+    host.runAt(
+        host.lane().nowUs() + ((TIMEOUT_US + rttUs + QUEUE_US) << transfer.losses()),
+        () ->
+            offer(
+                new Transfer(
+                    transfer.to(), transfer.leftBytes(), transfer.losses() + 1, transfer.left())));
+    return true;
   }
 
   /** The same for an answer that the origin hands over at a rate, which may be infinite. */
@@ -75,7 +116,9 @@ final class OriginUplink {
   private void takeTurns() {
     long nowUs = host.lane().nowUs();
     while (!waiting.isEmpty() && line.backlogUs(nowUs) <= QUEUE_US) {
-      takeTurn(waiting.remove());
+      Transfer next = waiting.remove();
+      takeTurn(next);
+      windowsBytes -= next.windowBytes();
     }
     if (!waiting.isEmpty() && !asleep) {
       asleep = true;
@@ -89,7 +132,7 @@ final class OriginUplink {
   }
 
   private void takeTurn(Transfer transfer) {
-    if (transfer.to().hasHungUp()) {
+    if (transfer.to().hasHungUp() || loses(transfer)) {
       return;
     }
     // Several connections get several turns, as far as the queue has room.
@@ -102,7 +145,7 @@ final class OriginUplink {
       host.runAt(leftAtUs, transfer.left());
     } else {
       transfer.to().progress();
-      waiting.add(new Transfer(transfer.to(), transfer.leftBytes() - bytes, transfer.left()));
+      await(new Transfer(transfer.to(), transfer.leftBytes() - bytes, 0, transfer.left()));
     }
   }
 

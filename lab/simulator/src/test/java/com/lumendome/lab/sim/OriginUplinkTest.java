@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.machine.PeerMachine;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The link carries a megabyte a second, of which the wire's heads take 5%. */
 class OriginUplinkTest {
@@ -20,7 +23,7 @@ class OriginUplinkTest {
           started -> new Idle(),
           List.of(),
           new SplittableRandom(1));
-  private final OriginUplink link = new OriginUplink(host, 8);
+  private final OriginUplink link = new OriginUplink(host, 8, 0, new SplittableRandom(1));
 
   OriginUplinkTest() {
     host.bootAt(-Host.BOOT_US);
@@ -49,6 +52,19 @@ class OriginUplinkTest {
     assertThat(gone.doneAtUs).isZero();
     assertThat(waiting.doneAtUs).isBetween(1_300_000L, 1_500_000L);
     assertThat(link.sentBytes()).isBetween(1_250_000L, 1_400_000L);
+  }
+
+  /** The path holds seven first windows. */
+  @ParameterizedTest
+  @CsvSource({"6, false", "30, true"})
+  void moreAnswersThanThePathHoldsMakePingsWaitForTcpsTimer(int answers, boolean lost) {
+    List<Site> sites =
+        Stream.generate(() -> new Site(100_000, Long.MAX_VALUE)).limit(answers).toList();
+    List<Site> pings = Stream.generate(() -> new Site(0, Long.MAX_VALUE)).limit(20).toList();
+    engine.runUntil(120_000_000);
+
+    assertThat(pings.stream().anyMatch(ping -> ping.doneAtUs > 300_000)).isEqualTo(lost);
+    assertThat(sites).allMatch(site -> site.doneAtUs > 0);
   }
 
   private final class Site implements OriginUplink.Receiver {

@@ -1,6 +1,7 @@
 package com.lumendome.node.fill;
 
 import static com.lumendome.node.fill.SourceLoad.ELASTICITY;
+import static com.lumendome.node.fill.SourceLoad.LEAST_PRICE;
 
 import java.util.Arrays;
 
@@ -10,8 +11,6 @@ import java.util.Arrays;
  * whole demand, however late each site has heard of the price.
  */
 final class SendPrice {
-  /** Below this a lone viewer already buys the top level of all that it may see. */
-  private static final double LEAST_PRICE = 0.04;
 
   /** Even a full site's crowd buys next to nothing at this, and a higher one takes long to fall. */
   private static final double MOST_PRICE = 1e5;

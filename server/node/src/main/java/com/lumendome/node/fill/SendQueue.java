@@ -100,6 +100,7 @@ public final class SendQueue {
   private double freeAtUs = Double.NEGATIVE_INFINITY;
   private long sweepAtUs = Long.MIN_VALUE;
   private long pressingBytes;
+  private long baseBytes;
   private long numbers;
 
   /** Takes what the link carries of answers, which is above 0 and finite. */
@@ -129,8 +130,9 @@ public final class SendQueue {
   /** Call {@link #advance} next. */
   public void add(Urgency urgency, long bytes, Asker asker, long nowUs) {
     price.asked(urgency, bytes, nowUs);
-    waiting.add(new Entry(urgency, bytes, asker, nowUs));
-    pressingBytes += urgency.kind() == FetchClass.BACKGROUND ? 0 : bytes;
+    Entry entry = new Entry(urgency, bytes, asker, nowUs);
+    waiting.add(entry);
+    count(entry, 1);
     if (waiting.size() > MOST_WAITING) {
       refuse(waiting.getLast());
     }
@@ -162,7 +164,7 @@ public final class SendQueue {
     return new SourceLoad(
         (float) bytesPerSecond,
         price.price(bytesPerSecond, nowUs),
-        (int) ((Math.max(0, freeAtUs - (double) nowUs) + sendingUs(pressingBytes)) / 1e3));
+        (int) ((Math.max(0, freeAtUs - (double) nowUs) + sendingUs(baseBytes)) / 1e3));
   }
 
   /**
@@ -200,7 +202,13 @@ public final class SendQueue {
 
   private void remove(Entry entry) {
     waiting.remove(entry);
-    pressingBytes -= entry.urgency.kind() == FetchClass.BACKGROUND ? 0 : entry.bytes;
+    count(entry, -1);
+  }
+
+  /** {@code sign} is 1 for an answer that comes, and -1 for one that goes. */
+  private void count(Entry entry, int sign) {
+    pressingBytes += entry.rank() == FetchClass.BACKGROUND ? 0 : sign * entry.bytes;
+    baseBytes += entry.rank() == FetchClass.BASE_DUE ? sign * entry.bytes : 0;
   }
 
   private double sendingUs(long bytes) {

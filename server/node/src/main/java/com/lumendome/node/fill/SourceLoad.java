@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * @param bytesPerSecond of its link, or 0 if it does not know that and so keeps no queue
  * @param price of its bytes, or 0 while it has plenty. At 1, a lone viewer buys its share of a full
  *     site's link
- * @param backlogMs what it needs for the answers that wait and have a deadline
+ * @param backlogMs what it needs for the answer under way and the base layers that wait
  */
 public record SourceLoad(float bytesPerSecond, float price, int backlogMs) {
   public static final SourceLoad UNKNOWN = new SourceLoad(0, 0, 0);
@@ -18,6 +18,9 @@ public record SourceLoad(float bytesPerSecond, float price, int backlogMs) {
    * bytes, and is worth a fifth as much for each.
    */
   public static final double ELASTICITY = 0.55;
+
+  /** Below this price a lone viewer already buys the top level of all that it may see. */
+  public static final double LEAST_PRICE = 0.04;
 
   /** Of the answers by which a site measures its path. An idle connection sends so much at once. */
   public static final int SAMPLE_BYTES = 14_000;

@@ -180,7 +180,7 @@ public final class CacheMachine implements TileSource {
 
   @Override
   public boolean isCrowded() {
-    return fetcher.isCrowded();
+    return fetcher.isBacklogged();
   }
 
   @Override

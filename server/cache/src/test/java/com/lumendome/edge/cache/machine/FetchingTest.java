@@ -284,6 +284,7 @@ class FetchingTest {
 
   @Test
   void aFarOriginThatFallsSilentIsNotGivenAllTheRoundTripsOfAFetch() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.bothOrigins(origin -> origin.delayMs = 150);
     rig.pass(3_200);
     Show show = rig.open();
@@ -299,6 +300,7 @@ class FetchingTest {
 
   @Test
   void aQuietSiteAsksTwoFarOriginsAtOnceForAViewerWhoWaits() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.bothOrigins(origin -> origin.delayMs = 150);
     rig.pass(3_200);
     Show show = rig.open();
@@ -322,6 +324,7 @@ class FetchingTest {
 
   @Test
   void whatIsInFlightGrowsWithTheRoundTripAndConnectionsAreKeptForIt() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.bothOrigins(origin -> origin.delayMs = 150);
     rig.pass(3_000);
     Show show = rig.open();

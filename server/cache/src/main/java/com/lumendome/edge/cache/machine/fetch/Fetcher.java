@@ -32,6 +32,9 @@ public final class Fetcher {
   /** A site that gets no sharp tile cannot tell its demand for them, but its base layers do. */
   private static final int BASE_WEIGHT = 2;
 
+  /** Base layers for so long may always be in flight, or for as long as a fetch takes. */
+  private static final long LEAST_PACE_MS = 500;
+
   /** In seconds of one viewer's share: 2 MB at real size. */
   private static final double IDLE_WINDOW_S = 3.2;
 
@@ -62,6 +65,7 @@ public final class Fetcher {
   private long pressedAtMs;
   private long baseBytesPerSecond;
   private volatile boolean crowded;
+  private volatile boolean backlogged;
 
   public Fetcher(
       CacheLimits limits, CachePorts ports, Remotes remotes, DiskTier disk, CacheTime time) {
@@ -91,12 +95,17 @@ public final class Fetcher {
 
   /** What the sources would bring, as far as they have been tried. */
   public double bytesPerSecond() {
-    return window.bytesPerSecond(remotes.fetchMs());
+    return Math.min(remotes.statedBytesPerSecond(), window.bytesPerSecond(remotes.fetchMs()));
   }
 
   /** Whether answers have met a queue lately. Any thread may ask. */
   public boolean isCrowded() {
     return crowded;
+  }
+
+  /** Whether base layers have lately waited for each other. Any thread may ask. */
+  public boolean isBacklogged() {
+    return backlogged;
   }
 
   /** Whether the sources work, and have time for more than the viewers need. */
@@ -141,7 +150,9 @@ public final class Fetcher {
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
     window.measured(remotes.widthBytes());
     window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
+    remotes.backlog.tick(window.hasGivenWay());
     crowded = shared.requests().isCrowded();
+    backlogged = shared.requests().isBacklogged();
     price.tick(bytesPerSecond(), forSources.pressingBytes(), remotes.price());
     supply.tick(!isShort());
     forSources.withdrawSharp(this::isPastItsUse).forEach(fetch -> drop(fetch, "it would be late"));
@@ -233,8 +244,16 @@ public final class Fetcher {
                   ? window.bytes() + baseBytesPerSecond
                   : FillWindow.MOST_BYTES);
       // The window may be shut, but enough to keep pace with the viewers always passes.
-      case BASE_AHEAD -> mayAsk && flyingBytes < window.bytes() + baseBytesPerSecond / 2;
-      case SHARP -> mayAsk && flyingBytes < window.bytes() && shared.surplus().allowsSharpFetches();
+      case BASE_AHEAD ->
+          mayAsk
+              && flyingBytes
+                  < window.bytes()
+                      + baseBytesPerSecond * Math.max(LEAST_PACE_MS, remotes.fetchMs()) / 1_000;
+      case SHARP ->
+          mayAsk
+              && flyingBytes < window.bytes()
+              && shared.surplus().allowsSharpFetches()
+              && !remotes.backlog.leavesNoRoom();
       case BACKGROUND -> mayAsk && flyingBytes < backgroundBytes() && !isShort();
     };
   }

@@ -27,7 +27,7 @@ public final class FillPrice {
   /** With more than this in the queue, tiles would come late, so the price rises steeply. */
   private static final double USUAL_BACKLOG_S = 0.5;
 
-  /** With a supply for so many viewers, the price would deter nobody. */
+  /** With a supply for so many viewers, a crowd may have every level of every tile. */
   private static final double FREE_VIEWERS = 32;
 
   /**
@@ -95,7 +95,8 @@ public final class FillPrice {
     tickedAtMs = time.nowMs();
     double backlog = Math.max(1, queuedBytes / (forSharp * USUAL_BACKLOG_S));
     double supplied = forSharp / viewerBytesPerSecond / (backlog * backlog);
-    boolean plenty = supplied > FREE_VIEWERS * demand;
+    boolean plenty =
+        supplied > FREE_VIEWERS && priceFor(supplied / demand) < SourceLoad.LEAST_PRICE;
     relative = (float) Math.max(sourcesPrice, plenty ? 0 : priceFor(supplied / demand));
 
     // Smaller tiles cost more for a byte.

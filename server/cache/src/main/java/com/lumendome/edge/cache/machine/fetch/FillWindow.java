@@ -48,6 +48,13 @@ final class FillWindow {
 
   private static final int ANSWERS_REMEMBERED = 5;
 
+  /** What pings show of the path that an answer took. */
+  enum Queue {
+    NONE,
+    SUSPECTED,
+    SEEN
+  }
+
   /**
    * One base layer with its index: the least with which a newcomer's first fetch is not held up.
    */
@@ -63,14 +70,21 @@ final class FillWindow {
   private long usedAtMs;
   private long crowdedAtMs;
   private long halvedAtMs;
+  private long basesLateAtMs;
+  private double peakBytes;
+
+  /**
+   * What has come within {@link #LEAST_FETCH_MS} of being asked for, and so long ago. Near a source
+   * little is in flight at once, yet the window limits the rate through the price.
+   */
+  private double justCameBytes;
 
   private long countedAtMs;
   private long tickedAtMs;
 
-  // Of sharp tiles lately: what has come, and for how long the window was in use, by the part that
-  // was.
+  // Of sharp tiles lately. By Little's law, the ratio of these is the time that a fetch takes.
   private double cameBytes;
-  private double busyMs;
+  private double flownByteMs;
 
   FillWindow(CacheLimits limits, CacheTime time) {
     this.time = time;
@@ -78,13 +92,14 @@ final class FillWindow {
     untriedBytes =
         Math.max(SMALLEST_BYTES, SegmentIndex.BYTES + scale * Bitrates.FULL_SIZE.baseBytes());
     firstBytes = untriedBytes;
-    leastBytes = Math.max(SMALLEST_BYTES, LEAST_S * limits.viewerBytesPerSecond());
+    leastBytes = LEAST_S * limits.viewerBytesPerSecond();
     bytes = firstBytes;
     tickedAtMs = time.nowMs();
   }
 
+  /** A smaller window holds only through the price. */
   long bytes() {
-    return (long) bytes;
+    return (long) Math.max(SMALLEST_BYTES, bytes);
   }
 
   /**
@@ -92,9 +107,9 @@ final class FillWindow {
    * as given.
    */
   double bytesPerSecond(long unloadedFetchMs) {
-    double guessed = Math.max(0, 1 - cameBytes / bytes);
-    double measured = (cameBytes + guessed * bytes) / (busyMs + guessed * unloadedFetchMs + 1);
-    return 1e3 * Math.min(measured, bytes / LEAST_FETCH_MS);
+    double guessedBytes = Math.max(0, bytes - cameBytes);
+    double fetchMs = (flownByteMs + guessedBytes * unloadedFetchMs) / (cameBytes + guessedBytes);
+    return 1e3 * bytes / Math.max(LEAST_FETCH_MS, fetchMs);
   }
 
   /** Whether answers have met a queue lately. */
@@ -102,36 +117,52 @@ final class FillWindow {
     return time.nowMs() - crowdedAtMs < CROWDED_MS;
   }
 
+  /** Whether that has made base layers late, which shows a queue that pings do not pass. */
+  boolean wereBasesLate() {
+    return time.nowMs() - basesLateAtMs < CROWDED_MS;
+  }
+
+  /** Whether sharp tiles take about as little as they can. */
+  boolean hasGivenWay() {
+    return flyingSharpBytes == 0 || bytes < 2 * leastBytes;
+  }
+
   void inFlight(long baseBytes, long sharpBytes) {
-    busyMs += Math.min(1, flyingSharpBytes / bytes) * (double) (time.nowMs() - countedAtMs);
+    flownByteMs += (double) flyingSharpBytes * (double) (time.nowMs() - countedAtMs);
     countedAtMs = time.nowMs();
     flyingSharpBytes = sharpBytes;
-    usedAtMs = Math.max(baseBytes, sharpBytes) >= bytes / 2 ? time.nowMs() : usedAtMs;
+    peakBytes = Math.max(peakBytes, (double) sharpBytes);
+    usedAtMs =
+        Math.max((double) baseBytes, sharpBytes + justCameBytes) >= bytes / 2
+            ? time.nowMs()
+            : usedAtMs;
   }
 
   /**
    * Takes in an answer.
    *
-   * @param queued whether pings to its source show a queue
    * @param late whether it took longer than distance and reading explain. One answer that is late
    *     by itself has only met a lost packet
    */
-  void answered(boolean sharp, long answerBytes, long askedAtMs, boolean queued, boolean late) {
+  void answered(boolean sharp, long answerBytes, long askedAtMs, Queue queue, boolean late) {
+    boolean queued = queue == Queue.SEEN;
     if (!sharp && queued && late && time.nowMs() - askedAtMs > Grid.SEGMENT_MS) {
       // A base layer has taken longer to fetch than to play, so there is no room for anything else.
-      narrow(1);
+      narrow(sharp, 1);
     }
     cameBytes += sharp ? (double) answerBytes : 0;
+    justCameBytes += sharp && time.nowMs() - askedAtMs < LEAST_FETCH_MS ? (double) answerBytes : 0;
     lateShare += ((late ? 1 : 0) - lateShare) / ANSWERS_REMEMBERED;
     boolean mostAreLate = late && lateShare > 0.5;
+    basesLateAtMs = !sharp && late && isCrowded() ? time.nowMs() : basesLateAtMs;
     double windowfuls = Math.min(1, answerBytes / bytes);
     if (mostAreLate && askedAtMs >= halvedAtMs) {
       // Lateness shows only a long queue, and only what was asked for since can show that it lasts.
       halvedAtMs = time.nowMs();
-      narrow(0.5);
+      narrow(sharp, 0.5);
     } else if (queued) {
-      narrow(NARROWING * windowfuls);
-    } else if (!late && usedAtMs >= askedAtMs) {
+      narrow(sharp, NARROWING * windowfuls);
+    } else if (queue == Queue.NONE && !late && usedAtMs >= askedAtMs) {
       widen(windowfuls);
     }
   }
@@ -139,7 +170,11 @@ final class FillWindow {
   /** Takes what the paths have been measured to take at once. */
   void measured(long widthBytes) {
     double latest = Math.max(untriedBytes, (double) widthBytes);
-    bytes = latest > firstBytes && !isCrowded() ? Math.max(bytes, latest) : bytes;
+    if (usedAtMs == 0 && crowdedAtMs == 0) {
+      bytes = latest;
+    } else if (latest > firstBytes && !isCrowded()) {
+      bytes = Math.max(bytes, latest);
+    }
     firstBytes = latest;
   }
 
@@ -151,14 +186,17 @@ final class FillWindow {
     if (usedAtMs < tickedAtMs) {
       bytes += (firstBytes - bytes) * Math.min(1, spanMs / FORGETTING_MS);
     }
+    justCameBytes *= Math.exp(-spanMs / (2 * LEAST_FETCH_MS));
+    peakBytes = Math.max((double) flyingSharpBytes, peakBytes * Math.exp(-spanMs / SMOOTHING_MS));
     cameBytes *= Math.exp(-spanMs / SMOOTHING_MS);
-    busyMs *= Math.exp(-spanMs / SMOOTHING_MS);
+    flownByteMs *= Math.exp(-spanMs / SMOOTHING_MS);
     tickedAtMs = time.nowMs();
   }
 
-  private void narrow(double share) {
+  private void narrow(boolean sharp, double share) {
     crowdedAtMs = time.nowMs();
-    bytes = Math.max(leastBytes, bytes * (1 - share));
+    // To take away what was never used would shorten no queue.
+    bytes = Math.max(leastBytes, (sharp ? Math.min(bytes, peakBytes) : bytes) * (1 - share));
   }
 
   /** A step that goes by demand, against a loss that goes by size, gives sites like prices. */
@@ -167,7 +205,5 @@ final class FillWindow {
     double step = Math.min(MOST_STEP * bytes, STEP_S * demandBytesPerSecond);
     double growth = Math.max(boldness * bytes, step);
     bytes = Math.min((double) MOST_BYTES, bytes + growth * windowfuls);
-    // With no queue in sight, a wider window brings more at once.
-    busyMs /= 1 + boldness * windowfuls;
   }
 }

@@ -3,14 +3,13 @@ package com.lumendome.edge.cache.machine.fetch;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
-import com.lumendome.edge.cache.machine.source.SlowStoreWatch;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The requests of one fetch that have not been answered. Where two sources were asked for the same
- * base layer, it compares them: whatever they share slows both, so one that is far slower than the
- * other is at fault itself.
+ * bytes, it compares them: whatever they share slows both, so one that is far slower than the other
+ * is at fault itself.
  */
 final class OwedAnswers {
   /** Two transfers over one full link may differ by less than this through luck. */
@@ -47,33 +46,26 @@ final class OwedAnswers {
   /** {@code first} is whether no other right answer came before. A site may have had it at hand. */
   void served(Request request, Fetch<?> fetch, boolean first) {
     long tookMs = time.nowMs() - request.atMs();
-    if (first || tookMs <= remotes.graceMs(request.to())) {
-      request.to().keptUp();
+    boolean prompt = tookMs <= remotes.graceMs(request.to());
+    if (first || prompt) {
+      request.to().keptUp(fetch.sharp && prompt);
     }
-    if (fetch.sharp) {
-      request.to().slowForSharp.came(tookMs <= remotes.graceMs(request.to()), time.nowMs());
-    }
-    if (first
-        && fetch.sharp
-        && request.to().kind == Remote.Kind.ORIGIN
-        && tookMs <= remotes.patienceMs()) {
+    // An origin reads a tile where a cache reads its whole pack, so a slow win shows nothing.
+    if (first && !request.to().isSite() && (prompt || !fetch.sharp)) {
       owed.stream()
-          .filter(it -> it.to().kind == Remote.Kind.STORE)
-          .filter(it -> request.atMs() - it.atMs() >= SlowStoreWatch.TRIAL_AFTER_MS)
-          .forEach(it -> it.to().slowForSharp.outrun(time.nowMs()));
-    }
-    if (first && !fetch.sharp && !request.to().isSite()) {
-      owed.stream().filter(it -> it.to() != request.to()).forEach(it -> judge(it, tookMs));
+          .filter(
+              it -> it.to() != request.to() && (!fetch.sharp || it.to().kind == Remote.Kind.STORE))
+          .forEach(it -> judge(it, fetch.sharp, tookMs));
     }
   }
 
-  private void judge(Request loser, long winnerMs) {
+  private void judge(Request loser, boolean sharp, long winnerMs) {
     long allowedMs = Math.max(remotes.graceMs(loser.to()), OUTRUN_FACTOR * winnerMs);
     long leftMs = loser.atMs() + allowedMs - time.nowMs();
     if (leftMs > 0) {
-      time.after(leftMs, () -> judge(loser, winnerMs));
+      time.after(leftMs, () -> judge(loser, sharp, winnerMs));
     } else if (owed.contains(loser)) {
-      loser.to().wasOutrun(loser.atMs());
+      loser.to().wasOutrun(sharp, loser.atMs());
     }
   }
 }

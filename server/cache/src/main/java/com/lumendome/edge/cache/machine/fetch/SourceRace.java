@@ -12,7 +12,6 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
-import com.lumendome.edge.cache.machine.source.SlowStoreWatch;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
 import com.lumendome.node.fill.FetchClass;
 import java.util.ArrayList;
@@ -26,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * when the last has failed or fallen silent. None is cancelled: the first right answer wins.
  *
  * <p>A source that is only slow is waited for, since all sources may share one bucket, where a
- * second request would slow the first. Only base layers are asked for twice: when a viewer waits,
- * and now and then as a trial. They are small, and show whether the slowness is the source's own.
- * {@link SlowStoreWatch} covers what they cannot show.
+ * second request would slow the first. Only the lowest levels are asked for twice: a base layer
+ * when a viewer waits, and each layer now and then as a trial, which shows whether the slowness is
+ * the source's own.
  */
 public final class SourceRace {
 
@@ -49,6 +48,9 @@ public final class SourceRace {
 
   /** Its stand-in fetches all anew, so other fetches wait so many times as long. */
   private static final int OWNER_GRACE = 3;
+
+  /** A crowd's tiles are asked for three seconds ahead, and others' later. */
+  private static final long SHARP_TRIAL_AFTER_MS = 2_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -136,7 +138,7 @@ public final class SourceRace {
       mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
     }
     if (source != null && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
-      remotes.pinger(source).fetchWaits();
+      remotes.fetchWaitsFor(source);
     }
     if (source != null && !source.isDown() && isSilentOwner(source)) {
       source.fellSilent();
@@ -219,14 +221,11 @@ public final class SourceRace {
     } else if (late != null && hasFallenSilent(late)) {
       late.fellSilent();
       askNext();
-    } else if (late == null
-        || (!fetch.sharp
-            && !isHeldUpByLoad(late)
-            && (isUrgent() || (owed.size() == 1 && remotes.takeTrial())))) {
+    } else if (late == null || (!isHeldUpByLoad(late) && (isUrgent() || takesTrial(late)))) {
       askNext();
     } else {
-      tryOriginInPlaceOf(late);
       noteWait(false);
+
       dueAtMs = time.nowMs() + PATIENCE_MS;
     }
   }
@@ -246,26 +245,20 @@ public final class SourceRace {
           && remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
           && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + backlogMs;
     }
-    return (source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS)
-            || shared.requests().isCrowded())
-        && !source.isSilentSince(nowMs - CROWDED_SILENCE_MS - remotes.roundTripMs());
+    boolean losesPings = source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS);
+    long silenceMs = losesPings ? CROWDED_SILENCE_MS : PATIENCE_MS;
+    return shared.requests().isBacklogged()
+        && !source.isSilentSince(nowMs - silenceMs - remotes.roundTripMs());
   }
 
-  /**
-   * The trial for sharp tiles, which are too large to ask for twice until no lower level is left.
-   */
-  private void tryOriginInPlaceOf(Remote late) {
-    if (fetch.sharp
-        && fetch.isOptional()
-        && fetch.topLevel() == 1
-        && late.kind == Remote.Kind.STORE
-        && late.slowForSharp.wasLateLately(time.nowMs())
-        && time.nowMs() - askedAtMs >= SlowStoreWatch.TRIAL_AFTER_MS) {
-      Remote origin = originThatIsUp();
-      if (origin != null && mayAsk() && remotes.takeSharpTrial()) {
-        ask(origin);
-      }
-    }
+  private boolean takesTrial(Remote late) {
+    // A cache may have base layers at hand and take seconds for all else, so they cannot tell.
+    boolean suits =
+        !fetch.sharp
+            || (fetch.isOptional()
+                && late.kind == Remote.Kind.STORE
+                && time.nowMs() - askedAtMs >= SHARP_TRIAL_AFTER_MS);
+    return suits && fetch.topLevel() <= 1 && owed.size() == 1 && remotes.takeTrial(fetch.sharp);
   }
 
   private @Nullable Remote originThatIsUp() {
@@ -328,16 +321,10 @@ public final class SourceRace {
       dueAtMs = time.nowMs() + 1;
       return;
     }
-    Remote lagging = next;
-    Remote origin = fetch.sharp && lagging.slowForSharp.lags() ? originThatIsUp() : null;
-    next = origin == null ? next : origin;
     await(next);
     ask(next);
-    if (origin != null && mayAsk() && lagging.slowForSharp.takeProbe(time.nowMs())) {
-      ask(lagging);
-    }
     Remote taken = next;
-    Remote probed = first(it -> it == taken || (it.isDown() && suits(it, true)));
+    Remote probed = first(it -> it == taken || suits(it, true));
     if (probed != null && probed != next && mayAsk() && probed.takeProbe()) {
       ask(probed);
     }
@@ -372,7 +359,7 @@ public final class SourceRace {
   }
 
   private boolean suits(Remote remote, boolean down) {
-    return remote.isDown() == down && !asked.contains(remote);
+    return remote.isDownFor(fetch.sharp) == down && !asked.contains(remote);
   }
 
   private boolean suitsDisk() {
@@ -521,6 +508,7 @@ public final class SourceRace {
   private void win(@Nullable Remote from, Answer answer) {
     fetch.fromDisk = from == null;
     noteWait(true);
+
     if (isUrgent()) {
       shared.supply().baseCame(fetch.wanted.show());
     }

@@ -15,6 +15,7 @@ import com.lumendome.node.fill.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Makes one request of one source, and learns from the answer how that source is. */
 final class SourceRequests {
@@ -48,6 +49,12 @@ final class SourceRequests {
     return window.isCrowded() || remotes.wereBusySince(time.nowMs() - FillWindow.CROWDED_MS);
   }
 
+  /** Whether base layers have lately waited for each other, so that a second request would harm. */
+  boolean isBacklogged() {
+    return remotes.backlog.wasLongSince(time.nowMs() - FillWindow.CROWDED_MS)
+        || window.wereBasesLate();
+  }
+
   int unanswered() {
     return unanswered;
   }
@@ -75,39 +82,61 @@ final class SourceRequests {
           remote.owedBytes -= fetch.bytes;
           Answer answer = checked(fetch, given);
 
-          remote.answered(fetch.wanted, answer, askedAtMs);
+          if (isLostInTheCrowd(remote, answer, askedAtMs)) {
+            window.answered(fetch.sharp, 0, askedAtMs, FillWindow.Queue.SEEN, true);
+          } else {
+            remote.answered(fetch.wanted, answer, askedAtMs);
+          }
 
           if (!(answer instanceof Failed)) {
             fetchedBytes.addAndGet(answer.bytes());
+            remotes.pinger(remote).width.answered(answer.bytes(), askedAtMs);
             // An owner keeps the background waiting for its own viewers, which says nothing of the
             // origins.
             if (own > 0) {
-              tellWindow(remote, fetch, answer, askedAtMs, remote.isSite() && background);
+              tellWindow(remote, fetch, answer.bytes(), askedAtMs, remote.isSite() && background);
             }
             if (!fetch.sharp) {
               remote.delay.baseCame(askedAtMs, time.nowMs());
             }
           }
-          if (answer instanceof Failed failed
-              && failed.reason() == Reason.UNREACHABLE
-              && !remote.isSite()
-              && remote.delay.wasQueuedSince(askedAtMs)) {
-            // The source is there, so its path is so crowded that it loses every packet.
-            window.answered(fetch.sharp, 0, askedAtMs, true, true);
-          }
+
           reply.accept(answer);
         });
   }
 
+  /** The source answers pings, so it is not at fault: its path is so full that it loses packets. */
+  private static boolean isLostInTheCrowd(Remote remote, Answer answer, long askedAtMs) {
+    return answer instanceof Failed failed
+        && failed.reason() == Reason.UNREACHABLE
+        && !remote.isSite()
+        && remote.delay.wasQueuedSince(askedAtMs);
+  }
+
+  private FillWindow.Queue queueMet(Remote remote, Fetch<?> fetch, long askedAtMs) {
+    long nowMs = time.nowMs();
+    Predicate<SourceDelay> slow = it -> it.isSlow(askedAtMs, nowMs);
+    boolean seen = remotes.anyBehind(remote, slow.and(it -> it.isQueued(nowMs)));
+    if (seen && !time.wasHeldUpSince(askedAtMs)) {
+      return FillWindow.Queue.SEEN;
+    }
+    // One base layer is several windowfuls of a narrow path, and may have met a lull.
+    return (!fetch.sharp && isBacklogged())
+            || remotes.anyBehind(
+                remote, slow.and(it -> it.mayBeQueued(nowMs) || it.wasQueuedSince(askedAtMs)))
+        ? FillWindow.Queue.SUSPECTED
+        : FillWindow.Queue.NONE;
+  }
+
   /** A wait for the site's own CPU says nothing of the source. */
   private void tellWindow(
-      Remote remote, Fetch<?> fetch, Answer answer, long askedAtMs, boolean mayBeLate) {
+      Remote remote, Fetch<?> fetch, long bytes, long askedAtMs, boolean mayBeLate) {
     boolean telling = !time.wasHeldUpSince(askedAtMs - remotes.patienceMs());
     window.answered(
         fetch.sharp,
-        answer.bytes(),
+        bytes,
         askedAtMs,
-        telling && remotes.anyBehind(remote, it -> it.hasHeldUp(askedAtMs, time.nowMs())),
+        queueMet(remote, fetch, askedAtMs),
         telling
             && !remotes.anyBehind(remote, it -> it.wasBusySince(askedAtMs))
             && !mayBeLate

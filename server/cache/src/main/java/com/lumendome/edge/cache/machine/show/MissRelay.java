@@ -5,7 +5,8 @@ import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
-import com.lumendome.edge.cache.machine.source.Owners;
+import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.media.Grid;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collections;
@@ -22,7 +23,7 @@ public final class MissRelay {
   private final ShowLoader loader;
   private final PieceLoader pieces;
   private final ReadAhead readAhead;
-  private final Owners owners;
+  private final Remotes remotes;
   private final CacheTime time;
   private final Consumer<Runnable> inbox;
   private final Counter baseMisses;
@@ -47,7 +48,7 @@ public final class MissRelay {
     this.loader = loader;
     pieces = loader.pieces;
     readAhead = new ReadAhead(show, loader, tools);
-    owners = tools.remotes().owners;
+    remotes = tools.remotes();
     time = tools.time();
     inbox = tools.ports().inbox();
     baseMisses = tools.misses().base();
@@ -58,7 +59,7 @@ public final class MissRelay {
     inbox.accept(
         () -> {
           loader.playheads.playing(segment);
-          owners.playing(show.id, segment);
+          remotes.owners.playing(show.id, segment);
           readAhead.playing(segment);
         });
   }
@@ -83,9 +84,11 @@ public final class MissRelay {
     Runnable lower = () -> show.missed.lower(segment);
     inbox.accept(
         () -> {
+          // The auction misses an index up to two segments before anybody would stall without it.
+          Need need = remotes.areNarrow() ? Need.by(time.nowMs() + 2 * Grid.SEGMENT_MS) : Need.NOW;
           loader.segment(
-              segment, Need.NOW, new Waiter<>(_ -> lower.run(), _ -> time.after(RETRY_MS, lower)));
-          readAhead.missedBase(segment, time.nowMs());
+              segment, need, new Waiter<>(_ -> lower.run(), _ -> time.after(RETRY_MS, lower)));
+          readAhead.missedBase(segment, need.dueAtMs());
         });
   }
 

@@ -11,7 +11,7 @@ import com.lumendome.node.fill.SourceLoad;
  * comes, with ever longer trains of samples, so that a cold site is bold behind a wide path and
  * careful behind a narrow one.
  */
-final class PathWidth {
+public final class PathWidth {
   /** Samples at once. The last train weighs what a base layer does. */
   private static final int[] TRAINS = {1, 3, 12};
 
@@ -20,6 +20,8 @@ final class PathWidth {
 
   /** A train may be late for want of CPU, so it is tried again, ever more rarely. */
   private static final long FIRST_RETRY_MS = 1_000;
+
+  private static final long LONGEST_RETRY_MS = 240_000;
 
   private final Remote origin;
   private final SourcePort sources;
@@ -30,6 +32,8 @@ final class PathWidth {
   private long nextAtMs;
   private long retryMs = FIRST_RETRY_MS;
   private long bytes;
+  private int failures;
+  private long narrowAtMs;
 
   PathWidth(Remote origin, SourcePort sources, CacheTime time) {
     this.origin = origin;
@@ -39,6 +43,27 @@ final class PathWidth {
 
   long bytes() {
     return bytes;
+  }
+
+  /** Infinite, unless a train has met a queue again and again, and the last time since then. */
+  double narrowBytesPerSecond(long sinceMs) {
+    return failures > 1 && narrowAtMs >= sinceMs
+        ? bytes * 1e3 / QUEUE_MS
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** Samples may have been late for want of CPU, which a large answer that is quick shows. */
+  public void answered(long answerBytes, long askedAtMs) {
+    if (answerBytes >= (long) TRAINS[1] * SourceLoad.SAMPLE_BYTES
+        && shownBytes(answerBytes, askedAtMs) > 2 * bytes) {
+      narrowAtMs = 0;
+    }
+  }
+
+  private long shownBytes(long cameBytes, long askedAtMs) {
+    return cameBytes
+        * QUEUE_MS
+        / Math.max(LEAST_MS, time.nowMs() - askedAtMs - origin.delay.roundTripMs());
   }
 
   void tick(int idleConnections) {
@@ -62,17 +87,20 @@ final class PathWidth {
     if (--owed > 0) {
       return;
     }
-    long spreadMs = Math.max(LEAST_MS, time.nowMs() - askedAtMs - origin.delay.roundTripMs());
     long shownBytes =
-        whole ? (long) TRAINS[train] * SourceLoad.SAMPLE_BYTES * QUEUE_MS / spreadMs : 0;
-    bytes = Math.max(bytes, shownBytes);
+        whole ? shownBytes((long) TRAINS[train] * SourceLoad.SAMPLE_BYTES, askedAtMs) : 0;
+    // A longer train overrules a shorter, which an error in the round trip can make seem instant.
+    bytes = failures == 0 ? shownBytes : Math.max(bytes, shownBytes);
     // The next train is sent only if it should meet no queue either.
     if (shownBytes
         >= (long) TRAINS[Math.min(train + 1, TRAINS.length - 1)] * SourceLoad.SAMPLE_BYTES) {
       train++;
+      failures = 0;
     } else {
       nextAtMs = time.nowMs() + retryMs;
-      retryMs *= 2;
+      retryMs = Math.min(LONGEST_RETRY_MS, 2 * retryMs);
+      failures++;
+      narrowAtMs = whole ? time.nowMs() : narrowAtMs;
     }
   }
 }

@@ -41,7 +41,7 @@ public final class Pinger {
   private final SourcePort sources;
   private final CacheTime time;
 
-  private final PathWidth width;
+  public final PathWidth width;
   private final BooleanSupplier cutOff;
   private boolean probing;
 
@@ -61,11 +61,6 @@ public final class Pinger {
   /** That are open, and that no fetch takes. */
   public int idleConnections() {
     return openConnections - remote.connections;
-  }
-
-  /** What may be asked for at once, as far as is known before any fetch. */
-  public long widthBytes() {
-    return width.bytes();
   }
 
   void tick() {
@@ -89,6 +84,9 @@ public final class Pinger {
   private long idleGapMs() {
     if (remote.isSite() && !remote.isDown()) {
       return SITE_EVERY_MS;
+    }
+    if (!remote.isSite() && remote.delay.mayBeQueued(time.nowMs())) {
+      return BUSY_EVERY_MS;
     }
     return remote.delay.load().hasQueue() && !remote.isSite() ? LOAD_EVERY_MS : IDLE_EVERY_MS;
   }

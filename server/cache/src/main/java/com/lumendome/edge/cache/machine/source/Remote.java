@@ -11,6 +11,7 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** A store, an origin or another site, and whether it works. */
@@ -26,10 +27,16 @@ public final class Remote {
   /** A store that throttles one request in ten is still the best source for the other nine. */
   private static final int MOST_REFUSALS_IN_A_ROW = 3;
 
+  /** Whether it is far slower with one layer than other sources are. */
+  private static final class Lag {
+    volatile boolean outrun;
+    long keptUpAtMs;
+  }
+
   public final String name;
   public final Kind kind;
   public final SourceDelay delay = new SourceDelay();
-  public final SlowStoreWatch slowForSharp = new SlowStoreWatch();
+
   public final PartHealth health;
 
   /** That its fetches take now. */
@@ -55,7 +62,9 @@ public final class Remote {
   // The meters' thread reads these three.
   private volatile boolean failing;
   private volatile boolean unreachable;
-  private volatile boolean outrun;
+  private final Lag baseLag = new Lag();
+
+  private final Lag sharpLag = new Lag();
 
   private int refusals;
   // A site that has no room for lone viewers may well have some for a crowd.
@@ -63,7 +72,7 @@ public final class Remote {
   private final RefusalBackoff forCrowdsBase = new RefusalBackoff();
   private final RefusalBackoff forCrowdsTiles = new RefusalBackoff();
   private long heardAtMs;
-  private long keptUpAtMs;
+
   private long pongAtMs;
   private long probedAtMs;
 
@@ -98,7 +107,16 @@ public final class Remote {
 
   /** Whether fetches pass it over. */
   public boolean isDown() {
-    return failing || unreachable || outrun;
+    return failing || unreachable || baseLag.outrun;
+  }
+
+  /** The same for fetches of one layer. */
+  public boolean isDownFor(boolean sharp) {
+    return isDown() || lag(sharp).outrun;
+  }
+
+  private Lag lag(boolean sharp) {
+    return sharp ? sharpLag : baseLag;
   }
 
   /** Of a site's refusals of such fetches. */
@@ -153,14 +171,17 @@ public final class Remote {
    * Another source has brought the same file much faster, so the slowness is this one's own, unless
    * it has kept up with other files meanwhile.
    */
-  public void wasOutrun(long askedAtMs) {
+  public void wasOutrun(boolean sharp, long askedAtMs) {
     countFailure();
-    outrun |= keptUpAtMs < askedAtMs;
+    lag(sharp).outrun |= lag(sharp).keptUpAtMs < askedAtMs;
   }
 
-  public void keptUp() {
-    keptUpAtMs = time.nowMs();
-    outrun = false;
+  /** Sharp tiles that come promptly speak for base layers too. */
+  public void keptUp(boolean sharp) {
+    for (Lag lag : List.of(baseLag, lag(sharp))) {
+      lag.keptUpAtMs = time.nowMs();
+      lag.outrun = false;
+    }
   }
 
   /** The first probe comes a period after it goes down. */
@@ -181,7 +202,7 @@ public final class Remote {
     if (unreachable) {
       unreachable = false;
       failing = false;
-      outrun = false;
+      baseLag.outrun = false;
       health.clear();
     }
   }
@@ -196,7 +217,7 @@ public final class Remote {
 
   /** Whether to send it a copy of a fetch, to learn if it is back. */
   public boolean takeProbe() {
-    boolean due = isDown() && time.nowMs() - probedAtMs >= PROBE_EVERY_MS;
+    boolean due = time.nowMs() - probedAtMs >= PROBE_EVERY_MS;
     if (due) {
       probedAtMs = time.nowMs();
     }

@@ -60,6 +60,7 @@ public final class Remotes {
   private static final long NARROW_REMEMBERED_MS = 300_000;
 
   public final Owners owners;
+  public final BaseBacklog backlog;
 
   private final Map<String, Remote> known = new HashMap<>();
   private final Map<Remote, Pinger> pingers = new HashMap<>();
@@ -71,10 +72,10 @@ public final class Remotes {
   private List<Remote> holders = List.of();
   private List<Remote> all = List.of();
   private int crowdGroup;
+  private boolean ownerAwaited;
   private long ownerAskedAtMs;
   private double ownerRoundTripMs;
-  private long trialAtMs;
-  private long sharpTrialAtMs;
+  private final long[] trialAtMsByLayer = new long[2];
   private volatile long roundTripMs;
   private volatile long readMs;
 
@@ -82,6 +83,7 @@ public final class Remotes {
     this.ports = ports;
     this.time = time;
     owners = new Owners(time);
+    backlog = new BaseBacklog(this, time);
   }
 
   /** A source that was known before keeps its health. */
@@ -103,9 +105,7 @@ public final class Remotes {
 
   /** Whether the source's path passes a test. For a site, any holder's path will do. */
   public boolean anyBehind(Remote source, Predicate<SourceDelay> test) {
-    return source.isSite()
-        ? holders.stream().anyMatch(it -> !it.isDown() && test.test(it.delay))
-        : test.test(source.delay);
+    return source.isSite() ? anyHolder(test) : test.test(source.delay);
   }
 
   public boolean leadsToStore(Remote source) {
@@ -114,18 +114,43 @@ public final class Remotes {
 
   /** Whether the holders could not feed every site by themselves, as far as is known. */
   public boolean areNarrow() {
-    return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS);
+    return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS)
+        || Double.isFinite(narrowBytesPerSecond());
   }
 
-  /** The longest that a holder says it has. */
+  /** How long base layers wait for each other at the holders. */
   public long backlogMs() {
-    return holders.stream().mapToLong(it -> it.delay.load().backlogMs()).max().orElse(0);
+    return backlog.ms();
+  }
+
+  long statedBacklogMs() {
+    return holders.stream()
+        .filter(it -> !it.isDown())
+        .mapToLong(it -> it.delay.load().backlogMs())
+        .max()
+        .orElse(0);
+  }
+
+  /** Of the widest origin's path, which is infinite unless samples have shown it to be narrow. */
+  double narrowBytesPerSecond() {
+    long sinceMs = time.nowMs() - NARROW_REMEMBERED_MS;
+    return (hasStores() ? stores : origins)
+        .stream()
+            .mapToDouble(it -> pinger(it).width.narrowBytesPerSecond(sinceMs))
+            .max()
+            .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /** Whether a holder that is up passes a test. */
+  public boolean anyHolder(Predicate<SourceDelay> test) {
+    return holders.stream().anyMatch(it -> !it.isDown() && test.test(it.delay));
   }
 
   /** Whether a holder has shown a queue since then. */
   public boolean wereNarrowSince(long atMs) {
-    return holders.stream()
-        .anyMatch(it -> it.delay.wasQueuedSince(atMs) || it.delay.wasBusySince(atMs));
+    return backlog.wasLongSince(atMs)
+        || holders.stream()
+            .anyMatch(it -> it.delay.wasQueuedSince(atMs) || it.delay.wasBusySince(atMs));
   }
 
   public void useStores(Collection<String> stores, int site) {
@@ -145,20 +170,12 @@ public final class Remotes {
     return holders.stream().allMatch(Remote::isDown);
   }
 
-  /** Whether to ask a second source for a base layer, only to learn if the first is at fault. */
-  public boolean takeTrial() {
-    boolean due = time.nowMs() >= trialAtMs;
+  /** Whether to ask a second source, only to learn if the first is at fault. */
+  public boolean takeTrial(boolean sharp) {
+    int layer = sharp ? 1 : 0;
+    boolean due = time.nowMs() >= trialAtMsByLayer[layer];
     if (due) {
-      trialAtMs = time.nowMs() + TRIAL_EVERY_MS;
-    }
-    return due;
-  }
-
-  /** The same for sharp tiles, whose trials must not use up those of base layers. */
-  public boolean takeSharpTrial() {
-    boolean due = time.nowMs() >= sharpTrialAtMs;
-    if (due) {
-      sharpTrialAtMs = time.nowMs() + TRIAL_EVERY_MS;
+      trialAtMsByLayer[layer] = time.nowMs() + TRIAL_EVERY_MS;
     }
     return due;
   }
@@ -204,6 +221,12 @@ public final class Remotes {
         holder, _ -> new Pinger(holder, ports.sources(), time, this::isCutOff));
   }
 
+  /** An owner may be waiting for the holders, so their paths are watched too. */
+  public void fetchWaitsFor(Remote source) {
+    pinger(source).fetchWaits();
+    ownerAwaited |= source.isSite();
+  }
+
   /** What the sources that are up still owe. The others must not hold the window shut. */
   public long flyingBytes(boolean sharp) {
     long bytes = 0;
@@ -227,6 +250,14 @@ public final class Remotes {
     return rates > 0 ? sum / rates : 0;
   }
 
+  /** What the holders' links carry, which is infinite unless all of them say. */
+  public double statedBytesPerSecond() {
+    return holders.stream()
+        .map(it -> it.delay.load())
+        .mapToDouble(it -> it.hasQueue() ? it.bytesPerSecond() : Double.POSITIVE_INFINITY)
+        .sum();
+  }
+
   /** Whether a holder has said since then that its link is full. */
   public boolean wereBusySince(long atMs) {
     return holders.stream().anyMatch(it -> it.delay.wasBusySince(atMs));
@@ -240,7 +271,7 @@ public final class Remotes {
         ? 0
         : origins.stream()
             .filter(it -> !it.isDown())
-            .mapToLong(it -> pinger(it).widthBytes())
+            .mapToLong(it -> pinger(it).width.bytes())
             .sum();
   }
 
@@ -267,6 +298,10 @@ public final class Remotes {
   }
 
   public void tick() {
+    if (ownerAwaited && areNarrow()) {
+      (hasStores() ? stores : origins).forEach(it -> pinger(it).fetchWaits());
+    }
+    ownerAwaited = false;
     long farthestMs = -1;
     long slowestMs = 0;
     for (Remote remote : holders) {

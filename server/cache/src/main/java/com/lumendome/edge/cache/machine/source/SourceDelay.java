@@ -32,7 +32,9 @@ public final class SourceDelay {
   private long periodEndsAtMs;
   private long leastMs = UNKNOWN;
   private long earlierLeastMs = UNKNOWN;
+  private long earlierPingMs;
   private long latestPingMs;
+
   private long pingOutSinceMs = UNKNOWN;
   private double readMs;
   private long queuedAtMs;
@@ -65,13 +67,23 @@ public final class SourceDelay {
     return (long) readMs;
   }
 
+  /** Whether two pings in a row are late. One alone may have been lost, or short of CPU. */
   public boolean isQueued(long nowMs) {
-    return Math.max(latestPingMs, nowMs - pingOutSinceMs) > roundTripMs() + QUEUE_MS;
+    return isLate(latestPingMs) && isLate(Math.max(earlierPingMs, nowMs - pingOutSinceMs));
   }
 
-  /** Whether an answer has met a queue. One that is prompt shows that a late ping was lost. */
-  public boolean hasHeldUp(long askedAtMs, long nowMs) {
-    return isQueued(nowMs) && nowMs - askedAtMs > roundTripMs() + QUEUE_MS;
+  /** Whether the latest ping is late, so that the next will tell. */
+  public boolean mayBeQueued(long nowMs) {
+    return isLate(Math.max(latestPingMs, nowMs - pingOutSinceMs));
+  }
+
+  private boolean isLate(long tookMs) {
+    return tookMs > roundTripMs() + QUEUE_MS;
+  }
+
+  /** Whether an answer can have met a queue. One that is prompt shows that pings are wrong. */
+  public boolean isSlow(long askedAtMs, long nowMs) {
+    return isLate(nowMs - askedAtMs);
   }
 
   /** Whether a ping that was answered has met a queue since then. */
@@ -85,6 +97,7 @@ public final class SourceDelay {
 
   void pingEnded(boolean answered, long askedAtMs, long nowMs) {
     pingOutSinceMs = UNKNOWN;
+    earlierPingMs = latestPingMs;
     latestPingMs = nowMs - askedAtMs;
     if (answered) {
       measure(latestPingMs, nowMs);

@@ -25,7 +25,7 @@ class FillWindowTest {
   @Test
   void oneThatIsNotUsedDoesNotGrow() {
     window.inFlight(0, FIRST_BYTES / 2 - 1);
-    window.answered(true, FIRST_BYTES / 2 - 1, time.nowMs(), false, false);
+    window.answered(true, FIRST_BYTES / 2 - 1, time.nowMs(), FillWindow.Queue.NONE, false);
 
     assertThat(window.bytes()).isEqualTo(FIRST_BYTES);
   }
@@ -76,7 +76,7 @@ class FillWindowTest {
   void aBaseLayerThatAQueueHoldsForOverASecondShutsIt() {
     long askedAtMs = time.nowMs();
     time.set(1_001_000);
-    window.answered(false, 166_000, askedAtMs, true, true);
+    window.answered(false, 166_000, askedAtMs, FillWindow.Queue.SEEN, true);
     assertThat(window.bytes()).isEqualTo(60_000);
   }
 
@@ -94,7 +94,12 @@ class FillWindowTest {
     for (FillWindow each : windows) {
       each.inFlight(0, each.bytes());
       each.tick(40e6);
-      each.answered(true, each.bytes(), askedAtMs, queued, late);
+      each.answered(
+          true,
+          each.bytes(),
+          askedAtMs,
+          queued ? FillWindow.Queue.SEEN : FillWindow.Queue.NONE,
+          late);
     }
   }
 }

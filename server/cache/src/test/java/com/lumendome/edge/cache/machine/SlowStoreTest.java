@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A cache that has every base layer at hand, and takes 3 s for sharp tiles. */
-class SlowStoreWatchTest {
+class SlowStoreTest {
   private final CacheRig rig = new CacheRig(false);
   private int segment;
 
