@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.edge.viewings.RecordedStall;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Pose;
 import com.lumendome.node.config.ClusterFile;
@@ -104,8 +105,13 @@ class MonitoringIT {
     assertThat(record.moves()).isPositive().isEqualTo(ann.stats().moves());
     assertThat(record.bsda()).isPositive().isEqualTo(ann.stats().stalledUs() / 1_000);
     assertThat((long) record.playedMs()).isCloseTo(ann.stats().positionUs() / 1_000, within(1L));
+    assertThat(record.stalls().stream().mapToInt(RecordedStall::ms).sum()).isEqualTo(record.bsda());
+    assertThat(record.bytes()).as("at least its base layer").isGreaterThan(5L * record.playedMs());
+    assertThat(lumen(0, "viewings", "--viewer", "ann"))
+        .containsPattern("LENGTH +CAUSE\\n.* s +[a-z]+");
     assertThat(lumen(0, "viewings"))
-        .contains("encore (", "Endings: 2 left.", "The longest stalled");
+        .contains("encore (", " MB", "Endings: 2 left.", "The longest stalled")
+        .doesNotContain("unknown", "before");
     assertThat(lumen(0, "viewings", "--since", "9d", "--until", "8d")).contains("No viewings");
     assertThat(lumen(2, "viewings", "--since", "last night")).contains("a time looks like");
 

@@ -6,6 +6,7 @@ import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
@@ -225,6 +226,10 @@ public final class Cache implements TileSource, AutoCloseable {
   }
 
   /** From all remote sources, since the start. */
+  public BaseSupply baseSupply(Digest id, int segment) {
+    return machine.baseSupply(id, segment);
+  }
+
   public long fetchedBytes() {
     return machine.fetchedBytes();
   }

@@ -14,10 +14,12 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +55,46 @@ final class ViewingTables {
         + "\n"
         + totals("LAST SITE", viewings, ViewingRecord::site)
         + ("\nEndings: " + endings + ".\n")
-        + (worst.isEmpty() ? "Nobody stalled.\n" : "\nThe longest stalled:\n" + list(worst));
+        + (worst.isEmpty()
+            ? "Nobody stalled.\n"
+            : "\n" + causes(viewings) + "\nThe longest stalled:\n" + list(worst));
   }
 
-  static String list(List<ViewingRecord> records) {
+  /** One viewer's viewings, and then each stall. */
+  static String inFull(List<ViewingRecord> records) {
+    Table stalls = new Table("STALL", "SHOW", "LENGTH", "CAUSE");
+    for (ViewingRecord viewing : records) {
+      viewing
+          .stalls()
+          .forEach(it -> stalls.row(time(it.at()), show(viewing), seconds(it.ms()), it.cause()));
+    }
+    return list(records)
+        + (records.stream().allMatch(it -> it.stalls().isEmpty()) ? "" : "\n" + stalls.listing());
+  }
+
+  private static String causes(List<ViewingRecord> viewings) {
+    Table table = new Table("CAUSE", "VIEWINGS", "STALLED");
+    viewings.stream()
+        .flatMap(it -> msByCause(it).entrySet().stream())
+        .collect(
+            groupingBy(
+                Map.Entry::getKey, TreeMap::new, Collectors.summarizingLong(Map.Entry::getValue)))
+        .forEach((cause, ms) -> table.row(cause, cell("%d", ms.getCount()), seconds(ms.getSum())));
+    return table.listing();
+  }
+
+  /** The cause is unknown if its site runs an earlier release, or has not answered. */
+  private static Map<String, Long> msByCause(ViewingRecord viewing) {
+    Map<String, Long> ms = new TreeMap<>();
+    viewing.stalls().forEach(it -> ms.merge(it.cause(), (long) it.ms(), Long::sum));
+    long rest = viewing.bsda() - ms.values().stream().mapToLong(Long::longValue).sum();
+    if (rest > 0) {
+      ms.put("unknown", rest);
+    }
+    return ms;
+  }
+
+  private static String list(List<ViewingRecord> records) {
     Table table =
         new Table(
             "STARTED",
@@ -71,6 +109,8 @@ final class ViewingTables {
             "QUALITY",
             "MOVES",
             "LINK",
+            "SENT",
+            "CAUSES",
             "END");
     for (ViewingRecord it : records) {
       table.row(
@@ -86,6 +126,8 @@ final class ViewingTables {
           cell("%.1f dB", it.qualityDb()),
           cell("%d", it.moves()),
           cell("%.1f Mbps", it.mtp() == null ? null : it.mtp() / 1e3),
+          size(it.bytes()),
+          it.bsda() == 0 ? "-" : String.join(",", msByCause(it).keySet()),
           it.end() + (it.cause() == null ? "" : ": " + it.cause()));
     }
     return table.listing();
@@ -104,7 +146,8 @@ final class ViewingTables {
             "STALLS",
             "STALLED",
             "QUALITY",
-            "MOVES");
+            "MOVES",
+            "SENT");
     viewings.stream()
         .collect(groupingBy(by, TreeMap::new, toList()))
         .forEach(
@@ -123,7 +166,8 @@ final class ViewingTables {
                         "%d",
                         group.stream()
                             .mapToLong(it -> Objects.requireNonNullElse(it.moves(), 0))
-                            .sum())));
+                            .sum()),
+                    size(ViewingRecord.bytesOf(group))));
     return table.listing();
   }
 
@@ -150,6 +194,12 @@ final class ViewingTables {
   /** Two versions of a show share a title. */
   private static String show(ViewingRecord record) {
     return (record.title() + " (" + record.cid().substring(0, 8) + ")").strip();
+  }
+
+  private static String size(@Nullable Long bytes) {
+    return bytes == null
+        ? "-"
+        : bytes < 1_000_000_000 ? cell("%.1f MB", bytes / 1e6) : cell("%.2f GB", bytes / 1e9);
   }
 
   private static String seconds(@Nullable Number ms) {

@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "viewings",
     description =
-        "Says what viewers got: start-up time, stalls and quality, by show or for one viewer.")
+        "Says what viewers got: start-up time, stalls and their causes, quality and bytes, by show or for one viewer.")
 public final class ViewingsCommand implements Callable<Integer> {
   /** A site may read all its records before it finds one. */
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -115,7 +115,7 @@ public final class ViewingsCommand implements Callable<Integer> {
     } else if (records.isEmpty()) {
       out.println("No viewings were found. Names and titles are case-sensitive; see also --since.");
     } else {
-      out.print(viewer == null ? ViewingTables.summary(records) : ViewingTables.list(records));
+      out.print(viewer == null ? ViewingTables.summary(records) : ViewingTables.inFull(records));
     }
     out.flush();
   }

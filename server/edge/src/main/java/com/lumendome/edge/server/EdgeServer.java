@@ -32,6 +32,7 @@ import com.lumendome.edge.site.lease.LinkLease;
 import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.viewings.SiteInsight;
 import com.lumendome.edge.viewings.ViewingDesk;
 import com.lumendome.edge.viewings.Viewings;
 import com.lumendome.node.EdgeMemory;
@@ -138,8 +139,15 @@ public final class EdgeServer {
     node.readyUnless(this::problem);
     node.describeWith(this::status);
     node.onChange(this::follow);
-    node.loop().afterEachCycle(outbox::dispatch);
+    SiteInsight insight = new SiteInsight(cache::baseSupply, startUs);
+    node.loop()
+        .afterEachCycle(
+            () -> {
+              outbox.dispatch();
+              insight.ran(MachineLoop.nowUs());
+            });
     viewings = node.own(new ViewingDesk(node, access)).viewings();
+    viewings.explainStallsWith(insight);
     ViewerPort port =
         node.own(
             new ViewerPort(

@@ -11,13 +11,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sites have answered to a query.
@@ -33,17 +37,44 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
               .thenComparingLong(ViewingRecord::ts)
               .thenComparing(it -> !it.end().equals(Ending.WATCHING.word())));
 
-  private record Identity(String viewer, String show, String sitting) {}
+  private record Identity(String viewer, String show, String sitting) {
+    static Identity of(ViewingRecord line) {
+      String sitting = line.sid() == null ? line.site() + " " + line.started() : line.sid();
+      return new Identity(line.viewer(), line.cid(), sitting);
+    }
+  }
+
+  /** A site may answer with one line twice, as it was saved and as it stands. */
+  private record Line(Identity viewing, String site, @Nullable Long came) {}
 
   /** Asks all the sites at once. */
   public static FoundViewings ask(OperatorClient client, List<Member> sites, ViewingQuery query) {
-    Map<Identity, ViewingRecord> found = new ConcurrentHashMap<>();
+    Map<Line, ViewingRecord> found = new ConcurrentHashMap<>();
     List<String> failures =
         NodePoll.ask(sites, site -> gather(client, site, query, found)).stream()
             .map(NodePoll.Answer::failure)
             .filter(Objects::nonNull)
             .toList();
-    return new FoundViewings(ViewingPieces.join(found.values()), failures);
+    return new FoundViewings(join(found.values()), failures);
+  }
+
+  /** Makes one record of each viewing's lines. */
+  static List<ViewingRecord> join(Collection<ViewingRecord> lines) {
+    // By viewer, since a connection may end before a report has named its viewing.
+    Map<String, List<ViewingRecord.Trouble>> troubles =
+        lines.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ViewingRecord::viewer,
+                    Collectors.flatMapping(
+                        it -> Stream.ofNullable(it.trouble()), Collectors.toList())));
+    List<ViewingRecord> viewings = new ArrayList<>();
+    for (List<ViewingRecord> own :
+        lines.stream().collect(Collectors.groupingBy(Identity::of)).values()) {
+      ViewingRecord last = own.stream().reduce(LATER).orElseThrow();
+      viewings.add(last.over(own, troubles.getOrDefault(last.viewer(), List.of())));
+    }
+    return ViewingPieces.join(viewings);
   }
 
   public Stream<String> jsonLines() {
@@ -51,14 +82,13 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
   }
 
   private static String gather(
-      OperatorClient client, String site, ViewingQuery query, Map<Identity, ViewingRecord> found)
+      OperatorClient client, String site, ViewingQuery query, Map<Line, ViewingRecord> found)
       throws IOException {
     InputStream answer = client.open(site, "GET", query.target(), new byte[0]);
     try (BufferedReader lines = new BufferedReader(new InputStreamReader(answer, UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
         ViewingRecord record = Json.read(line.getBytes(UTF_8), ViewingRecord.class);
-        String sitting = record.sid() == null ? site + " " + record.started() : record.sid();
-        found.merge(new Identity(record.viewer(), record.cid(), sitting), record, LATER);
+        found.merge(new Line(Identity.of(record), site, record.came()), record, LATER);
       }
     } catch (IOException | BadInputException e) {
       throw new IOException(site + " broke off its answer: " + e.getMessage(), e);

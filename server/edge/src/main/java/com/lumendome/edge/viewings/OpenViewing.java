@@ -14,6 +14,8 @@ final class OpenViewing {
   private static final long LINGER_US = 10_000_000;
 
   private final Viewings.Key key;
+  private final long cameMs;
+  private final StallHistory stalls = new StallHistory();
 
   /** The connection that spoke last. An older one's end says nothing of the viewing. */
   private @Nullable ViewingTap connection;
@@ -34,12 +36,15 @@ final class OpenViewing {
   private @Nullable Long lastStallMs;
   private int positionMs;
   private int bytesPerSecond;
+  private long bytes;
+  private ViewingRecord.@Nullable Trouble trouble;
   private int refusals;
   private Ending ending = Ending.REFUSED;
   private @Nullable String cause;
 
   OpenViewing(Viewings.Key key, long wallMs) {
     this.key = key;
+    cameMs = wallMs;
     startedMs = wallMs;
   }
 
@@ -63,6 +68,7 @@ final class OpenViewing {
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;
     number = report.number();
     total = report.total();
+    bytes += from.takeBytes();
     unreported = Stretch.NOTHING;
     goOn(from, claim.stretch(), bid);
     return claim;
@@ -70,6 +76,7 @@ final class OpenViewing {
 
   /** A connection that has been replaced may still be read. Its stalls are the later one's too. */
   Stretch estimate(ViewingTap from, long helloUs, PlayheadWatch watch, Bid bid) {
+    bytes += from.takeBytes();
     boolean replaced = helloUs < lastHelloUs;
     Stretch seen = watch.take();
     Stretch stretch = replaced ? Stretch.estimated(seen.playedMs(), 0, 0) : seen;
@@ -93,6 +100,7 @@ final class OpenViewing {
   /** Makes it the piece that the bids have shown so far, of a connection that goes on. */
   void sketch(ViewingTap from, Hello hello, Stretch seen, Bid bid) {
     markAsPiece(hello);
+    bytes = from.peekBytes();
     unreported = seen;
     goOn(from, seen, bid);
   }
@@ -120,6 +128,8 @@ final class OpenViewing {
   }
 
   void end(ViewingTap from, Ending how, @Nullable String why, Stretch sinceReport, Bid last) {
+    bytes += from.takeBytes();
+    from.trouble().ifPresent(it -> trouble = new ViewingRecord.Trouble(heardMs, it.word()));
     if (from.equals(connection)) {
       unreported = sinceReport;
       goOn(from, sinceReport, last);
@@ -169,7 +179,11 @@ final class OpenViewing {
         bytesPerSecond == 0 ? null : bytesPerSecond / 125,
         ending.word(),
         cause,
-        piece);
+        piece,
+        cameMs,
+        bytes,
+        stalls.list(),
+        trouble);
   }
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {
@@ -180,6 +194,12 @@ final class OpenViewing {
     bytesPerSecond = bid.link().bytesPerSecond();
     if (stretch.stalls() > 0 || stretch.stalledMs() > 0) {
       lastStallMs = heardMs;
+      stalls.note(
+          stretch,
+          sum(total.stalls(), unreported.stalls()),
+          sum(total.stalledMs(), unreported.stalledMs()),
+          from.stallCause(),
+          heardMs);
     }
     return stretch;
   }

@@ -1,8 +1,13 @@
 package com.lumendome.edge.viewings;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * @param cause what the site told the player, if it ended the connection
  * @param piece null unless a player that reports was gone before its first report here. It is then
  *     {@link #FIRST} if the player came as a newcomer, or else {@link #LATER}
+ * @param came when this site began the line. It and the rest are absent before release 0.6.0
+ * @param bytes of the messages that this site has sent the viewer since then
+ * @param stalls those that this site has heard of
+ * @param trouble what was wrong when a connection last ended badly here
  */
 public record ViewingRecord(
     long ts,
@@ -50,13 +59,22 @@ public record ViewingRecord(
     @Nullable Integer mtp,
     String end,
     @Nullable String cause,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String piece) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String piece,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long came,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+        List<RecordedStall> stalls,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble) {
   static final String FIRST = "first";
   static final String LATER = "later";
+
+  /** {@code cause} is a {@link StallCause}'s word. */
+  public record Trouble(long at, String cause) {}
 
   public ViewingRecord {
     Json.requirePresent(site, viewer, cid, title, end);
     Digest.parse(cid);
+    stalls = Objects.requireNonNullElse(stalls, List.of());
   }
 
   /** As it stands once the process that wrote it has gone. */
@@ -72,7 +90,46 @@ public record ViewingRecord(
   private ViewingRecord with(String newTitle, String newEnd) {
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
-        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece);
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble);
+  }
+
+  /** The last line of a viewing, with the bytes and stalls of all its lines. */
+  ViewingRecord over(Collection<ViewingRecord> lines, List<Trouble> troubles) {
+    return new ViewingRecord(
+        ts,
+        started,
+        site,
+        viewer,
+        cid,
+        title,
+        sid,
+        sn,
+        msd,
+        playedMs,
+        bsa,
+        bsda,
+        lastStall,
+        qualityDb,
+        moves,
+        refusals,
+        pt,
+        mtp,
+        end,
+        cause,
+        piece,
+        came,
+        bytesOf(lines),
+        StallHistory.of(lines, this, troubles),
+        trouble);
+  }
+
+  /** Null if none of them has a count. */
+  public static @Nullable Long bytesOf(Collection<ViewingRecord> records) {
+    return records.stream()
+        .map(ViewingRecord::bytes)
+        .filter(Objects::nonNull)
+        .reduce(Long::sum)
+        .orElse(null);
   }
 
   /** With a piece of the same viewing. The reports hold all that went before the last of them. */
@@ -102,6 +159,10 @@ public record ViewingRecord(
         mtp,
         last.end,
         last.cause,
-        null);
+        null,
+        came,
+        bytesOf(List.of(this, part)),
+        stalls,
+        trouble);
   }
 }

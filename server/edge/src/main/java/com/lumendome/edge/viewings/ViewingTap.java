@@ -13,6 +13,7 @@ import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,13 @@ public final class ViewingTap {
   private final String viewer;
   private final Digest show;
   private final LongSupplier clockUs;
+
+  private LongSupplier written = () -> 0;
+  private long recordedBytes;
+
+  // Of the last stay.
+  private StallJudge judge;
+  private Optional<StallCause> trouble = Optional.empty();
 
   /** Null between stays. */
   private @Nullable Stay stay;
@@ -75,6 +83,11 @@ public final class ViewingTap {
     begin(hello);
   }
 
+  /** The count is of the messages that have been written on this connection. */
+  public void countBytesWith(LongSupplier count) {
+    written = count;
+  }
+
   public void received(ViewerMessage message) {
     if (stay == null) {
       if (message instanceof Start(Hello hello)) {
@@ -102,13 +115,34 @@ public final class ViewingTap {
     end(atEnd ? Ending.FINISHED : Ending.DISCONNECTED, null);
   }
 
+  /** Those that no record has yet. */
+  long peekBytes() {
+    return written.getAsLong() - recordedBytes;
+  }
+
+  long takeBytes() {
+    long fresh = peekBytes();
+    recordedBytes += fresh;
+    return fresh;
+  }
+
+  StallCause stallCause() {
+    return judge.verdict();
+  }
+
+  Optional<StallCause> trouble() {
+    return trouble;
+  }
+
   private void begin(Hello hello) {
+    judge = new StallJudge(viewings.insight(), show, hello, clockUs.getAsLong());
     stay = hello.can(Ability.STANDBY) ? null : new Stay(hello, clockUs.getAsLong());
   }
 
   private void follow(Stay now, Bid bid) {
     now.bid = bid;
     long nowUs = clockUs.getAsLong();
+    judge.bid(bid, written.getAsLong(), nowUs);
     if (now.watch == null) {
       if (now.hello.need() != Hello.Need.NEWCOMER) {
         viewings.countRescue();
@@ -140,6 +174,7 @@ public final class ViewingTap {
     if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
       now.report = report;
       now.justReported = true;
+      judge.catchUp(now.lastBid(), clockUs.getAsLong());
       viewings.report(key(viewing), this, report, now.lastBid());
       viewings.dropSketch(this);
       if (report.leaving()) {
@@ -175,9 +210,14 @@ public final class ViewingTap {
     if (ended == null || (ended.bid == null && ended.report == null)) {
       return;
     }
+    long nowUs = clockUs.getAsLong();
+    judge.catchUp(ended.lastBid(), nowUs);
+    trouble = judge.trouble(nowUs);
     if (ended.report == null) {
-      if (ending == Ending.MOVED && ended.hello.can(Ability.REPORT)) {
-        return; // The next site will have all of it.
+      if (ending == Ending.MOVED
+          && ended.hello.can(Ability.REPORT)
+          && nowUs - ended.helloUs < SKETCH_US) {
+        return; // The next site will have all of it, but for these few bytes.
       }
       estimate(ended, ended.lastBid());
     }

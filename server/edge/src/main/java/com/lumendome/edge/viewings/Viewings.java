@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -42,6 +43,7 @@ public final class Viewings {
 
   private final LastReports lastReports = new LastReports();
   private volatile Predicate<ReportClaim> arrivals = _ -> false;
+  private volatile SiteInsight insight;
   private volatile Consumer<Ending> endListener = _ -> {};
 
   /**
@@ -61,7 +63,17 @@ public final class Viewings {
     this.wall = wall;
     this.clockUs = clockUs;
     startedUs = clockUs.getAsLong();
+    insight = new SiteInsight((_, _) -> BaseSupply.AT_HAND, startedUs);
     meters = new ViewingMeters(registry, titles);
+  }
+
+  /** Without it, every stall is put down to the site. */
+  public void explainStallsWith(SiteInsight site) {
+    insight = site;
+  }
+
+  SiteInsight insight() {
+    return insight;
   }
 
   /** For a connection whose ticket is valid. */

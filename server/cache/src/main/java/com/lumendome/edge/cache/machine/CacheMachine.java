@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
+import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.Memory;
 import com.lumendome.edge.cache.machine.peers.PeerDesk;
 import com.lumendome.edge.cache.machine.peers.PeerOutbox;
@@ -10,10 +11,12 @@ import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.show.BaseBackfill;
@@ -51,6 +54,7 @@ public final class CacheMachine implements TileSource {
   private record Wish(Digest show, int segment) {}
 
   private static final int NO_SEGMENT = -1;
+  private static final double NEARLY_ALL = 0.99;
 
   private final Consumer<Runnable> inbox;
   private final CacheTime time;
@@ -193,6 +197,24 @@ public final class CacheMachine implements TileSource {
   @Override
   public PeerShare peerShare() {
     return outbox;
+  }
+
+  /** Any thread may ask. It fetches nothing. */
+  public BaseSupply baseSupply(Digest id, int segment) {
+    CachedShow show = shows.find(id);
+    CachedSegment cached =
+        show != null && segment < show.segments.length() ? show.segments.get(segment) : null;
+    double bytes = show == null ? 0 : show.catalog().manifest().bitrates().baseBytes();
+    if (cached != null
+        && (cached.has(Pieces.BASE) || (cached.isReadable(Pieces.BASE) && !cached.baseWasLate))) {
+      return new BaseSupply(BaseSupply.Wait.NOTHING, bytes);
+    }
+    // Without its index in memory, only the cache's thread could tell where this one segment is.
+    boolean onDisk =
+        cached != null
+            ? cached.isOnDisk(Pieces.BASE)
+            : heldShares().getOrDefault(id, 0.0) >= NEARLY_ALL || disk.isOnFailingDisk(id);
+    return new BaseSupply(onDisk ? BaseSupply.Wait.DISK : BaseSupply.Wait.SOURCES, bytes);
   }
 
   /** For the operator. */

@@ -6,6 +6,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import java.util.function.LongSupplier;
 
 /**
  * How the network threads reach the site. No call blocks, and each visit's calls keep their order.
@@ -31,6 +32,9 @@ public interface SiteInbox {
 
     /** The viewer is being sent this, by the site or by the port. */
     default void told(SiteMessage.Goodbye goodbye) {}
+
+    /** The first call. The count is of the messages written, and is for the network thread. */
+    default void countBytesWith(LongSupplier written) {}
 
     /** The last call. */
     void leave();

@@ -42,6 +42,7 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.channel = channel;
     this.link = link;
     this.visit = visit;
+    visit.countBytesWith(link::messageBytes);
     link.tellOfGoodbyes(visit::told);
     Runnable stopWatching =
         watcher.start(

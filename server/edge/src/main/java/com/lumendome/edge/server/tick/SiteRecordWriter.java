@@ -24,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a site's part of a run's record (lab/checker/README.md). Each tick goes to the kernel
- * at once, so a kill loses at most the last. After a tick that cannot be written the file stops, as
- * if the site had been killed: it never has a gap.
+ * Writes a site's part of a run's record (lab/checker/README.md). Each tick goes to the kernel at
+ * once, so a kill loses at most the last. After a tick that cannot be written the file stops, as if
+ * the site had been killed: it never has a gap.
  */
 public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SiteRecordWriter.class);

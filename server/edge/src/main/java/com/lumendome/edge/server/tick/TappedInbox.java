@@ -10,6 +10,7 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.ViewerMessage;
+import java.util.function.LongSupplier;
 
 /** Lets the {@link Viewings} listen to each connection, once the site has had the message. */
 public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbox {
@@ -48,6 +49,11 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
     @Override
     public void told(Goodbye goodbye) {
       tap.told(goodbye);
+    }
+
+    @Override
+    public void countBytesWith(LongSupplier written) {
+      tap.countBytesWith(written);
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class Bursts {
   private static final byte FINAL_BINARY = (byte) 0x82;
   private static final int SHORT_LENGTH = 126;
   private static final int LONG_LENGTH = 127;
-  private static final int MAX_FRAME_HEAD_BYTES = 10;
+  static final int MAX_FRAME_HEAD_BYTES = 10;
 
   private Bursts() {}
 

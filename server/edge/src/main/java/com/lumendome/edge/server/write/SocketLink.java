@@ -45,6 +45,7 @@ public final class SocketLink implements ViewerLink {
   private final TcpWatch watch;
   private final UnreadMedia unread = new UnreadMedia();
   private volatile boolean ended; // set by the event loop
+  private long messageBytes; // the event loop only
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
   // The site's thread only.
@@ -118,6 +119,11 @@ public final class SocketLink implements ViewerLink {
   /** On the event loop, as are the calls of the listener. */
   public void tellOfGoodbyes(Consumer<Goodbye> listener) {
     goodbyes = listener;
+  }
+
+  /** On the event loop: what has been written, as the player counts it. */
+  public long messageBytes() {
+    return messageBytes;
   }
 
   /** On the event loop. */
@@ -199,6 +205,7 @@ public final class SocketLink implements ViewerLink {
       return;
     }
     watch.written(bound);
+    messageBytes += bound - (long) Bursts.MAX_FRAME_HEAD_BYTES * burst.size();
     if (behindOthers && queued != null) {
       queued.addListener(_ -> answers.written(burst));
     } else {

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 
 /**
  * The cache's second tier, over one disk or several. Play never depends on it: a slow, hung, full
@@ -104,9 +105,10 @@ public final class DiskTier {
   private final boolean used;
   private final TokenBucket sharpBytes;
 
-  // Other threads read these two.
+  // Other threads read these.
   private final AtomicLong bytes = new AtomicLong();
   private volatile Map<Digest, Double> heldShares = Map.of();
+  private volatile Set<Digest> onFailingDisks = Set.of();
 
   private long reservedUntilMs;
   private long sumUpAtMs;
@@ -155,6 +157,11 @@ public final class DiskTier {
     if (time.nowMs() >= sumUpAtMs) {
       sumUpAtMs = time.nowMs() + SUM_UP_EVERY_MS;
       heldShares = sumUpShares();
+      onFailingDisks =
+          disks.stream()
+              .filter(it -> it.reader.isFailing())
+              .flatMap(it -> it.ledger().shows().stream())
+              .collect(Collectors.toSet());
     }
   }
 
@@ -202,6 +209,11 @@ public final class DiskTier {
   /** The share of each show's base layer that was there a second ago. Any thread may ask. */
   public Map<Digest, Double> heldShares() {
     return heldShares;
+  }
+
+  /** As of a second ago. Any thread may ask. */
+  public boolean isOnFailingDisk(Digest show) {
+    return onFailingDisks.contains(show);
   }
 
   /** What can be written before anything is evicted. */
