@@ -11,6 +11,7 @@ import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.BodyStream;
+import com.lumendome.node.http.BundleRoute;
 import com.lumendome.node.http.ByteRange;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
@@ -22,6 +23,8 @@ import com.lumendome.node.tickets.SaleOrder;
 import com.lumendome.origin.ShowStorage.OpenRange;
 import com.lumendome.origin.ShowStorage.Span;
 import io.micrometer.core.instrument.Counter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -123,6 +126,7 @@ public final class OriginServer {
     node.loop().start(door.gossip(), GOSSIP_TICK_US);
     new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());
     TicketOffice.install(node, access, door, shows::find);
+    BundleRoute.addTo(node.routes());
     String show = SHOWS_PATH + "/{show}";
     node.routes()
         .get(SHOWS_PATH, Access.NODE_OR_TICKETS, server::list)
@@ -240,11 +244,14 @@ public final class OriginServer {
   }
 
   private Response readRanges(Request request, String show, List<Span> spans, int length) {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
-    return counted(
-        spans,
-        Response.ranged(
-            request, read(show, spans.getFirst().path(), () -> fill(spans, bytes)).flip()));
+    ByteRange range = ByteRange.of(request, length);
+    ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(length);
+    try {
+      read(show, spans.getFirst().path(), () -> fill(spans, bytes.nioBuffer(0, length).slice()));
+      return counted(spans, Response.ranged(range, bytes));
+    } finally {
+      bytes.release();
+    }
   }
 
   private Response file(Request request, String name) {

@@ -14,6 +14,7 @@ import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
@@ -42,7 +43,7 @@ public final class Cache implements TileSource, AutoCloseable {
   private static final long CLOSE_WAIT_US = 2_000_000;
 
   private final CacheThread thread = new CacheThread();
-  private final SourceClient sources = new SourceClient(thread);
+  private final SourceClient sources = new SourceClient(thread, thread::gather);
   private final List<DiskThreads> disks;
   private final CacheMachine machine;
   private final long diskLimitBytes;

@@ -70,14 +70,14 @@ public record CacheFolder(Path root) {
   public void read(Wanted.Tiles wanted, ByteBuffer[] into) throws IOException {
     SegmentKey key = SegmentKey.of(wanted);
     try {
-      extents(key).read(wanted.index(), wanted.which(), into);
+      extents(key).read(wanted, into);
     } catch (NoSuchFileException notConverted) {
       try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
         for (int i = 0; i < into.length; i++) {
           into[i]
               .duplicate()
               .put(
-                  old.read(wanted.index(), wanted.which().numbers()[i])
+                  old.read(wanted.index(), wanted.which().numbers()[i], wanted.digests().get(i))
                       .orElseThrow(() -> new BadInputException(oldFile(key) + " is damaged")));
         }
       }
@@ -108,10 +108,10 @@ public record CacheFolder(Path root) {
     ByteBuffer[] bytes =
         pieces.stream().map(piece -> ((Bytes) piece).buffer()).toArray(ByteBuffer[]::new);
     try {
-      return extents.write(where.index(), where.which(), bytes, false);
+      return extents.write(where, bytes, false);
     } catch (NoSuchFileException e) {
       Files.createDirectories(extents.folder());
-      return extents.write(where.index(), where.which(), bytes, false);
+      return extents.write(where, bytes, false);
     }
   }
 
@@ -122,7 +122,8 @@ public record CacheFolder(Path root) {
     Answer.Written written = new Answer.Written(List.of(), new BitSet());
     if (index != null) {
       Pieces which = new Pieces(right.keySet().stream().mapToInt(piece -> piece).toArray());
-      written = extents(key).write(index, which, right.values().toArray(ByteBuffer[]::new), true);
+      Wanted.Tiles where = new Wanted.Tiles(key.show(), key.segment(), index, which);
+      written = extents(key).write(where, right.values().toArray(ByteBuffer[]::new), true);
     }
     Files.deleteIfExists(oldFile(key));
     List<Extent> changed = new ArrayList<>(written.extents());

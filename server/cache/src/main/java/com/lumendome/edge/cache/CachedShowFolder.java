@@ -11,6 +11,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -72,8 +73,8 @@ record CachedShowFolder(Path path, Digest show) {
   Answer.ShowFiles readShowFiles() throws IOException {
     return Verifier.showFiles(
         show,
-        Files.readAllBytes(path.resolve(Part.MANIFEST)),
-        Files.readAllBytes(path.resolve(Part.CATALOG)));
+        ByteBuffer.wrap(Files.readAllBytes(path.resolve(Part.MANIFEST))),
+        ByteBuffer.wrap(Files.readAllBytes(path.resolve(Part.CATALOG))));
   }
 
   Extent write(Catalog catalog) throws IOException {

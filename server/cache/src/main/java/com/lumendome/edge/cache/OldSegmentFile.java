@@ -4,6 +4,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
+import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,10 @@ final class OldSegmentFile implements Closeable {
 
   /** Empty unless the piece is there and right. */
   Optional<ByteBuffer> read(SegmentIndex index, int piece) throws IOException {
+    return read(index, piece, Pieces.digest(index, piece));
+  }
+
+  Optional<ByteBuffer> read(SegmentIndex index, int piece, Digest digest) throws IOException {
     int size = Pieces.size(index, piece);
     if (offset(piece) < HEAD_BYTES || size > fileBytes) {
       return Optional.empty();
@@ -65,7 +70,7 @@ final class OldSegmentFile implements Closeable {
     ByteBuffer bytes = ByteBuffer.allocate(size);
     file.fill(offset(piece), bytes);
     try {
-      Verifier.pieces(index, new Pieces(piece), bytes.array());
+      Verifier.check(index, piece, digest, new Bytes(bytes));
       return Optional.of(bytes);
     } catch (BadInputException wrong) {
       return Optional.empty();

@@ -1,7 +1,9 @@
 package com.lumendome.edge.cache;
 
 import com.lumendome.node.fill.SourceLoad;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /**
  * A source whose probes have a connection of their own.
@@ -12,6 +14,11 @@ public record ProbedSource(Source usual, Source apart) implements Source {
   @Override
   public CompletableFuture<byte[]> get(Part part) {
     return usual.get(part);
+  }
+
+  @Override
+  public CompletableFuture<ByteBuffer> get(Part part, IntFunction<ByteBuffer> buffers) {
+    return usual.get(part, buffers);
   }
 
   @Override

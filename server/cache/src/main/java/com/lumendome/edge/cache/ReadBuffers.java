@@ -39,8 +39,12 @@ final class ReadBuffers {
     }
   }
 
+  static int capacityFor(int length) {
+    return 2 * Integer.highestOneBit(Math.max(length, LEAST_BYTES) - 1);
+  }
+
   Lent take(int length) {
-    int power = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(length, LEAST_BYTES) - 1);
+    int power = Integer.numberOfTrailingZeros(capacityFor(length));
     Deque<ByteBuffer> free = freeBySize.get(power);
     ByteBuffer bytes;
     synchronized (free) {

@@ -11,10 +11,10 @@ import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,15 +58,17 @@ record SegmentExtents(Path folder, SegmentKey key) {
         return new Answer.Head(index, null, stored);
       }
       ByteBuffer base = ByteBuffer.allocate(Pieces.size(index, Pieces.BASE));
-      stored.set(Pieces.BASE, file.read(List.of(item(index, Pieces.BASE, base))));
+      stored.set(
+          Pieces.BASE,
+          file.read(List.of(item(Pieces.BASE, Pieces.digest(index, Pieces.BASE), base))));
       return new Answer.Head(index, stored.get(Pieces.BASE) ? new Bytes(base) : null, stored);
     }
   }
 
   /** Fills each buffer with one piece, and throws unless all are right. */
-  void read(SegmentIndex index, Pieces which, ByteBuffer[] into) throws IOException {
+  void read(Wanted.Tiles which, ByteBuffer[] into) throws IOException {
     for (Kind kind : List.of(Kind.BASE, Kind.SHARP)) {
-      List<Item> items = items(kind, index, which, into);
+      List<Item> items = items(kind, which, into);
       if (!items.isEmpty()) {
         try (ExtentFile file = toRead(kind)) {
           read(file, items);
@@ -75,17 +77,16 @@ record SegmentExtents(Path folder, SegmentKey key) {
     }
   }
 
-  Answer.Written write(SegmentIndex index, Pieces which, ByteBuffer[] pieces, boolean syncs)
-      throws IOException {
+  Answer.Written write(Wanted.Tiles which, ByteBuffer[] pieces, boolean syncs) throws IOException {
     List<Extent> changed = new ArrayList<>();
     for (Kind kind : List.of(Kind.BASE, Kind.SHARP)) {
-      List<Item> items = items(kind, index, which, pieces);
+      List<Item> items = items(kind, which, pieces);
       if (items.isEmpty()) {
         continue;
       }
       if (kind == Kind.BASE) {
         ByteBuffer flat = ByteBuffer.allocate(SegmentIndex.FLAT_BYTES);
-        index.writeFlat(flat);
+        which.index().writeFlat(flat);
         items.addFirst(new Item(INDEX_COLUMN, INDEX_KEY, flat.clear()));
       }
       changed.add(write(kind, items, syncs));
@@ -130,22 +131,18 @@ record SegmentExtents(Path folder, SegmentKey key) {
     }
   }
 
-  private static List<Item> items(Kind kind, SegmentIndex index, Pieces which, ByteBuffer[] bytes) {
+  private static List<Item> items(Kind kind, Wanted.Tiles tiles, ByteBuffer[] bytes) {
     List<Item> items = new ArrayList<>();
     for (int i = 0; i < bytes.length; i++) {
-      int piece = which.numbers()[i];
+      int piece = tiles.which().numbers()[i];
       if ((piece == Pieces.BASE) == (kind == Kind.BASE)) {
-        items.add(item(index, piece, bytes[i]));
+        items.add(item(piece, tiles.digests().get(i), bytes[i]));
       }
     }
     return items;
   }
 
-  private static Item item(SegmentIndex index, int piece, ByteBuffer bytes) {
-    Digest digest =
-        piece == Pieces.BASE
-            ? index.seals().get(Grid.BASE_LEVEL)
-            : index.tileDigest(Pieces.firstTile(piece), Pieces.level(piece));
+  private static Item item(int piece, Digest digest, ByteBuffer bytes) {
     return new Item(piece == Pieces.BASE ? BASE_COLUMN : piece - 1, (int) digest.word0(), bytes);
   }
 

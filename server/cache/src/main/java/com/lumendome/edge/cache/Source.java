@@ -2,7 +2,9 @@ package com.lumendome.edge.cache;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.fill.SourceLoad;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** Somewhere to fetch from: a store, an origin or a neighbor. Nothing that it says is trusted. */
 public interface Source {
@@ -12,6 +14,11 @@ public interface Source {
    * source could not be reached.
    */
   CompletableFuture<byte[]> get(Part part);
+
+  /** The same, perhaps in one of the heap buffers that {@code buffers} gives for a length. */
+  default CompletableFuture<ByteBuffer> get(Part part, IntFunction<ByteBuffer> buffers) {
+    return get(part).thenApply(ByteBuffer::wrap);
+  }
 
   /**
    * A whole file, as {@code count} ranges side by side if this source gains by that. The last range

@@ -6,11 +6,15 @@ import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Payload;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,17 +31,19 @@ final class SourceClient implements SourcePort, AutoCloseable {
 
   private static final int BASE_VERIFIERS = 2;
 
-  /** Hashing this much takes about as long as waking another thread to do it. */
-  private static final int QUICK_BYTES = 32 << 10;
-
   // What is in flight bounds their queues. The base layer does not wait in that of sharp tiles.
   private final ExecutorService baseVerifiers = verifiers(BASE_VERIFIERS);
   private final ExecutorService sharpVerifiers = verifiers(SHARP_VERIFIERS);
 
   private final Map<String, Source> sources = new HashMap<>();
+  private final AnswerBuffers buffers = new AnswerBuffers();
   private final Executor machine;
 
-  SourceClient(Executor machine) {
+  private final Executor inbox;
+
+  /** Both run tasks on the machine's thread, which {@code inbox} wakes once for many. */
+  SourceClient(Executor machine, Executor inbox) {
+    this.inbox = inbox;
     this.machine = machine;
   }
 
@@ -51,7 +57,12 @@ final class SourceClient implements SourcePort, AutoCloseable {
       String name, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply) {
     get(source(name), wanted, stripes, urgency)
         .exceptionally(SourceClient::failed)
-        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+        .thenAccept(answer -> inbox.execute(() -> reply.accept(answer)));
+  }
+
+  @Override
+  public void recycle(List<Payload> pieces) {
+    buffers.giveBack(((Bytes) pieces.getFirst()).buffer());
   }
 
   @Override
@@ -76,12 +87,14 @@ final class SourceClient implements SourcePort, AutoCloseable {
 
   private CompletableFuture<Answer> get(
       Source source, Wanted wanted, Stripes stripes, Urgency urgency) {
-    BiFunction<String, Integer, CompletableFuture<byte[]>> file =
+    BiFunction<String, Integer, CompletableFuture<ByteBuffer>> file =
         (path, count) ->
             count == 1
-                ? source.get(Part.whole(wanted.show(), path).with(urgency))
-                : source.getStriped(
-                    Part.whole(wanted.show(), path).with(urgency), count, stripes.stripeBytes());
+                ? source.get(Part.whole(wanted.show(), path).with(urgency), buffers::take)
+                : source
+                    .getStriped(
+                        Part.whole(wanted.show(), path).with(urgency), count, stripes.stripeBytes())
+                    .thenApply(ByteBuffer::wrap);
     return switch (wanted) {
       case Wanted.ShowFiles(Digest show) ->
           file.apply(Part.MANIFEST, 1)
@@ -95,24 +108,27 @@ final class SourceClient implements SourcePort, AutoCloseable {
           file.apply(segment + "/index", stripes.ofIndex())
               .thenCombineAsync(
                   file.apply(segment + "/0.pack", stripes.ofLargeFile()),
-                  Verifier::head,
+                  this::head,
                   baseVerifiers);
       case Wanted.Tiles tiles when stripes.ofLargeFile() > 1 ->
           file.apply(tiles.segment() + "/0.pack", stripes.ofLargeFile())
               .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), baseVerifiers);
-      case Wanted.Tiles tiles -> {
-        Part part = Part.of(tiles).with(urgency);
-        Executor verifier = tiles.which().sharp() ? sharpVerifiers : baseVerifiers;
-        yield source
-            .get(part)
-            .thenApplyAsync(
-                bytes -> Verifier.tiles(tiles, bytes),
-                part.length() > QUICK_BYTES ? verifier : machine);
-      }
+      case Wanted.Tiles tiles ->
+          source
+              .get(Part.of(tiles).with(urgency), buffers::take)
+              .thenApplyAsync(
+                  bytes -> Verifier.tiles(tiles, bytes),
+                  tiles.which().sharp() ? sharpVerifiers : baseVerifiers);
     };
   }
 
-  private static CompletableFuture<byte[]> notMissing(Throwable failure) {
+  private Answer head(ByteBuffer indexFile, ByteBuffer base) {
+    Answer head = Verifier.head(indexFile, base);
+    buffers.giveBack(indexFile);
+    return head;
+  }
+
+  private static CompletableFuture<ByteBuffer> notMissing(Throwable failure) {
     return CompletableFuture.failedFuture(
         Refusal.isMissing(failure) ? Refusal.unavailable("the catalog is missing") : failure);
   }

@@ -9,6 +9,8 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.HashTree;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
@@ -20,44 +22,64 @@ import java.util.List;
 final class Verifier {
   private Verifier() {}
 
-  static Answer.ShowFiles showFiles(Digest show, byte[] manifest, byte[] catalog) {
+  static Answer.ShowFiles showFiles(Digest show, ByteBuffer manifest, ByteBuffer catalog) {
     if (!Digest.of(manifest).equals(show)) {
       throw new BadInputException("the manifest is not that of this show");
     }
-    return new Answer.ShowFiles(
-        Catalog.decode(Manifest.decode(ByteBuffer.wrap(manifest)), ByteBuffer.wrap(catalog))
-            .outsideHeap());
+    return new Answer.ShowFiles(Catalog.decode(Manifest.decode(manifest), catalog).outsideHeap());
   }
 
-  static Answer.Head head(byte[] indexFile, byte[] base) {
-    SegmentIndex index = SegmentIndex.decode(ByteBuffer.wrap(indexFile));
-    return new Answer.Head(index, pieces(index, Pieces.BASE_LAYER, base).getFirst(), null);
+  static Answer.Head head(ByteBuffer indexFile, ByteBuffer base) {
+    SegmentIndex index = SegmentIndex.decode(indexFile);
+    Bytes layer = new Bytes(base);
+    check(index, Pieces.BASE, Pieces.digest(index, Pieces.BASE), layer);
+    return new Answer.Head(index, layer, null);
   }
 
-  static Answer.Tiles tiles(Wanted.Tiles wanted, byte[] bytes) {
-    return new Answer.Tiles(pieces(wanted.index(), wanted.which(), bytes));
-  }
-
-  /** Cuts bytes into pieces, and checks every tile. */
-  static List<Payload> pieces(SegmentIndex index, Pieces which, byte[] bytes) {
-    if (bytes.length != which.bytes(index)) {
-      throw new BadInputException("got " + bytes.length + " bytes of " + which.bytes(index));
-    }
-    List<Payload> pieces = new ArrayList<>(which.numbers().length);
-    Bytes all = new Bytes(ByteBuffer.wrap(bytes));
+  /** Cuts bytes into pieces, and checks each. */
+  static Answer.Tiles tiles(Wanted.Tiles wanted, ByteBuffer bytes) {
+    SegmentIndex index = wanted.index();
+    Bytes all = new Bytes(bytes);
+    checkLength(all, wanted.which().bytes(index));
+    List<Payload> pieces = new ArrayList<>(wanted.digests().size());
     int at = 0;
-    for (int piece : which.numbers()) {
-      pieces.add(all.slice(at, Pieces.size(index, piece)));
-      int level = Pieces.level(piece);
-      int endTile = piece == Pieces.BASE ? TILES : Pieces.firstTile(piece) + 1;
-      for (int tile = Pieces.firstTile(piece); tile < endTile; tile++) {
-        int size = index.size(tile, level);
-        if (!all.slice(at, size).digest().equals(index.tileDigest(tile, level))) {
-          throw new BadInputException("tile " + tile + " of level " + level + " is wrong");
-        }
-        at += size;
-      }
+    for (int number : wanted.which().numbers()) {
+      Bytes piece = all.slice(at, Pieces.size(index, number));
+      check(index, number, wanted.digests().get(pieces.size()), piece);
+      pieces.add(piece);
+      at += piece.length();
     }
-    return pieces;
+    return new Answer.Tiles(pieces);
+  }
+
+  /** Of the index it uses only the sizes. */
+  static void check(SegmentIndex index, int piece, Digest digest, Bytes bytes) {
+    checkLength(bytes, Pieces.size(index, piece));
+    if (!digest.equals(piece == Pieces.BASE ? sealOfBase(index, bytes) : bytes.digest())) {
+      throw new BadInputException(
+          piece == Pieces.BASE
+              ? "the base layer is wrong"
+              : "tile "
+                  + Pieces.firstTile(piece)
+                  + " of level "
+                  + Pieces.level(piece)
+                  + " is wrong");
+    }
+  }
+
+  private static Digest sealOfBase(SegmentIndex index, Bytes layer) {
+    ByteBuffer bytes = layer.buffer().slice();
+    List<Digest> tiles = new ArrayList<>(TILES);
+    for (int tile = 0; tile < TILES; tile++) {
+      int start = index.offset(tile, Grid.BASE_LEVEL);
+      tiles.add(Digest.of(bytes.limit(start + index.size(tile, Grid.BASE_LEVEL)).position(start)));
+    }
+    return new HashTree(tiles).root();
+  }
+
+  private static void checkLength(Bytes bytes, int length) {
+    if (bytes.length() != length) {
+      throw new BadInputException("got " + bytes.length() + " bytes of " + length);
+    }
   }
 }

@@ -88,7 +88,7 @@ final class CacheOnDisk implements AutoCloseable {
   private static void assertRight(SegmentIndex index, int piece, Payload sent) {
     byte[] bytes = new byte[sent.length()];
     ((Bytes) sent).buffer().duplicate().get(bytes);
-    assertThat(Verifier.pieces(index, new Pieces(piece), bytes)).hasSize(1);
+    Verifier.check(index, piece, Pieces.digest(index, piece), new Bytes(ByteBuffer.wrap(bytes)));
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 
 /**
  * Writes a response's body from a handler's thread. It blocks while the client is behind, so that a
@@ -26,12 +27,15 @@ public final class BodyStream extends OutputStream {
     void fill(ByteBuffer buffer) throws IOException;
   }
 
-  private final Channel channel;
+  final Channel channel;
+  private final UnaryOperator<ByteBuf> framing;
   private ChannelFuture previous;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
   private long nextAtNs = System.nanoTime();
 
-  BodyStream(Channel channel) {
+  /** {@code framing} turns a piece of the body into what is written. */
+  BodyStream(Channel channel, UnaryOperator<ByteBuf> framing) {
+    this.framing = framing;
     this.channel = channel;
     previous = channel.newSucceededFuture();
   }
@@ -48,9 +52,7 @@ public final class BodyStream extends OutputStream {
 
   /** Sends the remaining bytes without copying them, so they must never change. */
   public void send(ByteBuffer bytes) throws IOException {
-    for (int at = bytes.position(); at < bytes.limit(); at += PIECE_BYTES) {
-      send(Unpooled.wrappedBuffer(bytes.slice(at, Math.min(PIECE_BYTES, bytes.limit() - at))));
-    }
+    send(Unpooled.wrappedBuffer(bytes));
   }
 
   /** Has the bytes put straight into the buffer that goes to the socket. */
@@ -68,8 +70,9 @@ public final class BodyStream extends OutputStream {
     bytesPerSecond = rate;
   }
 
-  private void send(ByteBuf piece) throws IOException {
-    int burstBytes = SendQueue.burstBytes(bytesPerSecond);
+  /** Releases the piece once it has been written. */
+  public void send(ByteBuf piece) throws IOException {
+    int burstBytes = Math.min(PIECE_BYTES, SendQueue.burstBytes(bytesPerSecond));
     try {
       while (piece.isReadable()) {
         int bytes = Math.min(burstBytes, piece.readableBytes());
@@ -78,7 +81,9 @@ public final class BodyStream extends OutputStream {
         }
         nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
         ChannelFuture before = previous;
-        previous = channel.writeAndFlush(new DefaultHttpContent(piece.readRetainedSlice(bytes)));
+        previous =
+            channel.writeAndFlush(
+                new DefaultHttpContent(framing.apply(piece.readRetainedSlice(bytes))));
         await(before);
       }
     } finally {

@@ -3,7 +3,6 @@ package com.lumendome.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.node.net.Network;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,19 +23,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request of a {@link NodeClient} and its answer, which must state its length. Those that share
- * a connection stand in its pipeline in order, and each leaves once it has its answer.
+ * One request of a {@link NodeClient} and its answer. Those that share a connection stand in its
+ * pipeline in order, and each leaves once it has its answer.
  */
 @ChannelHandler.Sharable
 final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
-  /** Three times the largest pack. */
-  private static final int MAX_BODY_BYTES = 32 << 20;
 
   /** When a connection last brought a part of any answer. */
   private static final AttributeKey<Long> READ_AT_NS = AttributeKey.valueOf("readAtNs");
 
   private final String node;
   private final FullHttpRequest request;
+  private final AnswerReader reader;
   private final Network network;
   private final int stallMs;
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
@@ -46,12 +44,13 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
 
   // Owned by the thread of the channel in use.
   private int status;
-  private byte[] body = new byte[0];
-  private int filled;
+
   private boolean finished;
   private Runnable unanswered = this::hungUp;
 
-  Exchange(String node, FullHttpRequest request, Network network, int stallMs) {
+  Exchange(
+      String node, FullHttpRequest request, AnswerReader reader, Network network, int stallMs) {
+    this.reader = reader;
     this.node = node;
     this.request = request;
     this.network = network;
@@ -84,7 +83,7 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void hungUp() {
-    fail("closed the connection after " + filled + " of " + body.length + " bytes");
+    fail("closed the connection after " + reader.progress());
   }
 
   @Nullable Void unreachable(Throwable failure) {
@@ -127,28 +126,27 @@ final class Exchange extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpResponse head ? head.status().code() < 200 : status == 0) {
       return; // News that the answer is being worked on.
     }
-    if (part instanceof HttpResponse head) {
-      long length = HttpUtil.getContentLength(head, -1L);
-      if (length < 0 || length > MAX_BODY_BYTES) {
-        fail("sent an answer of no stated length, or of over " + MAX_BODY_BYTES + " bytes");
-        return;
+    try {
+      if (part instanceof HttpResponse head) {
+        status = head.status().code();
+        reader.begin(status, HttpUtil.getContentLength(head, -1L));
       }
-      status = head.status().code();
-      body = new byte[(int) length];
-    }
-    if (part instanceof HttpContent content) {
-      ByteBuf bytes = content.content();
-      bytes.getBytes(bytes.readerIndex(), body, filled, bytes.readableBytes());
-      filled += bytes.readableBytes();
+      if (part instanceof HttpContent content) {
+        reader.take(content.content());
+      }
+    } catch (IOException e) {
+      fail(String.valueOf(e.getMessage()));
+      return;
     }
     if (part instanceof LastHttpContent) {
       finished = true;
       context.pipeline().remove(this);
       end();
       if (status / 100 == 2) {
-        result.complete(body);
+        result.complete(reader.body());
       } else {
-        result.completeExceptionally(new HttpError(status, new String(body, UTF_8).strip()));
+        result.completeExceptionally(
+            new HttpError(status, new String(reader.body(), UTF_8).strip()));
       }
     }
   }

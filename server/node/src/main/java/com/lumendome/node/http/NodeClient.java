@@ -5,6 +5,7 @@ import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.net.Hangup;
 import com.lumendome.node.net.Network;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -14,10 +15,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes HTTP requests of other nodes, as this node. Any thread may call it, and nothing blocks.
@@ -32,6 +37,16 @@ public final class NodeClient {
   /** Below the server's, so that it does not close a connection just as we use it again. */
   private static final int IDLE_TIMEOUT_S = 45;
 
+  /** Each read may cost an acknowledgment too. This much still fits in a core's cache. */
+  private static final int MOST_READ_BYTES = 256 << 10;
+
+  /** A site makes the fetches of one tick within about this time. */
+  private static final int GATHER_MS = 1;
+
+  /** Fetches that may share a bundle. */
+  record Kind(String node, boolean bulk, int stallMs) {}
+
+  private final Map<Kind, Bundler> bundlers = new ConcurrentHashMap<>();
   private final Network network;
   private final Map<Member, HttpPool> pools = new ConcurrentHashMap<>();
 
@@ -45,7 +60,7 @@ public final class NodeClient {
   }
 
   public CompletableFuture<byte[]> get(String node, String path, int stallMs) {
-    return send(node, request(HttpMethod.GET, path, new byte[0]), false, stallMs);
+    return send(node, request(HttpMethod.GET, path, new byte[0]), stallMs);
   }
 
   /**
@@ -56,12 +71,61 @@ public final class NodeClient {
    */
   public CompletableFuture<byte[]> fetch(
       String node, String path, String range, Urgency urgency, boolean bulk, int stallMs) {
-    FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
-    request.headers().set(Urgency.HEADER, urgency.header());
-    if (!range.isEmpty()) {
-      request.headers().set("range", range);
+    return sendAlone(new Kind(node, bulk, stallMs), new Bundle.Line(path, urgency.header(), range));
+  }
+
+  /**
+   * The same of an origin, in a {@link Bundle} if there are many. It cannot be cancelled.
+   *
+   * @param buffers gives a heap buffer with so many bytes remaining, which the body may be put in
+   */
+  public CompletableFuture<ByteBuffer> fetch(
+      String node, String path, Urgency urgency, int stallMs, IntFunction<ByteBuffer> buffers) {
+    CompletableFuture<ByteBuffer> body = new CompletableFuture<>();
+    bundler(new Kind(node, urgency.kind().isBulk(), stallMs))
+        .add(
+            new Bundler.Order(new Bundle.Line(path, urgency.header(), ""), buffers, body),
+            System.nanoTime() / 1_000);
+    return body;
+  }
+
+  private Bundler bundler(Kind of) {
+    return bundlers.computeIfAbsent(
+        of,
+        kind ->
+            new Bundler(
+                orders -> sendAll(kind, orders), task -> network.schedule(task, GATHER_MS)));
+  }
+
+  void sendAll(Kind kind, List<Bundler.Order> orders) {
+    if (orders.size() == 1) {
+      CompletableFuture<ByteBuffer> body = orders.getFirst().body();
+      sendAlone(kind, orders.getFirst().line())
+          .thenApply(bytes -> body.complete(ByteBuffer.wrap(bytes)))
+          .exceptionally(body::completeExceptionally);
+      return;
     }
-    return send(node, request, bulk, stallMs);
+    byte[] lines = Bundle.encode(orders.stream().map(Bundler.Order::line).toList());
+    send(kind, request(HttpMethod.POST, Bundle.PATH, lines), new BundleReader(orders))
+        .whenComplete((_, failure) -> orders.forEach(order -> endIfOpen(kind, order, failure)));
+  }
+
+  private void endIfOpen(Kind kind, Bundler.Order order, @Nullable Throwable failure) {
+    if (failure instanceof HttpError) {
+      bundler(kind).refused(System.nanoTime() / 1_000);
+      sendAll(kind, List.of(order));
+    } else if (!order.body().isDone()) {
+      order
+          .body()
+          .completeExceptionally(
+              failure != null ? failure : new IOException(kind.node + " left a fetch unanswered"));
+    }
+  }
+
+  private CompletableFuture<byte[]> sendAlone(Kind kind, Bundle.Line line) {
+    FullHttpRequest request = request(HttpMethod.GET, line.path(), new byte[0]);
+    request.headers().add(line.headers());
+    return send(kind, request, new AnswerReader.Whole());
   }
 
   /** Gets {@code length} bytes from {@code offset} on. */
@@ -69,11 +133,11 @@ public final class NodeClient {
       String node, String path, long offset, int length, int stallMs) {
     FullHttpRequest request = request(HttpMethod.GET, path, new byte[0]);
     request.headers().set("range", ByteRange.asking(offset, length));
-    return send(node, request, false, stallMs);
+    return send(node, request, stallMs);
   }
 
   public CompletableFuture<byte[]> post(String node, String path, byte[] body, int stallMs) {
-    return send(node, request(HttpMethod.POST, path, body), false, stallMs);
+    return send(node, request(HttpMethod.POST, path, body), stallMs);
   }
 
   private static FullHttpRequest request(HttpMethod method, String path, byte[] body) {
@@ -84,17 +148,24 @@ public final class NodeClient {
     return request;
   }
 
-  private CompletableFuture<byte[]> send(
-      String node, FullHttpRequest request, boolean bulk, int stallMs) {
+  private CompletableFuture<byte[]> send(String node, FullHttpRequest request, int stallMs) {
+    return send(new Kind(node, false, stallMs), request, new AnswerReader.Whole());
+  }
+
+  private CompletableFuture<byte[]> send(Kind kind, FullHttpRequest request, AnswerReader reader) {
+    String node = kind.node;
     Optional<Member> found = network.membership().find(node);
     if (found.isEmpty()) {
       return CompletableFuture.failedFuture(new IOException(node + " is not in the cluster file"));
     }
     Member target = found.get();
     request.headers().set("host", target.address().toString());
-    Exchange exchange = new Exchange(node, request, network, stallMs);
+    Exchange exchange = new Exchange(node, request, reader, network, kind.stallMs);
     begin(
-        exchange, pools.computeIfAbsent(target, _ -> new HttpPool(() -> dial(target))), bulk, true);
+        exchange,
+        pools.computeIfAbsent(target, _ -> new HttpPool(() -> dial(target))),
+        kind.bulk,
+        true);
     return exchange.result();
   }
 
@@ -129,6 +200,9 @@ public final class NodeClient {
   }
 
   private static Channel prepare(Channel channel) {
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2_048, 16_384, MOST_READ_BYTES));
     channel
         .pipeline()
         .addLast(

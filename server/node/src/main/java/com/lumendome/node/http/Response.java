@@ -2,6 +2,7 @@ package com.lumendome.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -69,6 +70,24 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     ByteRange range = ByteRange.of(request, bytes.remaining());
     ByteBuffer part = bytes.slice(bytes.position() + (int) range.start(), (int) range.length());
     return ranged(range, out -> out.send(part));
+  }
+
+  /** A range of the buffer, which it holds on to until it has been written. */
+  public static Response ranged(ByteRange range, ByteBuf bytes) {
+    ByteBuf part = bytes.retainedSlice((int) range.start(), (int) range.length());
+    return ranged(
+        range,
+        new Body() {
+          @Override
+          public void writeTo(BodyStream out) throws IOException {
+            out.send(part.retain());
+          }
+
+          @Override
+          public void release() {
+            part.release();
+          }
+        });
   }
 
   public Response withStatus(int other) {

@@ -13,10 +13,12 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.NodeClient;
 import com.lumendome.node.http.PacedLink;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** An origin, over HTTP. */
 public record NodeSource(NodeClient client, String node) implements Source {
@@ -37,7 +39,23 @@ public record NodeSource(NodeClient client, String node) implements Source {
 
   @Override
   public CompletableFuture<byte[]> get(Part part) {
-    return ask(SHOWS + part.show() + "/", part).exceptionallyCompose(NodeSource::translated);
+    return translating(fetch(part, pathOf(part), ""));
+  }
+
+  @Override
+  public CompletableFuture<ByteBuffer> get(Part part, IntFunction<ByteBuffer> buffers) {
+    return translating(client.fetch(node, pathOf(part), part.urgency(), STALL_MS, buffers));
+  }
+
+  private static String pathOf(Part part) {
+    StringBuilder path = new StringBuilder(SHOWS + part.show() + "/" + part.path());
+    String before = "/ranges?of=";
+    for (Part.Range range : part.ranges()) {
+      path.append(before).append(range.level());
+      path.append(':').append(range.offset()).append(':').append(range.length());
+      before = ",";
+    }
+    return path.toString();
   }
 
   @Override
@@ -78,13 +96,8 @@ public record NodeSource(NodeClient client, String node) implements Source {
     return CompletableFuture.failedFuture(translate(Failures.causeOf(failure)));
   }
 
-  private CompletableFuture<byte[]> ask(String folder, Part part) {
-    if (part.isWhole()) {
-      return fetch(part, folder + part.path(), "");
-    }
-    StringJoiner ranges = new StringJoiner(",", folder + part.path() + "/ranges?of=", "");
-    part.ranges().forEach(r -> ranges.add(r.level() + ":" + r.offset() + ":" + r.length()));
-    return fetch(part, ranges.toString(), "");
+  private static <T> CompletableFuture<T> translating(CompletableFuture<T> answer) {
+    return answer.exceptionallyCompose(NodeSource::translated);
   }
 
   private CompletableFuture<byte[]> fetch(Part part, String path, String range) {

@@ -296,11 +296,15 @@ public final class DiskTier {
     }
   }
 
-  /** Stores pieces, unless the disk is behind, turns over too fast, or holds only better ones. */
-  public void offer(
+  /**
+   * Stores pieces, unless the disk is behind, turns over too fast, or holds only better ones.
+   *
+   * @return whether it does, and so whether the waiter will hear of it
+   */
+  public boolean offer(
       Catalog catalog, Wanted.Tiles where, List<Payload> pieces, Waiter<Long> waiter) {
     if (!used) {
-      return;
+      return false;
     }
     SegmentKey key = SegmentKey.of(where);
     Disk disk = toWrite(key);
@@ -316,6 +320,7 @@ public final class DiskTier {
     } else {
       disk.writer.skip();
     }
+    return taken;
   }
 
   /**

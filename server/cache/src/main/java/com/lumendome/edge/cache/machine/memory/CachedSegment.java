@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +34,6 @@ public final class CachedSegment {
 
   /** It has left memory without its trees, so nothing more can be fetched for it. */
   public volatile boolean lapsed;
-
-  /** Reads from disk that are under way, and so still use the lent index. */
-  public final AtomicInteger reads = new AtomicInteger();
 
   /** When the last viewer who is known to be coming will have come. A hint, from any thread. */
   private volatile long wantedAtMs;
@@ -94,7 +90,7 @@ public final class CachedSegment {
   }
 
   public Wanted.Tiles wanted(Pieces which) {
-    return new Wanted.Tiles(show.id, number, indexToKeep(), which);
+    return new Wanted.Tiles(show.id, number, which.sharp() ? index : indexToKeep(), which);
   }
 
   /** The machine's thread only. */

@@ -1,6 +1,5 @@
 package com.lumendome.edge.cache.machine.memory;
 
-import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.SegmentIndex;
 import java.util.ArrayDeque;
@@ -9,11 +8,10 @@ import java.util.Objects;
 
 /** Keeps the hash trees of the segments in memory outside the heap. The machine's thread only. */
 final class IndexSlots {
-  private static final long RECHECK_MS = 1_000;
 
   private final Deque<Integer> free = new ArrayDeque<>();
   private final SlabPort port;
-  private final CacheTime time;
+
   private int count;
 
   /** One segment's place. */
@@ -23,9 +21,8 @@ final class IndexSlots {
     }
   }
 
-  IndexSlots(SlabPort port, CacheTime time) {
+  IndexSlots(SlabPort port) {
     this.port = port;
-    this.time = time;
   }
 
   void moveIn(CachedSegment segment) {
@@ -46,14 +43,6 @@ final class IndexSlots {
       segment.lapsed = true;
     }
     segment.slot = null;
-    port.afterReaders(() -> freeAfterReads(segment, slot.number()));
-  }
-
-  private void freeAfterReads(CachedSegment segment, int number) {
-    if (segment.reads.get() == 0) {
-      free.push(number);
-    } else {
-      time.after(RECHECK_MS, () -> freeAfterReads(segment, number));
-    }
+    port.afterReaders(() -> free.push(slot.number()));
   }
 }

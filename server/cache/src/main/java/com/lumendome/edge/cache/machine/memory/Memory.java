@@ -93,7 +93,7 @@ public final class Memory {
     this.port = port;
     this.time = time;
     slabs = new Slabs(limits.memoryBytes(), port, time);
-    slots = new IndexSlots(port, time);
+    slots = new IndexSlots(port);
     limitBytes = Math.min(limits.memoryBytes(), slabs.maxBytes());
     heapBytes = Math.min(limits.heapBytes(), limitBytes / 2);
     reserveBytes =
@@ -183,7 +183,7 @@ public final class Memory {
             || slabs.fits(length)
             || slabs.hasSpareFor(length)
             || slabs.heldBytes() + slabs.slabBytes() <= slabLimitBytes();
-    segment.place(piece, room ? slabs.write(segment, content) : NOWHERE);
+    segment.place(piece, room ? slabs.write(segment, piece, content) : NOWHERE);
     return room;
   }
 
@@ -202,19 +202,18 @@ public final class Memory {
     long evicted = 0;
     for (Tenant tenant : slab.tenants) {
       CachedSegment segment = tenant.show().segments.get(tenant.segment());
-      for (int piece = 0; segment != null && piece < segment.placesKnown(); piece++) {
+      int piece = tenant.piece();
+      if (segment != null && slab.holds(segment.place(piece))) {
         long place = segment.place(piece);
-        if (slab.holds(place)) {
-          int length = Slabs.lengthOf(place);
-          long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
-          if (usedAtMs > lateMs
-              && length <= keepBytes
-              && put(segment, piece, slabs.read(place, segment.index, piece))) {
-            keepBytes -= length;
-          } else {
-            segment.place(piece, NOWHERE);
-            evicted += length;
-          }
+        int length = Slabs.lengthOf(place);
+        long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
+        if (usedAtMs > lateMs
+            && length <= keepBytes
+            && put(segment, piece, slabs.read(place, segment.index, piece))) {
+          keepBytes -= length;
+        } else {
+          segment.place(piece, NOWHERE);
+          evicted += length;
         }
       }
     }

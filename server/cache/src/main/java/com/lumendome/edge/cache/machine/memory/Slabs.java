@@ -47,7 +47,7 @@ final class Slabs {
   static final class Slab {
     final long begunAtMs;
 
-    /** The segments that have had pieces in it. */
+    /** The pieces that have been put in it. */
     final List<Tenant> tenants = new ArrayList<>();
 
     private final int number;
@@ -65,8 +65,8 @@ final class Slabs {
     }
   }
 
-  /** A segment by number, so that a slab does not keep an evicted index alive. */
-  record Tenant(ResidentShow show, int segment) {}
+  /** A piece by numbers, so that a slab does not keep an evicted index alive. */
+  record Tenant(ResidentShow show, int segment, int piece) {}
 
   Slabs(long limitBytes, SlabPort bytes, CacheTime time) {
     this.bytes = bytes;
@@ -122,13 +122,10 @@ final class Slabs {
   }
 
   /** Copies a piece in, and returns its place. One that is larger than a slab gets its own. */
-  long write(CachedSegment segment, Payload piece) {
+  long write(CachedSegment segment, int number, Payload piece) {
     int length = piece.length();
     Slab slab = fits(length) ? filled.getLast() : begin(length);
-    Tenant tenant = new Tenant(segment.show, segment.number);
-    if (slab.tenants.isEmpty() || !slab.tenants.getLast().equals(tenant)) {
-      slab.tenants.add(tenant);
-    }
+    slab.tenants.add(new Tenant(segment.show, segment.number, number));
     int offset = slab.end;
     bytes.write(slab.number, offset, piece);
     slab.end += length;

@@ -4,8 +4,10 @@ import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
 
+import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -38,6 +40,15 @@ public record Pieces(int... numbers) {
     return piece == BASE ? index.packBytes(BASE_LEVEL) : index.size(firstTile(piece), level(piece));
   }
 
+
+  /** A sharp tile's SHA-256, or the root of the base layer's hash tree. */
+  public static Digest digest(SegmentIndex index, int piece) {
+    return piece == BASE
+        ? index.seals().get(BASE_LEVEL)
+        : index.tileDigest(firstTile(piece), level(piece));
+  }
+
+  
   public static int firstTile(int piece) {
     return piece == BASE ? 0 : (piece - 1) % TILES;
   }
@@ -53,6 +64,12 @@ public record Pieces(int... numbers) {
   /** The base layer never shares a fetch with sharp tiles. */
   public boolean sharp() {
     return numbers[0] != BASE;
+  }
+
+  List<Digest> digests(SegmentIndex index) {
+    Digest[] digests = new Digest[numbers.length];
+    Arrays.setAll(digests, i -> digest(index, numbers[i]));
+    return Arrays.asList(digests);
   }
 
   public int bytes(SegmentIndex index) {

@@ -1,12 +1,20 @@
 package com.lumendome.edge.cache.machine.port;
 
+import com.lumendome.media.Payload;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The machine's way to stores, origins and neighbors. Each reply comes once, within seconds. */
 public interface SourcePort {
   void ask(String source, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply);
+
+  /**
+   * Says that nobody will look again at the pieces of one answer, so that their memory can take
+   * another. It need not be said.
+   */
+  default void recycle(List<Payload> pieces) {}
 
   /**
    * The smallest request that there is. The reply is a pong, or says why there was none.

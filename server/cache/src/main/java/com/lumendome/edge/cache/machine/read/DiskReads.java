@@ -142,13 +142,12 @@ public final class DiskReads {
       Arrays.stream(task).forEach(read -> read.ended(false));
       return;
     }
-    segment.reads.incrementAndGet();
+
     task[0].stored.read(
         segment.index,
         new Pieces(pieces),
         into,
         right -> {
-          segment.reads.decrementAndGet();
           if (!right) {
             segment.doubt(pieces[0]);
           }

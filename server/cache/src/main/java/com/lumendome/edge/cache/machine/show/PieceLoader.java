@@ -93,14 +93,20 @@ public final class PieceLoader {
     }
   }
 
-  void offerToDisk(CachedSegment segment, Pieces which, List<Payload> pieces) {
-    tools
-        .disk()
-        .offer(
-            segment.show.catalog(),
-            segment.wanted(which),
-            pieces,
-            Waiter.ifDone(_ -> lookAtDisk(segment)));
+  /** {@code unshared} says that nobody else has the pieces, which are all of one answer. */
+  void offerToDisk(
+      CachedSegment segment, Wanted.Tiles where, List<Payload> pieces, boolean unshared) {
+    Runnable ended = unshared ? () -> tools.ports().sources().recycle(pieces) : () -> {};
+    Waiter<Long> waiter =
+        new Waiter<>(
+            _ -> {
+              lookAtDisk(segment);
+              ended.run();
+            },
+            _ -> ended.run());
+    if (!tools.disk().offer(segment.show.catalog(), where, pieces, waiter)) {
+      ended.run();
+    }
   }
 
   /** Returns the segment's pieces that are there, and lets the site's thread know them too. */
@@ -169,19 +175,20 @@ public final class PieceLoader {
   }
 
   private void fetch(CachedSegment segment, Pieces which, Need need) {
-    Fetch<List<Payload>> fetch =
-        new Fetch<>(segment.wanted(which), which.bytes(segment.index), need);
+    Wanted.Tiles wanted = segment.wanted(which);
+    Fetch<List<Payload>> fetch = new Fetch<>(wanted, which.bytes(segment.index), need);
     for (int piece : which.numbers()) {
       segment.running.put(piece, fetch);
     }
     fetch.forCrowd = segment.forCrowd;
     fetch.storeLevel = segment.show.storeLevel;
-    fetch.ended = answer -> ended(segment, which, fetch, answer);
+    fetch.ended = answer -> ended(segment, wanted, fetch, answer);
     tools.fetcher().submit(fetch);
   }
 
   private void ended(
-      CachedSegment segment, Pieces which, Fetch<List<Payload>> fetch, Answer answer) {
+      CachedSegment segment, Wanted.Tiles wanted, Fetch<List<Payload>> fetch, Answer answer) {
+    Pieces which = wanted.which();
     Runnable lowerFlags = () -> Arrays.stream(which.numbers()).forEach(segment::lowerFlags);
     for (int piece : which.numbers()) {
       segment.running.remove(piece);
@@ -192,7 +199,7 @@ public final class PieceLoader {
       tools.memory().add(segment, which, pieces);
       lowerFlags.run();
       if (!fetch.fromDisk) {
-        offerToDisk(segment, which, pieces);
+        offerToDisk(segment, wanted, pieces, fetch.waiters.isEmpty());
       }
       fetch.succeed(pieces);
     } else if (answer instanceof Answer.Failed failed) {

@@ -145,7 +145,7 @@ public final class ShowLoader {
     CachedSegment cached = show == null || closed ? null : show.segments.get(number);
     if (cached != null && cached.has(Pieces.BASE)) {
       Payload base = tools.memory().copy(cached, Pieces.BASE);
-      pieces.offerToDisk(cached, Pieces.BASE_LAYER, List.of(base));
+      pieces.offerToDisk(cached, cached.wanted(Pieces.BASE_LAYER), List.of(base), false);
       ended.run();
     } else if (cached != null) {
       pieces.load(cached, Pieces.BASE_LAYER, Need.FOR_DISK, Waiter.ifEnded(ended));
@@ -223,7 +223,8 @@ public final class ShowLoader {
     if (head.base() != null) {
       tools.memory().add(segment, Pieces.BASE_LAYER, List.of(head.base()));
       if (!fetch.fromDisk) {
-        pieces.offerToDisk(segment, Pieces.BASE_LAYER, List.of(head.base()));
+        Wanted.Tiles where = new Wanted.Tiles(id, number, head.index(), Pieces.BASE_LAYER);
+        pieces.offerToDisk(segment, where, List.of(head.base()), true);
       }
     }
     heads.remove(number);
