@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 
 /**
@@ -19,6 +20,8 @@ final class HugePages {
 
   private static final int READ_WRITE = 0x3;
   private static final int PRIVATE_ANONYMOUS = 0x22;
+  private static final int MADV_POPULATE_WRITE = 23;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final long MAP_FAILED = -1;
 
@@ -49,6 +52,28 @@ final class HugePages {
     return MemorySegment.ofAddress(address)
         .reinterpret(bytes, Arena.ofAuto(), _ -> unmap(address, bytes))
         .asByteBuffer();
+  }
+
+  /** Has Linux supply the pages now, which it does since version 5.14. No byte changes. */
+  static void populate(ByteBuffer buffer) {
+    advise(buffer, MADV_POPULATE_WRITE);
+  }
+
+  /** Gives the pages back now, since the collector may be long in coming. */
+  static void discard(ByteBuffer buffer) {
+    advise(buffer, MADV_DONTNEED);
+  }
+
+  private static void advise(ByteBuffer buffer, int advice) {
+    try {
+      if (buffer.capacity() >= BYTES) {
+        MADVISE.invokeExact(MemorySegment.ofBuffer(buffer).address(), (long) buffer.capacity(), advice);
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("madvise", e);
+    } finally {
+      Reference.reachabilityFence(buffer);
+    }
   }
 
   private static long map(long bytes) {

@@ -1,5 +1,10 @@
 package com.lumendome.edge.cache;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executors;
+import java.util.Queue;
+import java.util.ArrayDeque;
+
 import static com.lumendome.media.SegmentIndex.TREES_BYTES;
 
 import com.lumendome.edge.cache.machine.port.Pieces;
@@ -18,6 +23,14 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 final class OffHeapSlabs implements SlabPort {
   private static final int SLOTS_A_BLOCK = HugePages.BYTES / TREES_BYTES;
 
+  /**
+   * In a virtual machine, the first touch of a gigabyte can take over a second. So another thread
+   * touches this many slabs ahead.
+   */
+  private static final int SLABS_AHEAD = 4;
+
+  private final Queue<ByteBuffer> ahead = new ArrayDeque<>();
+  private final Executor toucher = Executors.newCachedThreadPool(new DefaultThreadFactory("cache-pages", true));
   private final ReadBuffers readBuffers = new ReadBuffers();
 
   private final List<ByteBuffer> slotBlocks = new ArrayList<>();
@@ -30,12 +43,17 @@ final class OffHeapSlabs implements SlabPort {
 
   @Override
   public void allocate(int slab, int bytes) {
-    buffers.set(slab, HugePages.allocate(bytes));
+    while (bytes == MAX_SLAB_BYTES && ahead.size() <= Math.min(slab / SLABS_AHEAD, SLABS_AHEAD)) {
+      ByteBuffer next = HugePages.allocate(bytes);
+      ahead.add(next);
+      toucher.execute(() -> HugePages.populate(next));
+    }
+    buffers.set(slab, bytes == MAX_SLAB_BYTES ? ahead.remove() : HugePages.allocate(bytes));
   }
 
   @Override
   public void free(int slab) {
-    buffers.set(slab, null);
+    HugePages.discard(buffers.getAndSet(slab, null));
   }
 
   @Override

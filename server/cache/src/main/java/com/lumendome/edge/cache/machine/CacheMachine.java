@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.site.session.TileSource.Show;
+
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
@@ -118,12 +120,13 @@ public final class CacheMachine implements TileSource {
   public void tick(long nowUs) {
     time.set(nowUs);
     time.tick();
-    memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble());
+    long baseBytesPerSecond = shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum();
+ memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble(), baseBytesPerSecond);
     memory.tick();
     reads.tick();
     remotes.tick();
     disk.tick();
-    fetcher.tick(shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum());
+    fetcher.tick(baseBytesPerSecond);
     backfill.tick();
     peers.tick();
     placer.tick();

@@ -117,13 +117,13 @@ class MemoryTest {
     large.add(segment, false);
     List<Payload> megabyte = List.of(bytes(0, 1 << 20));
 
-    large.follow(1);
+    large.follow(1, 0);
     IntStream.range(1, 200).forEach(piece -> large.add(segment, new Pieces(piece), megabyte));
     assertThat(heldMb.getAsDouble()).isBetween(28.0, 33.0);
 
-    large.follow(3);
+    large.follow(3, 0);
     IntStream.range(200, 300).forEach(piece -> large.add(segment, new Pieces(piece), megabyte));
-    large.follow(0);
+    large.follow(0, 0);
     large.add(segment, new Pieces(300), megabyte);
     assertThat(heldMb.getAsDouble()).isBetween(60.0, 65.0);
   }

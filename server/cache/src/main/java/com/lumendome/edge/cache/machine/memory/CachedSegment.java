@@ -107,20 +107,25 @@ public final class CachedSegment {
     return open;
   }
 
+  /** A viewer who has yet to be sent its base layer plays it then. */
   public void wantAt(long atMs) {
     if (atMs > wantedAtMs) {
       wantedAtMs = atMs;
     }
+    pieces.setOpaque(2 * Pieces.BASE + 1, atMs);
   }
 
   boolean isUnwantedSince(long sinceMs) {
     return Math.max(usedAtMs, wantedAtMs) < sinceMs;
   }
 
-  public void touch(int piece, long nowMs) {
+  public void touchIndex(long nowMs) {
     if (usedAtMs < nowMs) {
       usedAtMs = nowMs;
     }
+  }
+
+  public void touch(int piece, long nowMs) {
     AtomicLongArray known = pieces;
     if (2 * piece < known.length()) {
       known.setOpaque(2 * piece + 1, nowMs);

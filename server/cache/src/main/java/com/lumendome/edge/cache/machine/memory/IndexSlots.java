@@ -32,12 +32,12 @@ final class IndexSlots {
   }
 
   /**
-   * Only a segment that a fetch may still hold takes its trees back to the heap. The collector
+   * Only a segment that somebody may still hold takes its trees back to the heap. The collector
    * finds out late that an old object is dead, so copies for all would fill the heap.
    */
   void moveOut(CachedSegment segment) {
     Slot slot = Objects.requireNonNull(segment.slot);
-    if (segment.awaited || !segment.running.isEmpty()) {
+    if (segment.awaited) {
       segment.index = slot.copy();
     } else {
       segment.lapsed = true;

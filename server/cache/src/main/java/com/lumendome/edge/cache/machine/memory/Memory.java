@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what is in memory within its limit. Pieces leave in the order they came, but one that was
- * used lately goes round again. A policy that admits by frequency would turn away exactly what was
+ * used lately, or is awaited, goes round again. A policy that admits by frequency would turn away exactly what was
  * read ahead. The machine's thread only, but for {@link #lend}.
  */
 public final class Memory {
@@ -34,20 +34,24 @@ public final class Memory {
   /** Any edge's heap has this much room for segments, however small its share is. */
   private static final long LEAST_HEAP_BYTES = 64 << 20;
 
-  /** An index that the disk can give again goes when nobody has wanted it for this long. */
+  /** An index with no piece in memory goes when nobody has wanted it for this long. */
   private static final long IDLE_INDEX_MS = 2_000;
 
   /** Any other segment goes after this, or every show ever played would keep its catalog open. */
   private static final long IDLE_SEGMENT_MS = 600_000;
 
-  /** An index and a base layer outstay sharp tiles: the index is held from base to last tile. */
-  private static final long BASE_GRACE_MS = 5_000;
+  
 
   /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */
-  private static final long AHEAD_AGE_MS = 2 * BASE_GRACE_MS;
+  private static final long AHEAD_AGE_MS = 10_000;
 
   /** Kept empty: an emptied slab waits about a tick for its readers, and fetches keep coming. */
   private static final double RESERVE_SHARE = 0.04;
+
+  /** A busy site keeps what comes in this time, but at most the share below. */
+  private static final double RESERVE_MS = 250;
+
+  private static final double MOST_RESERVE_SHARE = 0.25;
 
   private static final int LEAST_RESERVE_SLABS = 4;
 
@@ -65,6 +69,9 @@ public final class Memory {
   /** Three seconds of one viewer's tiles at the top level, and its base layer read ahead. */
   private static final long BYTES_A_VIEWER = 16 << 20;
 
+  /** Of the limit, what may be read ahead. More would be evicted before it is played. */
+  private static final double AHEAD_SHARE = 0.75;
+
   private final long limitBytes;
   private final long heapBytes;
   private final long reserveBytes;
@@ -77,6 +84,8 @@ public final class Memory {
   private final Counter evictedBytes;
   private final Counter skippedBytes;
   private long sweptAtMs;
+  private long tickedAtMs;
+  private double recentBytes;
 
   /** Pieces that came before this have been evicted, unless they were in use. */
   private long evictedUpToMs;
@@ -85,6 +94,7 @@ public final class Memory {
   private volatile long mostIndexBytes;
 
   private long audienceBytes = Long.MAX_VALUE;
+  private double aheadS = Double.POSITIVE_INFINITY;
 
   /** A segment, and its last use when it was looked at: a sort needs keys that stand still. */
   private record Use(CachedSegment segment, long atMs) {}
@@ -105,15 +115,27 @@ public final class Memory {
     skippedBytes = meters.counter("lumen.cache.memory.skipped.bytes");
   }
 
-  /** Lets the pieces fill what so many viewers need, or the slabs that are already full. */
-  public void follow(double viewers) {
+  /**
+   * Lets the pieces fill what so many viewers need, or the slabs that are already full.
+   *
+   * @param baseBytesPerSecond at which they play base layers, each segment counting once
+   */
+  public void follow(double viewers, long baseBytesPerSecond) {
+    aheadS = AHEAD_SHARE * limitBytes / baseBytesPerSecond;
     long kept = Math.min(audienceBytes, slabs.filledBytes());
     audienceBytes = Math.max(kept, (long) (IDLE_BYTES + BYTES_A_VIEWER * viewers));
   }
 
+  /** For how many seconds ahead of every viewer it has room for the base layer. */
+  public double aheadS() {
+    return aheadS;
+  }
+
   public void tick() {
     long nowMs = time.nowMs();
-    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
+ recentBytes *= Math.exp((tickedAtMs - nowMs) / RESERVE_MS);
+ tickedAtMs = nowMs;
+ if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
       sweptAtMs = nowMs;
       resident.stream().filter(this::isStale).toList().forEach(this::drop);
       bytes.set(slabs.filledBytes() + indexBytes());
@@ -178,6 +200,7 @@ public final class Memory {
   /** If the reserve has run out, a sharp tile is left out. The site will ask for it again. */
   private boolean put(CachedSegment segment, int piece, Payload content) {
     int length = content.length();
+ recentBytes += length;
     boolean room =
         piece == Pieces.BASE
             || slabs.fits(length)
@@ -188,8 +211,9 @@ public final class Memory {
   }
 
   private void makeRoom() {
+ long spareBytes = Math.max(reserveBytes, (long) Math.min(recentBytes, MOST_RESERVE_SHARE * slabLimitBytes()));
     while (slabs.filledBytes()
-        > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - reserveBytes))) {
+        > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - spareBytes))) {
       empty(slabs.takeOldest());
       evictedUpToMs = slabs.oldestMs();
     }
@@ -206,8 +230,7 @@ public final class Memory {
       if (segment != null && slab.holds(segment.place(piece))) {
         long place = segment.place(piece);
         int length = Slabs.lengthOf(place);
-        long usedAtMs = segment.usedAtMs(piece) + (piece == Pieces.BASE ? BASE_GRACE_MS : 0);
-        if (usedAtMs > lateMs
+        if (segment.usedAtMs(piece) > lateMs
             && length <= keepBytes
             && put(segment, piece, slabs.read(place, segment.index, piece))) {
           keepBytes -= length;
@@ -226,7 +249,7 @@ public final class Memory {
     return segment.isUnwantedSince(
         onlyAnIndex && segment.isOnDisk(Pieces.BASE)
             ? time.nowMs() - IDLE_INDEX_MS
-            : Math.max(evictedUpToMs - BASE_GRACE_MS, time.nowMs() - IDLE_SEGMENT_MS));
+            : Math.max(evictedUpToMs - IDLE_INDEX_MS, time.nowMs() - IDLE_SEGMENT_MS));
   }
 
   private void drop(CachedSegment segment) {

@@ -24,7 +24,7 @@ final class Slabs {
   /** No piece is empty, so this is no place. */
   static final long NOWHERE = 0;
 
-  private static final int OFFSET_BITS = 22;
+  private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(SlabPort.MAX_SLAB_BYTES);
   private static final int LENGTH_BITS = 26;
   private static final int MIN_SLAB_BYTES = 16 << 10;
 
@@ -71,7 +71,7 @@ final class Slabs {
   Slabs(long limitBytes, SlabPort bytes, CacheTime time) {
     this.bytes = bytes;
     this.time = time;
-    slabBytes = Math.clamp(limitBytes / LEAST_SLABS, MIN_SLAB_BYTES, 1 << OFFSET_BITS);
+    slabBytes = Math.clamp(limitBytes / LEAST_SLABS, MIN_SLAB_BYTES, SlabPort.MAX_SLAB_BYTES);
   }
 
   /**

@@ -8,6 +8,9 @@ public interface SlabPort {
   /** Slabs are numbered below this. */
   int MAX_SLABS = 1 << 16;
 
+  /** But for one that holds a single larger piece. */
+  int MAX_SLAB_BYTES = 4 << 20;
+
   void allocate(int slab, int bytes);
 
   void free(int slab);

@@ -83,7 +83,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
 
   @Override
   public @Nullable SegmentIndex index(int segment) {
-    CachedSegment cached = use(segment, Pieces.BASE);
+    CachedSegment cached = use(segment);
     return cached == null ? null : cached.index;
   }
 
@@ -211,13 +211,21 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   }
 
   private @Nullable CachedSegment use(int segment, int piece) {
+    CachedSegment cached = use(segment);
+    if (cached != null) {
+      cached.touch(piece, time.tickedAtMs());
+    }
+    return cached;
+  }
+
+  private @Nullable CachedSegment use(int segment) {
     if (!has(segment)) {
       return null;
     }
     CachedSegment cached = segments.get(segment);
     if (cached != null) {
-      cached.touch(piece, time.tickedAtMs());
-    } else if (missed.raise(segment)) {
+      cached.touchIndex(time.tickedAtMs());
+ } else if (missed.raise(segment)) {
       relay.missedIndex(segment);
     }
     return cached;

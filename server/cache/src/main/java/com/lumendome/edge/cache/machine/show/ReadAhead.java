@@ -78,7 +78,10 @@ public final class ReadAhead {
     // A newcomer's first segment is wanted at once, but is played only after its start.
     long playedAtMs = Math.max(dueAtMs, tools.time().nowMs() + Grid.SEGMENT_MS);
     for (int next = segment + 1; next <= segment + BASES_AFTER_A_MISS && show.has(next); next++) {
-      loadBase(next, playedAtMs + (long) (next - segment) * Grid.SEGMENT_MS);
+      long nextAtMs = playedAtMs + (long) (next - segment) * Grid.SEGMENT_MS;
+      if (nextAtMs - tools.time().nowMs() <= Math.max(FetchClass.AHEAD_MS, tools.memory().aheadS() * Grid.SEGMENT_MS)) {
+        loadBase(next, nextAtMs);
+      }
     }
   }
 
@@ -88,10 +91,17 @@ public final class ReadAhead {
     loadBase(segment, near ? Need.by(dueAtMs) : Need.SOME_TIME, Waiter.nobody());
   }
 
+  /** What memory has no room for goes straight to the disk, or else is not read ahead. */
   private void readBase(int from) {
+    boolean fits = tools.memory().aheadS() >= BASE_SEGMENTS;
+    boolean forDisk = !fits && tools.disk().takesBackfill();
+    int reach = fits || forDisk ? BASE_SEGMENTS : (int) tools.memory().aheadS();
+    if (reach * (long) Grid.SEGMENT_MS <= FetchClass.AHEAD_MS) {
+      return; // The viewer has those already.
+    }
     int steps = BASE_STEP;
     for (int next = baseRead.nextClearBit(from);
-        next <= from + BASE_SEGMENTS && show.has(next) && steps-- > 0;
+        next <= from + reach && show.has(next) && steps-- > 0;
         next = baseRead.nextClearBit(next)) {
       int segment = next;
       Runnable again = () -> baseRead.clear(segment);
@@ -102,6 +112,8 @@ public final class ReadAhead {
               _ -> tools.time().after(MissRelay.RETRY_MS, again));
       if (tools.disk().securesBase(show.id, segment)) {
         noteSecured(segment);
+      } else if (forDisk) {
+        loader.storeBase(segment, again);
       } else {
         loadBase(segment, Need.SOME_TIME, waiter);
       }
