@@ -16,6 +16,7 @@ final class AuctionShard implements Allocator {
   private final List<Book> polled = new ArrayList<>();
 
   private final Lineup lineup = new Lineup();
+  private final OrderWindow orders = new OrderWindow();
   private final Credit credit;
   private final PriceSearch search;
   private final Appraiser appraiser;
@@ -68,9 +69,20 @@ final class AuctionShard implements Allocator {
   public void clear(Market slice) {
     long nowUs = slice.nowUs();
     lineup.sort(nowUs, search.price());
-    for (int i = 0; i < lineup.size() && slice.bytesLeft() > 0; i++) {
-      Lot lot = lineup.get(i);
-      lot.book.offered(seller.sell(lot, priceFor(), nowUs), table, nowUs);
+    orders.open(slice.sharpBytesPerSecond() / search.shards(), slice.tickUs());
+    int turn = 0;
+    for (; turn < lineup.size() && slice.bytesLeft() > 0 && orders.hasRoom(); turn++) {
+      Lot lot = lineup.get(turn);
+      if (!lot.isAsleep(nowUs) || !lot.isOnOrder(nowUs)) {
+        lot.book.offered(seller.sell(lot, priceFor(lot, nowUs), nowUs), table, nowUs);
+      }
+      orders.add(lot.awaitedBytes(nowUs));
+    }
+    orders.close(slice.bytesLeft() > 0, slice.tickUs());
+    for (; turn < lineup.size() && orders.looksAhead(); turn++) {
+      Lot lot = lineup.get(turn);
+      seller.order(lot, priceFor(lot, nowUs), nowUs);
+      orders.add(lot.awaitedBytes(nowUs));
     }
   }
 
@@ -79,7 +91,10 @@ final class AuctionShard implements Allocator {
   }
 
   /** The true price lies between two steps, so a share of the lots buys at the lower one. */
-  private int priceFor() {
+  private int priceFor(Lot lot, long nowUs) {
+    if (lot.isOnOrder(nowUs)) {
+      return lot.orderPrice;
+    }
     spare += search.spareShare();
     int discount = (int) spare;
     spare -= discount;

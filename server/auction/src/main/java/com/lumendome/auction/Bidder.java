@@ -97,6 +97,9 @@ public interface Bidder {
   /** Tells the cache that this tile is likely to be sent soon. */
   void expect(int segment, int tile, int level);
 
+  /** Tells the cache that this tile will be sent within a few ticks. */
+  default void order(int segment, int tile, int level) {}
+
   /**
    * Has any thread run {@code wake} when a tile of the segment that {@link #send} lacked has come,
    * or will not come.

@@ -164,7 +164,8 @@ final class Book {
   private static void retire(Lot lot, Appraiser appraiser) {
     appraiser.close(lot);
     lot.wishes.withdraw(lot);
-    lot.ladder = null;
+    lot.cancelOrder();
+ lot.ladder = null;
     lot.bid = null;
     lot.served = false;
     lot.bought = false;

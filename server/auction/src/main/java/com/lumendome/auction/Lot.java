@@ -11,6 +11,9 @@ final class Lot {
   /** Each burst costs a flush, so a lot that has been served is reopened only for a real gain. */
   static final int REOPEN_STEPS = 4;
 
+  /** An order that takes longer is priced anew, and no longer holds back other lots' orders. */
+  private static final long ORDER_US = 500_000;
+
   final Book book;
 
   /** Null while the lot is not in the market. */
@@ -65,6 +68,15 @@ final class Lot {
   /** Where it stands in the {@link Lineup}. */
   int place = NONE;
 
+  /** It keeps this price while its tiles are on their way, or each step would want others. */
+  int orderPrice;
+
+  /** The bid that its tiles were last ordered for. */
+  @Nullable Bid orderBid;
+
+  private int orderedBytes;
+  private long orderEndsAtUs = Long.MIN_VALUE;
+
   /** It is not offered until then, since it waits for a tile. The cache's thread ends the wait. */
   private volatile long sleepsUntilUs = Long.MIN_VALUE;
 
@@ -79,6 +91,28 @@ final class Lot {
 
   long startUs() {
     return segment * Grid.SEGMENT_US;
+  }
+
+  /** Notes what it still has to be sent at this price, which is 0 once it has all. */
+  void order(int bytes, int price, long nowUs) {
+    orderEndsAtUs = orderedBytes == 0 ? nowUs + ORDER_US : orderEndsAtUs;
+    orderedBytes = bytes;
+    orderPrice = price;
+    orderBid = bid;
+  }
+
+  void cancelOrder() {
+    orderedBytes = 0;
+    orderBid = null;
+  }
+
+  boolean isOnOrder(long nowUs) {
+    return orderedBytes > 0 && nowUs < orderEndsAtUs;
+  }
+
+  /** What counts in the {@link OrderWindow}. A book that is stuck may never get its tiles. */
+  int awaitedBytes(long nowUs) {
+    return isOnOrder(nowUs) && !book.stuck ? orderedBytes : 0;
   }
 
   /** Once its segment is on screen, a lower level that is at hand may do. */

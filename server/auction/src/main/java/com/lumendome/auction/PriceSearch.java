@@ -60,7 +60,11 @@ final class PriceSearch {
     return price;
   }
 
-  int price() {
+  int shards() {
+ return tables.size();
+ }
+
+ int price() {
     return price;
   }
 

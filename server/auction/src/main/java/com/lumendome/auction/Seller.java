@@ -40,6 +40,7 @@ final class Seller {
     int sent = 0;
     int forgone = 0;
     int lacked = 0;
+ int lackedBytes = 0;
     for (int i = 0; i < count && bidder.hasRoom(); i++) {
       int tile = lot.wants.tile(LotDemand.want(orders[i]));
       int level = bidder.obtain(lot.segment, tile, LotDemand.level(orders[i]));
@@ -50,9 +51,11 @@ final class Seller {
         sent++;
       } else {
         lacked++;
+ lackedBytes += ladder.index().size(tile, level);
       }
     }
-    boolean reopened = lot.served; // its place in the lineup and the table depend on this
+    lot.order(lackedBytes, price, nowUs);
+ boolean reopened = lot.served; // its place in the lineup and the table depend on this
     lot.served = sent + forgone == count;
     if (sent > 0) {
       lot.book.account.pay(bytes, price);
@@ -67,6 +70,28 @@ final class Seller {
       lot.sleep(nowUs);
     }
     return sent > 0 || count == forgone;
+  }
+
+  /** Has the site fetch what a lot will buy at this price, once its turn has come. */
+  @SuppressWarnings("ReferenceEquality") // a new bid is a new object
+  void order(Lot lot, int price, long nowUs) {
+    Bidder bidder = lot.book.bidder;
+    Ladder ladder = lot.ladder;
+    if (ladder == null || (lot.isOnOrder(nowUs) && lot.orderBid == lot.bid)) {
+      return;
+    }
+    int count = lot.choose(price, orders);
+    int bytes = 0;
+    for (int i = 0; i < count; i++) {
+      int tile = lot.wants.tile(LotDemand.want(orders[i]));
+      int level = bidder.obtain(lot.segment, tile, LotDemand.level(orders[i]));
+      if (level > bidder.level(lot.segment, tile)) {
+        bidder.order(lot.segment, tile, level);
+        bytes += ladder.index().size(tile, level);
+      }
+    }
+    lot.cancelOrder();
+    lot.order(bytes, price, nowUs);
   }
 
   private void sortByValue(LotDemand wants, SegmentIndex index, int count) {

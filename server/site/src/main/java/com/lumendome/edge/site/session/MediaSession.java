@@ -1,5 +1,7 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.edge.cache.Part;
+
 import com.lumendome.auction.Bidder;
 import com.lumendome.edge.site.link.LinkSlice;
 import com.lumendome.media.Grid;
@@ -281,7 +283,14 @@ public final class MediaSession implements Bidder {
 
   @Override
   public void expect(int segment, int tile, int level) {
-    if (forSale(segment) && level <= Grid.TOP_LEVEL && leadUs(segment) < show.expectLeadUs()) {
+    if (leadUs(segment) < show.expectLeadUs()) {
+      order(segment, tile, level);
+    }
+  }
+
+  @Override
+  public void order(int segment, int tile, int level) {
+    if (forSale(segment) && level <= Grid.TOP_LEVEL) {
       show.expect(segment, tile, level);
     }
   }
