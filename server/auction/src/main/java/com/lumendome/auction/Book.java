@@ -165,7 +165,7 @@ final class Book {
     appraiser.close(lot);
     lot.wishes.withdraw(lot);
     lot.cancelOrder();
- lot.ladder = null;
+    lot.ladder = null;
     lot.bid = null;
     lot.served = false;
     lot.bought = false;

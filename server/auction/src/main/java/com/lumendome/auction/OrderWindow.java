@@ -14,17 +14,14 @@ final class OrderWindow {
 
   private long spanUs;
   private double leftBytes;
-  
 
   void open(double bytesPerSecond, long tickUs) {
     leftBytes = bytesPerSecond * (double) (spanUs + tickUs) / 1e6;
-    
   }
 
   /** Counts what a lot has ordered and has not been sent. */
   void add(int orderedBytes) {
     leftBytes -= orderedBytes;
-    
   }
 
   /** {@code unsold} is whether some of the tick is left. */

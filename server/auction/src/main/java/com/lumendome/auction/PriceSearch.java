@@ -61,10 +61,10 @@ final class PriceSearch {
   }
 
   int shards() {
- return tables.size();
- }
+    return tables.size();
+  }
 
- int price() {
+  int price() {
     return price;
   }
 

@@ -40,7 +40,7 @@ final class Seller {
     int sent = 0;
     int forgone = 0;
     int lacked = 0;
- int lackedBytes = 0;
+    int lackedBytes = 0;
     for (int i = 0; i < count && bidder.hasRoom(); i++) {
       int tile = lot.wants.tile(LotDemand.want(orders[i]));
       int level = bidder.obtain(lot.segment, tile, LotDemand.level(orders[i]));
@@ -51,11 +51,11 @@ final class Seller {
         sent++;
       } else {
         lacked++;
- lackedBytes += ladder.index().size(tile, level);
+        lackedBytes += ladder.index().size(tile, level);
       }
     }
     lot.order(lackedBytes, price, nowUs);
- boolean reopened = lot.served; // its place in the lineup and the table depend on this
+    boolean reopened = lot.served; // its place in the lineup and the table depend on this
     lot.served = sent + forgone == count;
     if (sent > 0) {
       lot.book.account.pay(bytes, price);

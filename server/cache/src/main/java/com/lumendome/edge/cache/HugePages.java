@@ -67,7 +67,8 @@ final class HugePages {
   private static void advise(ByteBuffer buffer, int advice) {
     try {
       if (buffer.capacity() >= BYTES) {
-        MADVISE.invokeExact(MemorySegment.ofBuffer(buffer).address(), (long) buffer.capacity(), advice);
+        MADVISE.invokeExact(
+            MemorySegment.ofBuffer(buffer).address(), (long) buffer.capacity(), advice);
       }
     } catch (Throwable e) {
       throw new LinkageError("madvise", e);

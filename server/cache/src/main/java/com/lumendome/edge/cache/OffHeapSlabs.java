@@ -1,10 +1,5 @@
 package com.lumendome.edge.cache;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.Executors;
-import java.util.Queue;
-import java.util.ArrayDeque;
-
 import static com.lumendome.media.SegmentIndex.TREES_BYTES;
 
 import com.lumendome.edge.cache.machine.port.Pieces;
@@ -13,10 +8,14 @@ import com.lumendome.edge.cache.machine.port.SlabPort;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Slabs outside the heap, so that a cache which turns over costs the collector nothing. */
@@ -30,7 +29,8 @@ final class OffHeapSlabs implements SlabPort {
   private static final int SLABS_AHEAD = 4;
 
   private final Queue<ByteBuffer> ahead = new ArrayDeque<>();
-  private final Executor toucher = Executors.newCachedThreadPool(new DefaultThreadFactory("cache-pages", true));
+  private final Executor toucher =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("cache-pages", true));
   private final ReadBuffers readBuffers = new ReadBuffers();
 
   private final List<ByteBuffer> slotBlocks = new ArrayList<>();

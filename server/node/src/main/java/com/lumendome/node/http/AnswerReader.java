@@ -3,6 +3,7 @@ package com.lumendome.node.http;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 
 /** Takes one answer as it comes, on a network thread. An exception says what the node did wrong. */
 interface AnswerReader {
@@ -22,11 +23,26 @@ interface AnswerReader {
 
   /** Keeps a body, which must state its length. */
   final class Whole implements AnswerReader {
+    private final IntFunction<ByteBuffer> buffers;
     private ByteBuffer body = ByteBuffer.allocate(0);
+
+    Whole() {
+      this(ByteBuffer::allocate);
+    }
+
+    /** {@code buffers} gives the heap buffer for the body of a success. */
+    Whole(IntFunction<ByteBuffer> buffers) {
+      this.buffers = buffers;
+    }
+
+    ByteBuffer filled() {
+      return body.duplicate().flip();
+    }
 
     @Override
     public void begin(int status, long length) throws IOException {
-      body = ByteBuffer.allocate(checked(length));
+      body =
+          status / 100 == 2 ? buffers.apply(checked(length)) : ByteBuffer.allocate(checked(length));
     }
 
     @Override

@@ -71,7 +71,10 @@ public final class NodeClient {
    */
   public CompletableFuture<byte[]> fetch(
       String node, String path, String range, Urgency urgency, boolean bulk, int stallMs) {
-    return sendAlone(new Kind(node, bulk, stallMs), new Bundle.Line(path, urgency.header(), range));
+    return sendAlone(
+        new Kind(node, bulk, stallMs),
+        new Bundle.Line(path, urgency.header(), range),
+        new AnswerReader.Whole());
   }
 
   /**
@@ -100,8 +103,9 @@ public final class NodeClient {
   void sendAll(Kind kind, List<Bundler.Order> orders) {
     if (orders.size() == 1) {
       CompletableFuture<ByteBuffer> body = orders.getFirst().body();
-      sendAlone(kind, orders.getFirst().line())
-          .thenApply(bytes -> body.complete(ByteBuffer.wrap(bytes)))
+      AnswerReader.Whole reader = new AnswerReader.Whole(orders.getFirst().buffers());
+      sendAlone(kind, orders.getFirst().line(), reader)
+          .thenApply(_ -> body.complete(reader.filled()))
           .exceptionally(body::completeExceptionally);
       return;
     }
@@ -122,10 +126,10 @@ public final class NodeClient {
     }
   }
 
-  private CompletableFuture<byte[]> sendAlone(Kind kind, Bundle.Line line) {
+  private CompletableFuture<byte[]> sendAlone(Kind kind, Bundle.Line line, AnswerReader reader) {
     FullHttpRequest request = request(HttpMethod.GET, line.path(), new byte[0]);
     request.headers().add(line.headers());
-    return send(kind, request, new AnswerReader.Whole());
+    return send(kind, request, reader);
   }
 
   /** Gets {@code length} bytes from {@code offset} on. */

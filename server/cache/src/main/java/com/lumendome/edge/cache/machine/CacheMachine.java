@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.site.session.TileSource.Show;
-
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
@@ -30,6 +28,7 @@ import com.lumendome.edge.cache.machine.show.ShowTable;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -120,8 +119,9 @@ public final class CacheMachine implements TileSource {
   public void tick(long nowUs) {
     time.set(nowUs);
     time.tick();
-    long baseBytesPerSecond = shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum();
- memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble(), baseBytesPerSecond);
+    long baseBytesPerSecond =
+        shows.loaders().stream().mapToLong(ShowLoader::baseBytesPerSecond).sum();
+    memory.follow(linkBytesPerSecond / shareBytesPerSecond.getAsDouble(), baseBytesPerSecond);
     memory.tick();
     reads.tick();
     remotes.tick();

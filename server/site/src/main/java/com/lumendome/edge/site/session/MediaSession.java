@@ -1,7 +1,5 @@
 package com.lumendome.edge.site.session;
 
-import com.lumendome.edge.cache.Part;
-
 import com.lumendome.auction.Bidder;
 import com.lumendome.edge.site.link.LinkSlice;
 import com.lumendome.media.Grid;

@@ -168,7 +168,8 @@ public final class DiskTier {
   /** Whether a disk is well, and every such disk has written nearly all that it was given. */
   public boolean takesBackfill() {
     List<Disk> well = disks.stream().filter(it -> it.isWell() && !it.reader.isSlow()).toList();
-    return used && !well.isEmpty()
+    return used
+        && !well.isEmpty()
         && well.stream()
             .allMatch(
                 it ->

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps what is in memory within its limit. Pieces leave in the order they came, but one that was
- * used lately, or is awaited, goes round again. A policy that admits by frequency would turn away exactly what was
- * read ahead. The machine's thread only, but for {@link #lend}.
+ * used lately, or is awaited, goes round again. A policy that admits by frequency would turn away
+ * exactly what was read ahead. The machine's thread only, but for {@link #lend}.
  */
 public final class Memory {
   /** The most that a segment takes of the heap: its sizes, its PSNRs and its pieces' places. */
@@ -39,8 +39,6 @@ public final class Memory {
 
   /** Any other segment goes after this, or every show ever played would keep its catalog open. */
   private static final long IDLE_SEGMENT_MS = 600_000;
-
-  
 
   /** What is read far ahead is on disk too, so under pressure it goes before what is in use. */
   private static final long AHEAD_AGE_MS = 10_000;
@@ -133,9 +131,9 @@ public final class Memory {
 
   public void tick() {
     long nowMs = time.nowMs();
- recentBytes *= Math.exp((tickedAtMs - nowMs) / RESERVE_MS);
- tickedAtMs = nowMs;
- if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
+    recentBytes *= Math.exp((tickedAtMs - nowMs) / RESERVE_MS);
+    tickedAtMs = nowMs;
+    if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
       sweptAtMs = nowMs;
       resident.stream().filter(this::isStale).toList().forEach(this::drop);
       bytes.set(slabs.filledBytes() + indexBytes());
@@ -200,7 +198,7 @@ public final class Memory {
   /** If the reserve has run out, a sharp tile is left out. The site will ask for it again. */
   private boolean put(CachedSegment segment, int piece, Payload content) {
     int length = content.length();
- recentBytes += length;
+    recentBytes += length;
     boolean room =
         piece == Pieces.BASE
             || slabs.fits(length)
@@ -211,7 +209,8 @@ public final class Memory {
   }
 
   private void makeRoom() {
- long spareBytes = Math.max(reserveBytes, (long) Math.min(recentBytes, MOST_RESERVE_SHARE * slabLimitBytes()));
+    long spareBytes =
+        Math.max(reserveBytes, (long) Math.min(recentBytes, MOST_RESERVE_SHARE * slabLimitBytes()));
     while (slabs.filledBytes()
         > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - spareBytes))) {
       empty(slabs.takeOldest());

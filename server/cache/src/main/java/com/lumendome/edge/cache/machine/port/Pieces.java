@@ -40,7 +40,6 @@ public record Pieces(int... numbers) {
     return piece == BASE ? index.packBytes(BASE_LEVEL) : index.size(firstTile(piece), level(piece));
   }
 
-
   /** A sharp tile's SHA-256, or the root of the base layer's hash tree. */
   public static Digest digest(SegmentIndex index, int piece) {
     return piece == BASE
@@ -48,7 +47,6 @@ public record Pieces(int... numbers) {
         : index.tileDigest(firstTile(piece), level(piece));
   }
 
-  
   public static int firstTile(int piece) {
     return piece == BASE ? 0 : (piece - 1) % TILES;
   }

@@ -225,7 +225,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
     CachedSegment cached = segments.get(segment);
     if (cached != null) {
       cached.touchIndex(time.tickedAtMs());
- } else if (missed.raise(segment)) {
+    } else if (missed.raise(segment)) {
       relay.missedIndex(segment);
     }
     return cached;

@@ -79,7 +79,8 @@ public final class ReadAhead {
     long playedAtMs = Math.max(dueAtMs, tools.time().nowMs() + Grid.SEGMENT_MS);
     for (int next = segment + 1; next <= segment + BASES_AFTER_A_MISS && show.has(next); next++) {
       long nextAtMs = playedAtMs + (long) (next - segment) * Grid.SEGMENT_MS;
-      if (nextAtMs - tools.time().nowMs() <= Math.max(FetchClass.AHEAD_MS, tools.memory().aheadS() * Grid.SEGMENT_MS)) {
+      if (nextAtMs - tools.time().nowMs()
+          <= Math.max(FetchClass.AHEAD_MS, tools.memory().aheadS() * Grid.SEGMENT_MS)) {
         loadBase(next, nextAtMs);
       }
     }
