@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when each fetch starts its {@link SourceRace}. What the disk holds waits only for the
@@ -46,6 +47,12 @@ public final class Fetcher {
   /** A viewer who has just come needs about so many. */
   private static final int REQUESTS_A_VIEWER_SECOND = 8;
 
+  /**
+   * Of the site's link. With more sharp tiles in the queue, the site asks for no others: they would
+   * be dropped in their thousands, and take the CPU that the rest need.
+   */
+  private static final double MOST_QUEUED_S = 0.25;
+
   public final FillPrice price;
   public final SourceSupply supply;
 
@@ -58,6 +65,8 @@ public final class Fetcher {
   private final DiskTier disk;
   private final CacheTime time;
   private final Counter dropped;
+  private final double mostQueuedBytes;
+  private final AtomicLong queueRoomBytes = new AtomicLong(1);
   private final int viewers;
   private final double idleBytes;
   private long numbers;
@@ -73,6 +82,7 @@ public final class Fetcher {
     this.disk = disk;
     this.time = time;
     viewers = limits.viewers();
+    mostQueuedBytes = MOST_QUEUED_S * limits.linkBytesPerSecond();
     idleBytes = IDLE_WINDOW_S * limits.viewerBytesPerSecond();
     window = new FillWindow(limits, time);
     price = new FillPrice(limits, time);
@@ -111,6 +121,11 @@ public final class Fetcher {
   /** Whether the sources work, and have time for more than the viewers need. */
   public boolean hasTimeToSpare() {
     return forSources.isEmpty() && !isShort() && !remotes.isCutOff();
+  }
+
+  /** Whether the site may ask for one more sharp tile in this tick. Any thread may ask. */
+  public boolean takeRoom(int bytes) {
+    return queueRoomBytes.get() > 0 && queueRoomBytes.getAndAdd(-bytes) > 0;
   }
 
   /** The fetch never ends within this call. */
@@ -158,6 +173,7 @@ public final class Fetcher {
     forSources.withdrawSharp(this::isPastItsUse).forEach(fetch -> drop(fetch, "it would be late"));
     List.copyOf(running.values()).forEach(SourceRace::tick);
     startQueued();
+    queueRoomBytes.set((long) mostQueuedBytes - forSources.pressingBytes());
   }
 
   /** Whether viewers go without levels because the sources can bring no more. */

@@ -215,6 +215,10 @@ public final class CachedSegment {
     return missed.isAnyRaised();
   }
 
+  public boolean isAskedFor(int piece) {
+    return expected.isRaised(piece) || missed.isRaised(piece);
+  }
+
   /** The piece has come or failed. */
   public void lowerFlags(int piece) {
     missed.lower(piece);

@@ -11,7 +11,6 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.read.DiskReads;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class CachedShow extends ResidentShow implements TileSource.Show {
   /** Tiles are expected at each bid, and a player bids at least twice a second. */
   private static final long LEAD_MS = 800;
-
-  private static final long QUICK_FETCH_MS = 2 * LinkBudget.TICK_US / 1_000;
 
   /** What a fetch takes on a connection that has been idle. */
   private static final int LEAD_ROUND_TRIPS = 5;
@@ -100,13 +97,16 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   @Override
   public int maxLevel(int segment, long leadUs) {
 
-    boolean hurried =
-        Math.max(leadUs / 1_000, LEAST_LEAD_MS)
-            < SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
     CachedSegment cached = has(segment) ? segments.get(segment) : null;
-    return cached != null && hurried && !cached.hasHadSharp() && !cached.isWholeOnDisk()
+    return cached != null && isHurried(leadUs) && !cached.hasHadSharp() && !cached.isWholeOnDisk()
         ? HURRIED_LEVEL
         : Grid.TOP_LEVEL;
+  }
+
+  /** Whether the sources are too far for large tiles to come within this time. */
+  private boolean isHurried(long leadUs) {
+    return Math.max(leadUs / 1_000, LEAST_LEAD_MS)
+        < SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
   }
 
   @Override
@@ -165,12 +165,13 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   }
 
   /**
-   * A quick source brings a missed tile by the next tick, so only the segment on screen is worth a
-   * guess. Earlier guesses go wrong often enough to crowd the memory.
+   * A quick source brings a tile that is ordered just before its turn, so only the segment on
+   * screen is worth a guess. Earlier guesses go wrong often enough to crowd the memory.
    */
   @Override
   public long expectLeadUs() {
-    return remotes.fetchMs() <= QUICK_FETCH_MS && !fetcher.isCrowded() ? 0 : decisionLeadUs();
+    boolean quick = !isHurried(0) && remotes.fetchMs() <= LEAST_LEAD_MS;
+    return quick && !fetcher.isCrowded() ? 0 : decisionLeadUs();
   }
 
   @Override
@@ -180,6 +181,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
     if (cached != null
         && !cached.has(piece)
         && !cached.isReadable(piece)
+        && mayAsk(cached, piece)
         && cached.expected.raise(piece)) {
       relay.flagged(cached);
     }
@@ -204,10 +206,16 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
     if (payload == null && cached.isReadable(piece)) {
       return piece == Pieces.BASE || reads.hasRoom(cached) ? reads.sell(cached, piece) : null;
     }
-    if (payload == null && cached.missed.raise(piece)) {
+    if (payload == null && mayAsk(cached, piece) && cached.missed.raise(piece)) {
       relay.missed(cached, piece);
     }
     return payload;
+  }
+
+  private boolean mayAsk(CachedSegment cached, int piece) {
+    return piece == Pieces.BASE
+        || cached.isAskedFor(piece)
+        || fetcher.takeRoom(Pieces.size(cached.index, piece));
   }
 
   private @Nullable CachedSegment use(int segment, int piece) {

@@ -82,8 +82,7 @@ final class TileBuyer {
   private boolean isHad(CachedSegment segment, int tile, int level) {
     int piece = Pieces.piece(tile, level);
     return segment.has(piece)
-        || segment.expected.isRaised(piece)
-        || segment.missed.isRaised(piece)
+        || segment.isAskedFor(piece)
         || (segment.isOnDisk(piece) && !segment.isDiskSlow());
   }
 }
