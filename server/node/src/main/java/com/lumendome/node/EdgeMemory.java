@@ -16,8 +16,10 @@ import java.util.Optional;
  *
  * @param cacheMb {@code cache_memory_mb}, or as much of it as fits
  * @param indexMb the part of the cache that is on the heap
+ * @param slackMb the part of the heap that is used only while many indexes are, as on demand. They
+ *     and their fetches die old, and without it the collector would never rest
  */
-public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
+public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
   /** Overrides {@link #availableMb}, for a node that shares its machine. */
   public static final String SHARE_PROPERTY = "lumen.memoryMb";
 
@@ -32,6 +34,12 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
 
   /** Most of it is room for their garbage. */
   private static final int VIEWERS_A_MB = 5;
+
+  /** Of the indexes' share, if the machine has it to spare. */
+  private static final int MOST_SLACK_TIMES = 2;
+
+  /** Of the indexes in use. All is there by the time that a full site has joined. */
+  private static final int SLACK_TIMES = 10;
 
   /** What the JVM itself and the sockets of a full site take. */
   private static final int OUTSIDE_MB = 512;
@@ -56,8 +64,9 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
     long roomMb = Math.max(availableMb - sessionsMb(cluster, id) - OUTSIDE_MB, availableMb / 4);
     int cacheMb = Math.clamp(roomMb, 1, cluster.site(id).cacheMemoryMb());
     int indexMb = (int) (cacheMb * indexShare(cluster.bitratesAt(id)));
-    return new EdgeMemory(
-        cacheMb, indexMb, indexMb + (int) Math.min(sessionsMb(cluster, id), availableMb / 3));
+    int slackMb = Math.clamp(roomMb - cacheMb, 0, MOST_SLACK_TIMES * indexMb);
+    int sessionsMb = (int) Math.min(sessionsMb(cluster, id), availableMb / 3);
+    return new EdgeMemory(cacheMb, indexMb, indexMb + sessionsMb + slackMb, slackMb);
   }
 
   /** Also keeps within the limits of this JVM, which may have been started with other options. */
@@ -70,7 +79,9 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
     long tileRoomMb = Math.max(directMb - OUTSIDE_MB, directMb / 2);
     int indexMb = (int) Math.min(planned.indexMb, indexRoomMb);
     int tileMb = (int) Math.min(planned.cacheMb - planned.indexMb, tileRoomMb);
-    return new EdgeMemory(indexMb + tileMb, indexMb, (int) Math.min(heapMb, Integer.MAX_VALUE));
+    int slackMb = Math.clamp(heapMb - planned.heapMb + planned.slackMb, 0, planned.slackMb);
+    return new EdgeMemory(
+        indexMb + tileMb, indexMb, (int) Math.min(heapMb, Integer.MAX_VALUE), slackMb);
   }
 
   /** What one edge gets when these nodes share the memory, in proportion to what it would take. */
@@ -84,7 +95,9 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   /** What the collector should keep the heap within, which it may exceed if it must. */
   public int heapTargetMb(int connections, long indexBytes) {
     long sessionsMb = IDLE_HEAP_MB + (long) HEAP_MB_A_CONNECTION * connections;
-    return (int) Math.min(heapMb, sessionsMb + (indexBytes >> 20));
+    long usedMb = indexBytes >> 20;
+    return (int)
+        Math.min(sessionsMb + usedMb, heapMb - Math.max(0, slackMb - SLACK_TIMES * usedMb));
   }
 
   public int directMb() {

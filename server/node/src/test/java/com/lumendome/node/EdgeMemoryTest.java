@@ -16,7 +16,7 @@ class EdgeMemoryTest {
   @Test
   void theCacheIsWholeIfItFitsAndTheOperatorIsToldIfNot() {
     EdgeMemory enough = EdgeMemory.within(3_072, cluster, "s1");
-    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 896));
+    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 1_664, 768));
     assertThat(enough.shortfall(cluster, "s1")).isEmpty();
     assertThat(EdgeMemory.within(3_071, cluster, "s1").shortfall(cluster, "s1"))
         .get()
@@ -38,7 +38,8 @@ class EdgeMemoryTest {
 
     assertThat(memory.heapTargetMb(3, 4 << 20)).isEqualTo(138);
     assertThat(memory.heapTargetMb(200, 66 << 20)).isEqualTo(594);
-    assertThat(memory.heapTargetMb(2_000, 0)).isEqualTo(memory.heapMb());
+    assertThat(memory.heapTargetMb(2_000, 0)).isEqualTo(896);
+    assertThat(memory.heapTargetMb(2_000, 77 << 20)).isEqualTo(memory.heapMb());
   }
 
   @Test

@@ -19,6 +19,7 @@ final class AnswerBuffers {
   private final Map<Integer, Deque<byte[]>> freeByLength = new HashMap<>();
 
   /** Whether each array that was made here is in use. Arrays are equal only to themselves. */
+  @SuppressWarnings("UndefinedEquals")
   private final Map<byte[], Boolean> inUse = new WeakHashMap<>();
 
   private long freeBytes;
@@ -36,6 +37,7 @@ final class AnswerBuffers {
   }
 
   /** Takes back the whole buffer that these bytes are a part of, if it is from here. */
+  @SuppressWarnings("ByteBufferBackingArray")
   synchronized void giveBack(ByteBuffer bytes) {
     byte[] array = bytes.array();
     if (inUse.replace(array, true, false) && freeBytes + array.length <= MOST_FREE_BYTES) {

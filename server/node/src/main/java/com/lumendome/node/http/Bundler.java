@@ -51,7 +51,8 @@ final class Bundler {
   }
 
   private synchronized List<Order> gather(Order order, long nowUs) {
-    fetchesASecond = 1 + fetchesASecond * Math.exp(Math.min(0.0, countedAtUs - nowUs) / SECOND_US);
+    fetchesASecond =
+        1 + fetchesASecond * Math.exp(Math.min(0, (double) (countedAtUs - nowUs)) / SECOND_US);
     countedAtUs = nowUs;
     gathered.add(order);
     int size = Math.min((int) fetchesASecond / REQUESTS_A_SECOND, Bundle.MOST_FETCHES);

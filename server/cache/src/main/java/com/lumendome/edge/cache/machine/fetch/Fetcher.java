@@ -53,6 +53,9 @@ public final class Fetcher {
    */
   private static final double MOST_QUEUED_S = 0.25;
 
+  /** A few views at the top level, for a thin link. */
+  private static final long LEAST_QUEUE_BYTES = 16 << 20;
+
   public final FillPrice price;
   public final SourceSupply supply;
 
@@ -66,7 +69,7 @@ public final class Fetcher {
   private final CacheTime time;
   private final Counter dropped;
   private final double mostQueuedBytes;
-  private final AtomicLong queueRoomBytes = new AtomicLong(1);
+  private final AtomicLong queueRoomBytes = new AtomicLong(LEAST_QUEUE_BYTES);
   private final int viewers;
   private final double idleBytes;
   private long numbers;
@@ -82,7 +85,7 @@ public final class Fetcher {
     this.disk = disk;
     this.time = time;
     viewers = limits.viewers();
-    mostQueuedBytes = MOST_QUEUED_S * limits.linkBytesPerSecond();
+    mostQueuedBytes = Math.max(LEAST_QUEUE_BYTES, MOST_QUEUED_S * limits.linkBytesPerSecond());
     idleBytes = IDLE_WINDOW_S * limits.viewerBytesPerSecond();
     window = new FillWindow(limits, time);
     price = new FillPrice(limits, time);

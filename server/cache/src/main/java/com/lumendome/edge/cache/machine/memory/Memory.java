@@ -84,6 +84,7 @@ public final class Memory {
   private long sweptAtMs;
   private long tickedAtMs;
   private double recentBytes;
+  private long busyReserveBytes;
 
   /** Pieces that came before this have been evicted, unless they were in use. */
   private long evictedUpToMs;
@@ -132,6 +133,7 @@ public final class Memory {
   public void tick() {
     long nowMs = time.nowMs();
     recentBytes *= Math.exp((tickedAtMs - nowMs) / RESERVE_MS);
+    busyReserveBytes = (long) Math.min(recentBytes, MOST_RESERVE_SHARE * slabLimitBytes());
     tickedAtMs = nowMs;
     if (nowMs - sweptAtMs >= INDEX_SWEEP_MS) {
       sweptAtMs = nowMs;
@@ -209,8 +211,7 @@ public final class Memory {
   }
 
   private void makeRoom() {
-    long spareBytes =
-        Math.max(reserveBytes, (long) Math.min(recentBytes, MOST_RESERVE_SHARE * slabLimitBytes()));
+    long spareBytes = Math.max(reserveBytes, busyReserveBytes);
     while (slabs.filledBytes()
         > Math.max(slabs.slabBytes(), Math.min(audienceBytes, slabLimitBytes() - spareBytes))) {
       empty(slabs.takeOldest());
