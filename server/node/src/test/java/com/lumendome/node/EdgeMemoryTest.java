@@ -16,7 +16,7 @@ class EdgeMemoryTest {
   @Test
   void theCacheIsWholeIfItFitsAndTheOperatorIsToldIfNot() {
     EdgeMemory enough = EdgeMemory.within(3_072, cluster, "s1");
-    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 1_664, 768));
+    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 896, 0));
     assertThat(enough.shortfall(cluster, "s1")).isEmpty();
     assertThat(EdgeMemory.within(3_071, cluster, "s1").shortfall(cluster, "s1"))
         .get()
