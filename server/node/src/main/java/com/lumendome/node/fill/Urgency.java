@@ -9,14 +9,15 @@ import java.util.Locale;
  * @param slackMs until its segment is played, which may have begun
  * @param price at which the site bought the tiles, in the unit of {@link SourceLoad#price}
  * @param rank as what kind of owner a site is asked; 0 for any other source
+ * @param forCrowd whether the owner is asked for what a crowd wants
  */
-public record Urgency(FetchClass kind, int slackMs, float price, int rank) {
+public record Urgency(FetchClass kind, int slackMs, float price, int rank, boolean forCrowd) {
   public static final String HEADER = "lumen-fetch";
 
   public static final Urgency AT_ONCE = new Urgency(FetchClass.BASE_DUE, 0, 0);
 
   public Urgency(FetchClass kind, int slackMs, float price) {
-    this(kind, slackMs, price, 0);
+    this(kind, slackMs, price, 0, false);
   }
 
   /** For a caller that says nothing, as sites of version 0.5.0 do. */
@@ -33,7 +34,8 @@ public record Urgency(FetchClass kind, int slackMs, float price, int rank) {
               FetchClass.valueOf(words[0].toUpperCase(Locale.ROOT)),
               Integer.parseInt(words[1]),
               Float.parseFloat(words[2]),
-              words.length > 3 ? Integer.parseInt(words[3]) : 0);
+              words.length > 3 ? Integer.parseInt(words[3]) : 0,
+              words.length > 4 && words[4].equals("crowd"));
       if (urgency.price >= 0 && Float.isFinite(urgency.price)) {
         return urgency;
       }
@@ -49,6 +51,6 @@ public record Urgency(FetchClass kind, int slackMs, float price, int rank) {
         + slackMs
         + " "
         + price
-        + (rank == 0 ? "" : " " + rank);
+        + (rank == 0 ? "" : " " + rank + (forCrowd ? " crowd" : ""));
   }
 }

@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Test;
 /** What a site sends to others over the viewers' link. */
 class PeerDeskTest {
   private static final Urgency BACKGROUND =
-      new Urgency(FetchClass.BACKGROUND, 0, 0, OwnerRank.FLEET.number);
-  private static final Urgency DUE = new Urgency(FetchClass.BASE_DUE, 0, 0, OwnerRank.FLEET.number);
+      new Urgency(FetchClass.BACKGROUND, 0, 0, OwnerRank.FLEET.number, false);
+  private static final Urgency DUE =
+      new Urgency(FetchClass.BASE_DUE, 0, 0, OwnerRank.FLEET.number, false);
 
   private final CacheRig rig = new CacheRig(true);
 

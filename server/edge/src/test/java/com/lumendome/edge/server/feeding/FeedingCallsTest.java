@@ -116,6 +116,18 @@ class FeedingCallsTest {
   }
 
   @Test
+  void anOwnerThatOnlySaysToWaitIsGivenUp() {
+    CompletableFuture<byte[]> tiles = ask(FetchClass.SHARP);
+    for (int beat = 0; beat <= SiteSource.MOST_IDLE_BEATS; beat++) {
+      owner.beat();
+      carry(1);
+      asker.beat();
+    }
+
+    assertThat(tiles).isCompletedExceptionally();
+  }
+
+  @Test
   void malformedAsksAreRefused() {
     BitSet piece = new BitSet();
     piece.set(Pieces.IN_SEGMENT - 1);

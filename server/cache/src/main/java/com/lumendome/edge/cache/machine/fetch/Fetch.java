@@ -66,14 +66,15 @@ public final class Fetch<T> {
     return FetchClass.ofBase(need.dueAtMs() - nowMs);
   }
 
-  Urgency urgency(long nowMs, OwnerRank rank) {
+  Urgency urgency(long nowMs, OwnerRank rank, boolean hasCrowd) {
     // What is wanted at once has no time of its own, and must not pass what has long been due.
     long dueAtMs = need.dueAtMs() == Need.NOW.dueAtMs() ? queuedAtMs : need.dueAtMs();
     return new Urgency(
         classAt(nowMs),
         Math.clamp(dueAtMs - nowMs, Integer.MIN_VALUE, Integer.MAX_VALUE),
         need.isRelayed() ? need.price() : price,
-        rank.number);
+        rank.number,
+        hasCrowd);
   }
 
   boolean isUrgent(long nowMs) {

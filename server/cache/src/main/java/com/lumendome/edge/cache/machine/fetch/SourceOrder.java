@@ -1,27 +1,28 @@
 package com.lumendome.edge.cache.machine.fetch;
 
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Owners;
 import com.lumendome.edge.cache.machine.source.RefusalBackoff;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
+import com.lumendome.node.fill.FetchClass;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Whom one fetch may ask, in turn: its owners, the stores and origins, and a few other sites. */
 final class SourceOrder {
-  /** Any more would share a connection, and wait behind an answer that the owner has yet to get. */
-  private static final int MOST_CONNECTIONS = 60;
-
   /** A newcomer's first two base layers are due within this time. */
   private static final long NEWCOMER_MS = 2_500;
 
   private final Fetch<?> fetch;
   private final Remotes remotes;
   private @Nullable List<Owners.Hop> route;
+  private long waitsSinceMs = Long.MAX_VALUE;
+
+  /** At the origins, during that wait. The owner's own fetch may stand behind it. */
+  private long mostBacklogMs;
 
   SourceOrder(Fetch<?> fetch, Remotes remotes) {
     this.fetch = fetch;
@@ -29,19 +30,14 @@ final class SourceOrder {
   }
 
   @Nullable Remote first(long nowMs, Predicate<Remote> suits) {
-
-    Remote holder = remotes.first(fetch.wanted, fetch.forCrowd, suits);
-    if (holder != null && !holder.isDown() && skipsOwners(nowMs)) {
-      return holder;
-    }
     for (Owners.Hop hop : route()) {
-      if (hop.rank().isAbove(fetch.need.rank())
+      if (mayWaitFor(hop.rank(), nowMs)
           && suits.test(hop.site())
-          && !goesRound(hop.site(), nowMs)
-          && (hop.rank() == OwnerRank.SITE || !(isForFewViewers() || goesStraightToStores()))) {
+          && !goesRound(hop.site(), nowMs)) {
         return hop.site();
       }
     }
+    Remote holder = remotes.first(fetch.wanted, fetch.forCrowd, suits);
     if (holder != null || !fetch.need.hasLastResort() || fetch.skipsCopies) {
       return holder;
     }
@@ -49,15 +45,33 @@ final class SourceOrder {
   }
 
   /**
-   * On real sockets, a cache has served viewers' tiles better than owners. See journal/owners.md.
+   * The one rule by which a fetch asks an owner, and by which it goes on waiting for one. An owner
+   * of no higher rank than this site has been asked in may be waiting for this site.
    */
-  private boolean goesStraightToStores() {
-    return fetch.sharp && fetch.waiters.isEmpty() && remotes.hasStores();
+  boolean mayWaitFor(OwnerRank rank, long nowMs) {
+    return rank.isAbove(fetch.need.rank())
+        && ((hasTime(nowMs) && (rank == OwnerRank.SITE || !isForFewViewers()))
+            || remotes.isCutOff());
   }
 
-  /** Few base layers are ever so near, and a newcomer's start is worth more than their copies. */
-  private boolean skipsOwners(long nowMs) {
-    return !fetch.sharp && fetch.need.dueAtMs() - nowMs <= NEWCOMER_MS && !remotes.areNarrow();
+  /** Call it while an owner is awaited. Owners in a row share one wait. */
+  void waitsForOwner(long nowMs) {
+    waitsSinceMs = Math.min(waitsSinceMs, nowMs);
+    mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
+  }
+
+  /**
+   * A base layer leaves its owners while the origins can still bring it in time. Narrow origins
+   * could not if every site did so, and owners then first get as long as a sound one would take.
+   */
+  private boolean hasTime(long nowMs) {
+    long slackMs = fetch.need.dueAtMs() - nowMs;
+    if (fetch.sharp || slackMs > NEWCOMER_MS) {
+      return true;
+    }
+    return remotes.areNarrow()
+        && (slackMs > FetchClass.DUE_MS
+            || nowMs - waitsSinceMs < Remotes.PATIENCE_MS + remotes.fetchMs() + mostBacklogMs);
   }
 
   /**
@@ -68,22 +82,11 @@ final class SourceOrder {
         fetch.need.hasDeadline()
             ? !isForCrowd()
             : !fetch.sharp && remotes.owners.hasFewViewers(fetch.wanted.show());
-    return few
-        && !fetch.need.rank().isAbove(OwnerRank.SITE)
-        && !remotes.areNarrow()
-        && !remotes.isCutOff();
+    return few && !fetch.need.rank().isAbove(OwnerRank.SITE) && !remotes.areNarrow();
   }
 
   private boolean isForCrowd() {
-    SegmentKey key = SegmentKey.of(fetch.wanted);
-    return remotes.owners.hasCrowd(key.show(), key.segment(), fetch.sharp);
-  }
-
-  /** Whether a viewer has come to need what an owner was told that it could take its time with. */
-  boolean outgrowsBackground(long nowMs) {
-    return fetch.sharp
-        ? fetch.need.dueAtMs() <= nowMs && !remotes.areNarrow()
-        : skipsOwners(nowMs) || fetch.isUrgent(nowMs);
+    return remotes.owners.hasCrowd(fetch.wanted);
   }
 
   /** Whether it goes on from an owner that has no spare room. Warming waits, since it is large. */
@@ -109,13 +112,8 @@ final class SourceOrder {
         : rank;
   }
 
-  static boolean isSwamped(Remote source) {
-    return source.isSite() && source.connections >= MOST_CONNECTIONS;
-  }
-
-  /** A site of version 0.5.0 refuses a list of tiles as missing. */
   void failedAt(Remote site, Answer.Reason reason, long nowMs) {
-    if (reason == Answer.Reason.REFUSED || (reason == Answer.Reason.MISSING && fetch.sharp)) {
+    if (reason == Answer.Reason.REFUSED) {
       refusals(site).refused(nowMs);
     }
   }
@@ -125,8 +123,7 @@ final class SourceOrder {
   }
 
   private boolean goesRound(Remote owner, long nowMs) {
-    boolean full = refusals(owner).holds(nowMs);
-    return fetch.need.hasDeadline() ? full || isSwamped(owner) : full && leavesBusyOwner();
+    return refusals(owner).holds(nowMs) && (fetch.need.hasDeadline() || leavesBusyOwner());
   }
 
   private List<Owners.Hop> route() {

@@ -88,19 +88,13 @@ public final class SourceRace {
   private @Nullable Remote awaited;
 
   private OwnerRank awaitedRank = OwnerRank.NONE;
-  private boolean ownerTakesItsTime;
   private long askedAtMs;
-  private long toldDueAtMs;
-  private long patientSinceMs;
 
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
 
   /** While it waits to ask again. If its class rises meanwhile, it asks at once. */
   private @Nullable FetchClass refusedAs;
-
-  /** At the origins, while it has waited for a site. That site's own fetch may stand behind it. */
-  private long mostBacklogMs;
 
   private boolean queued;
   private boolean hurried;
@@ -128,14 +122,14 @@ public final class SourceRace {
     }
     if (!hurried && isWaitedFor()) {
       hurried = true;
-      dueAtMs = dueAtMs == NEVER ? NEVER : patientUntilMs();
+      dueAtMs = dueAtMs == NEVER ? NEVER : askedAtMs + patienceMs();
     }
     if (refusedAs != null && refusedAs != fetch.classAt(time.nowMs())) {
       dueAtMs = time.nowMs();
     }
     Remote source = awaited;
-    if (source != null && source.isSite()) {
-      mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
+    if (awaitsOwner()) {
+      order.waitsForOwner(time.nowMs());
     }
     if (source != null && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
       remotes.fetchWaitsFor(source);
@@ -147,10 +141,7 @@ public final class SourceRace {
       overdue(source);
     } else if (source != null
         && mayAsk()
-        && (seemsDead(source)
-            || mayWaitInACircle()
-            || hasMisledItsOwner(source)
-            || (ownerTakesItsTime && order.outgrowsBackground(time.nowMs())))
+        && (seemsDead(source) || (awaitsOwner() && !order.mayWaitFor(awaitedRank, time.nowMs())))
         && next(false) != null) {
       askNext();
     } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
@@ -178,28 +169,14 @@ public final class SourceRace {
     return fetch.sharp ? fetch.need.dueAtMs() <= time.nowMs() : isUrgent();
   }
 
-  /** Whether a newcomer now waits for it, while the owner goes by the far deadline that it got. */
-  private boolean hasMisledItsOwner(Remote source) {
-    long nowMs = time.nowMs();
-    return source.isSite()
-        && !fetch.sharp
-        && fetch.need.dueAtMs() <= nowMs
-        && toldDueAtMs - nowMs > 2 * FetchClass.DUE_MS
-        && nowMs - askedAtMs >= PATIENCE_MS;
-  }
-
-  /** Whether the site that it waits for may be the one that now waits for it. */
-  private boolean mayWaitInACircle() {
-    return awaitedRank != OwnerRank.NONE
-        && awaitedRank != OwnerRank.LAST_RESORT
-        && !awaitedRank.isAbove(fetch.need.rank());
+  private boolean awaitsOwner() {
+    return awaited != null && awaited.isSite() && awaitedRank != OwnerRank.LAST_RESORT;
   }
 
   private boolean isSilentOwner(Remote source) {
     int grace = fetch.sharp || !fetch.need.hasDeadline() ? OWNER_GRACE : 1;
     long sinceMs = time.nowMs() - grace * (OWNER_SILENCE_MS + source.delay.roundTripMs());
-    return source.isSite()
-        && awaitedRank != OwnerRank.LAST_RESORT
+    return awaitsOwner()
         && askedAtMs < sinceMs
         && source.isSilentSince(sinceMs)
         && !time.wasHeldUpSince(sinceMs);
@@ -232,18 +209,12 @@ public final class SourceRace {
 
   /**
    * Whether the source is only as slow as its load makes it. A second request would then add to the
-   * load, whichever source got it. An owner may be slow by itself too, so it gets only a while.
+   * load, whichever source got it.
    */
   private boolean isHeldUpByLoad(Remote source) {
     long nowMs = time.nowMs();
     if (source.isSite()) {
-      // Behind a short queue, a second request can still be in time.
-      boolean longQueue = remotes.backlogMs() > FetchClass.DUE_MS;
-      long backlogMs = longQueue ? mostBacklogMs : remotes.backlogMs();
-      boolean ranOutOfTime = askedAtMs < fetch.need.dueAtMs() && fetch.need.dueAtMs() <= nowMs;
-      return (longQueue || !ranOutOfTime)
-          && remotes.wereNarrowSince(nowMs - FillWindow.CROWDED_MS)
-          && nowMs - askedAtMs < CROWDED_SILENCE_MS / 2 + remotes.roundTripMs() + backlogMs;
+      return false;
     }
     boolean losesPings = source.delay.wasQueuedSince(nowMs - FillWindow.CROWDED_MS);
     long silenceMs = losesPings ? CROWDED_SILENCE_MS : PATIENCE_MS;
@@ -314,11 +285,6 @@ public final class SourceRace {
     next = next == null ? next(true) : next;
     if (next == null) {
       runOut();
-      return;
-    }
-    if (SourceOrder.isSwamped(next) && !fetch.need.hasDeadline()) {
-      awaited = null;
-      dueAtMs = time.nowMs() + 1;
       return;
     }
     await(next);
@@ -396,22 +362,11 @@ public final class SourceRace {
   }
 
   private void await(@Nullable Remote source) {
-    boolean followsAnOwner = awaitedRank != OwnerRank.NONE && !owed.isEmpty();
     refusedAs = null;
-    toldDueAtMs = fetch.need.dueAtMs();
     awaited = source;
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
-    ownerTakesItsTime =
-        source != null && source.isSite() && fetch.classAt(time.nowMs()) == FetchClass.BACKGROUND;
     askedAtMs = time.nowMs();
-    // Owners in a row share one patience for a base layer, since the origins may yet be needed.
-    boolean isOwner = awaitedRank != OwnerRank.NONE && awaitedRank != OwnerRank.LAST_RESORT;
-    patientSinceMs = followsAnOwner && isOwner && !fetch.sharp ? patientSinceMs : askedAtMs;
-    dueAtMs = patientUntilMs();
-  }
-
-  private long patientUntilMs() {
-    return Math.max(patientSinceMs + patienceMs(), askedAtMs + Math.min(PATIENCE_MS, patienceMs()));
+    dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
   }
 
   private long patienceMs() {

@@ -74,7 +74,7 @@ final class SourceRequests {
         remote.name,
         fetch.wanted,
         stripes,
-        fetch.urgency(askedAtMs, rank),
+        fetch.urgency(askedAtMs, rank, remote.isSite() && remotes.owners.hasCrowd(fetch.wanted)),
         given -> {
           remote.connections -= connections;
           unanswered -= own;

@@ -7,6 +7,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.show.PieceLoader;
 import com.lumendome.edge.cache.machine.show.ShowLoader;
 import com.lumendome.edge.cache.machine.show.ShowTable;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
@@ -64,6 +65,9 @@ public final class PeerDesk {
   }
 
   public void serve(PeerRequest request, Urgency urgency, PeerReply reply) {
+    if (urgency.forCrowd()) {
+      remotes.owners.askedForCrowd(request.show(), request.segment(), request.isForSharpTiles());
+    }
     new Call(request, urgency, reply).admit();
   }
 
@@ -167,10 +171,12 @@ public final class PeerDesk {
     }
 
     private void load(CachedSegment segment, Pieces which, Function<List<Payload>, Answer> answer) {
-      shows
-          .loader(request.show())
-          .pieces
-          .load(segment, which, need, then(it -> loaded(answer.apply(it))));
+      PieceLoader pieces = shows.loader(request.show()).pieces;
+      if (need.rank() == OwnerRank.FLEET && remotes.hasStores() && which.sharp() && isForCrowd()) {
+        // The other tiles' owners are about to ask, and a store takes a request for each range.
+        pieces.request(segment, which.wholeLevels(), need);
+      }
+      pieces.load(segment, which, need, then(it -> loaded(answer.apply(it))));
     }
 
     private <T> Waiter<T> then(Consumer<T> next) {
@@ -205,10 +211,11 @@ public final class PeerDesk {
 
     /** Behind narrow origins, one viewer here is enough: the copy that is saved is then certain. */
     private boolean isForCrowd() {
-      boolean tiles = request instanceof PeerRequest.ForPieces it && it.which().sharp();
-      return (tiles && remotes.areNarrow())
-          ? remotes.owners.viewers(request.show(), request.segment(), true) > 0
-          : remotes.owners.hasCrowd(request.show(), request.segment(), tiles);
+      boolean tiles = request.isForSharpTiles();
+      return remotes.owners.hasCrowd(request.show(), request.segment(), tiles)
+          || (tiles
+              && remotes.areNarrow()
+              && remotes.owners.viewers(request.show(), request.segment(), true) > 0);
     }
 
     @Override

@@ -10,6 +10,10 @@ public sealed interface PeerRequest {
 
   int segment();
 
+  default boolean isForSharpTiles() {
+    return this instanceof ForPieces it && it.which().sharp();
+  }
+
   static PeerRequest of(Wanted wanted) {
     return switch (wanted) {
       case Wanted.ShowFiles(Digest show) -> new ForShowFiles(show);

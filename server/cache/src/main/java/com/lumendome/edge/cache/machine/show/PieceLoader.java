@@ -39,7 +39,7 @@ public final class PieceLoader {
   }
 
   /** Starts to fetch the wanted pieces that are neither in memory nor on their way. */
-  void request(CachedSegment segment, Pieces wanted, Need need) {
+  public void request(CachedSegment segment, Pieces wanted, Need need) {
     if (wanted.numbers().length == 0 || segment.lapsed) {
       Arrays.stream(wanted.numbers()).forEach(segment::lowerFlags);
       return;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class Owners {
   private static final int CROWD_BASE_SEGMENTS = 32;
 
   private static final long CROWD_PERIOD_MS = 1_500;
+
+  /** A crowd asks for tiles three seconds ahead, and its last viewers are behind its first. */
+  private static final long CROWD_ELSEWHERE_MS = 6_000;
 
   /** The machines of a site split shows by the disk's extents. */
   private static final int SEGMENTS_A_MACHINE = ExtentName.SEGMENTS;
@@ -61,6 +65,17 @@ public final class Owners {
     }
   }
 
+  private record Lottery(OwnerRank rank, long key) {}
+
+  /** Of this period, whoever is down. Each of a crowd's tiles asks for three. */
+  private final Map<Lottery, Optional<Remote>> winners = new HashMap<>();
+
+  /** When another site last asked for a segment's tiles for a crowd. */
+  private final Map<Long, Long> askedForCrowdAtMs = new HashMap<>();
+
+  /** The same for its base layer. */
+  private final Map<Long, Long> baseAskedForCrowdAtMs = new HashMap<>();
+
   private final CacheTime time;
   private List<Candidate> fleet = List.of();
   private List<Candidate> region = List.of();
@@ -81,15 +96,14 @@ public final class Owners {
                 Stream.of(new Candidate(self, null)),
                 others.stream().map(edge -> new Candidate(edge, remotes.apply(edge.node()))))
             .toList();
+    winners.clear();
     region = fleet.stream().filter(it -> it.edge.region().equals(self.region())).toList();
     site = region.stream().filter(it -> it.edge.site().equals(self.site())).toList();
   }
 
   /** Whether this edge owns the segment for its site or its region, whoever is down. */
   public boolean owns(Digest show, int segment, OwnerRank as) {
-    return (as == OwnerRank.SITE
-            ? winner(site, key(show, segment / SEGMENTS_A_MACHINE), true)
-            : winner(region, key(show, segment), true))
+    return owner(as, key(show, as == OwnerRank.SITE ? segment / SEGMENTS_A_MACHINE : segment))
         == null;
   }
 
@@ -109,6 +123,14 @@ public final class Owners {
   public void playing(Digest show, int segment) {
     arrivals.merge(key(show, segment), 1, Integer::sum);
     arrivals.merge(key(show, ANY_SEGMENT), 1, Integer::sum);
+  }
+
+  /**
+   * Another site has asked for this on behalf of a crowd. Every site owns some of a crowd's tiles,
+   * so all learn of it, and their few viewers then share its copy.
+   */
+  public void askedForCrowd(Digest show, int segment, boolean tiles) {
+    (tiles ? askedForCrowdAtMs : baseAskedForCrowdAtMs).put(key(show, segment), time.nowMs());
   }
 
   /** Groups a segment's sharp pieces by whom this site would ask first. */
@@ -166,14 +188,12 @@ public final class Owners {
       if ((rank == OwnerRank.TILE && (!byTile || region.size() == fleet.size()))) {
         continue;
       }
-      List<Candidate> group =
-          rank == OwnerRank.SITE ? site : rank == OwnerRank.REGION ? region : fleet;
       long key =
           rank == OwnerRank.SITE
               ? key(show, segment / SEGMENTS_A_MACHINE)
               : byTile && rank != OwnerRank.FLEET ? tileKey : segmentKey;
-      Remote owner = winner(group, key, true);
-      Remote acting = owner != null && owner.isDown() ? winner(group, key, false) : owner;
+      Remote owner = owner(rank, key);
+      Remote acting = owner != null && owner.isDown() ? winner(rank, key, false) : owner;
       if (acting != null) {
         hops.addFirst(new Hop(acting, rank));
       }
@@ -188,7 +208,15 @@ public final class Owners {
   }
 
   /** Null if it is this edge. */
-  private static @Nullable Remote winner(List<Candidate> group, long key, boolean evenIfDown) {
+  private @Nullable Remote owner(OwnerRank rank, long key) {
+    return winners
+        .computeIfAbsent(new Lottery(rank, key), _ -> Optional.ofNullable(winner(rank, key, true)))
+        .orElse(null);
+  }
+
+  private @Nullable Remote winner(OwnerRank rank, long key, boolean evenIfDown) {
+    List<Candidate> group =
+        rank == OwnerRank.SITE ? site : rank == OwnerRank.REGION ? region : fleet;
     Remote winner = null;
     double lowest = Double.POSITIVE_INFINITY;
     for (Candidate candidate : group) {
@@ -201,12 +229,20 @@ public final class Owners {
     return winner;
   }
 
-  /** Whether many of this site's viewers want the segment: its tiles, or its base layer. */
-  public boolean hasCrowd(Digest show, int segment, boolean forTiles) {
-    return viewers(show, segment, forTiles) >= CROWD;
+  public boolean hasCrowd(Wanted wanted) {
+    boolean tiles = wanted instanceof Wanted.Tiles it && it.which().sharp();
+    return hasCrowd(wanted.show(), SegmentKey.of(wanted).segment(), tiles);
   }
 
-  /** About how many do. */
+  /** Whether many viewers of any one site want the segment: its tiles, or its base layer. */
+  public boolean hasCrowd(Digest show, int segment, boolean forTiles) {
+    return viewers(show, segment, forTiles) >= CROWD
+        || (!forTiles && baseAskedForCrowdAtMs.containsKey(key(show, segment)))
+        || IntStream.rangeClosed(0, forTiles ? CROWD_SEGMENTS : CROWD_BASE_SEGMENTS)
+            .anyMatch(behind -> askedForCrowdAtMs.containsKey(key(show, segment - behind)));
+  }
+
+  /** About how many of this site do. */
   public int viewers(Digest show, int segment, boolean forTiles) {
     int lately = 0;
     int earlier = 0;
@@ -227,6 +263,10 @@ public final class Owners {
   private void beginPeriod() {
     earlierArrivals = arrivals;
     arrivals = new HashMap<>();
+    winners.clear();
+    for (Map<Long, Long> asked : List.of(askedForCrowdAtMs, baseAskedForCrowdAtMs)) {
+      asked.values().removeIf(atMs -> time.nowMs() - atMs > CROWD_ELSEWHERE_MS);
+    }
     time.after(CROWD_PERIOD_MS, this::beginPeriod);
   }
 

@@ -82,12 +82,16 @@ public final class Remote {
     this.time = time;
     health = new PartHealth("the source " + name, ports.health(), time);
     MeterRegistry meters = ports.meters();
-    fetches = meters.counter("lumen.cache.fetches", "source", name);
-    bytes = meters.counter("lumen.cache.fetched.bytes", "source", name);
-    failures = meters.counter("lumen.cache.fetch.failures", "source", name);
-    Gauge.builder("lumen.cache.source.down", () -> isDown() ? 1 : 0)
-        .tag("source", name)
-        .register(meters);
+    // A series for each pair of sites would grow with the square of the fleet.
+    String label = kind == Kind.SITE ? "other sites" : name;
+    fetches = meters.counter("lumen.cache.fetches", "source", label);
+    bytes = meters.counter("lumen.cache.fetched.bytes", "source", label);
+    failures = meters.counter("lumen.cache.fetch.failures", "source", label);
+    if (kind != Kind.SITE) {
+      Gauge.builder("lumen.cache.source.down", () -> isDown() ? 1 : 0)
+          .tag("source", name)
+          .register(meters);
+    }
   }
 
   /** By rendezvous hashing, so that a source which is added takes only its share of the keys. */

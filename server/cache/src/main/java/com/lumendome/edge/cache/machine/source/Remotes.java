@@ -11,9 +11,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,6 +61,9 @@ public final class Remotes {
   /** Origins show no queue while sites feed each other, so one that they showed is remembered. */
   private static final long NARROW_REMEMBERED_MS = 300_000;
 
+  /** Sites take turns, so that a tick's work does not grow with the fleet. */
+  private static final int SITES_A_TICK = 16;
+
   public final Owners owners;
   public final BaseBacklog backlog;
 
@@ -70,7 +75,12 @@ public final class Remotes {
   private List<Remote> origins = List.of();
   private List<Remote> sites = List.of();
   private List<Remote> holders = List.of();
-  private List<Remote> all = List.of();
+  private Set<Remote> all = Set.of();
+
+  /** The holders, and the sites that may owe an answer. */
+  private final Set<Remote> inUse = new LinkedHashSet<>();
+
+  private int siteTurn;
   private int crowdGroup;
   private boolean ownerAwaited;
   private long ownerAskedAtMs;
@@ -99,6 +109,7 @@ public final class Remotes {
   }
 
   public void askedOwner(Remote site) {
+    inUse.add(site);
     ownerAskedAtMs = time.nowMs();
     ownerRoundTripMs += (site.delay.roundTripMs() - ownerRoundTripMs) / 8;
   }
@@ -231,7 +242,7 @@ public final class Remotes {
   public long flyingBytes(boolean sharp) {
     long bytes = 0;
     boolean cutOff = isCutOff();
-    for (Remote remote : all) {
+    for (Remote remote : inUse) {
       long owed = sharp ? remote.flyingSharpBytes : remote.flyingBytes - remote.flyingSharpBytes;
       bytes += remote.isDown() && !cutOff ? 0 : owed;
     }
@@ -316,15 +327,24 @@ public final class Remotes {
       boolean detours = time.nowMs() - ownerAskedAtMs < DETOUR_REMEMBERED_MS;
       readMs = slowestMs + (detours ? USUAL_HOPS * (HOP_MS + (long) ownerRoundTripMs) : 0);
     }
-    sites.forEach(site -> pinger(site).tick());
-    all.forEach(remote -> remote.health.tick());
+    holders.forEach(holder -> holder.health.tick());
+    for (int i = 0; i < Math.min(SITES_A_TICK, sites.size()); i++) {
+      Remote site = sites.get(siteTurn % sites.size());
+      siteTurn = (siteTurn + 1) % sites.size();
+      pinger(site).tick();
+      site.health.tick();
+    }
+    inUse.removeIf(it -> it.isSite() && it.owedBytes == 0);
   }
 
   private void regroup() {
     holders = Stream.concat(stores.stream(), origins.stream()).toList();
-    List<Remote> now = Stream.concat(holders.stream(), sites.stream()).toList();
+    Set<Remote> now = new LinkedHashSet<>(holders);
+    now.addAll(sites);
     all.stream().filter(remote -> !now.contains(remote)).forEach(gone -> gone.health.clear());
     all = now;
+    inUse.retainAll(now);
+    inUse.addAll(holders);
   }
 
   private List<Remote> named(Collection<String> names, Kind kind) {
