@@ -89,6 +89,27 @@ class OwnersTest {
     }
   }
 
+  @Test
+  void everyWayIntoASiteLeadsToTheMachineThatKeepsTheSegment() {
+    FleetEdge outsider = new FleetEdge("x", "x", "r0", 2);
+    List<FleetEdge> fleet =
+        List.of(new FleetEdge("a", "site", "r0", 1), new FleetEdge("b", "site", "r0", 1), outsider);
+    Owners a = seenFrom(fleet.getFirst(), fleet);
+    Owners x = seenFrom(outsider, fleet);
+
+    for (int segment = 0; segment < SEGMENTS; segment++) {
+      Wanted head = new Wanted.Head(SHOW, segment);
+      boolean keeps = a.owns(SHOW, segment, OwnerRank.SITE);
+      assertThat(x.route(head)).allMatch(hop -> hop.site().name.equals(keeps ? "a" : "b"));
+      // In any other rank, the answer would be booked on the viewers' link.
+      assertThat(
+              a.route(head).stream()
+                  .filter(hop -> hop.site().name.equals("b"))
+                  .map(Owners.Hop::rank))
+          .isEqualTo(keeps ? List.of() : List.of(OwnerRank.SITE));
+    }
+  }
+
   /** By segment, each of which must have exactly one. */
   private static List<String> ownersInFirstRegion(List<FleetEdge> fleet) {
     Map<Integer, String> bySegment = new TreeMap<>();

@@ -20,6 +20,7 @@ final class SourceOrder {
   private final Remotes remotes;
   private @Nullable List<Owners.Hop> route;
   private long waitsSinceMs = Long.MAX_VALUE;
+  private long toldDueAtMs;
 
   /** At the origins, during that wait. The owner's own fetch may stand behind it. */
   private long mostBacklogMs;
@@ -54,9 +55,12 @@ final class SourceOrder {
             || remotes.isCutOff());
   }
 
-  /** Call it while an owner is awaited. Owners in a row share one wait. */
+  /** Call it when an owner is asked, and at each tick. Owners in a row share one wait. */
   void waitsForOwner(long nowMs) {
-    waitsSinceMs = Math.min(waitsSinceMs, nowMs);
+    if (nowMs < waitsSinceMs) {
+      waitsSinceMs = nowMs;
+      toldDueAtMs = fetch.need.dueAtMs();
+    }
     mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
   }
 
@@ -69,9 +73,11 @@ final class SourceOrder {
     if (fetch.sharp || slackMs > NEWCOMER_MS) {
       return true;
     }
+    // An owner that was told of a far deadline is not waiting at the head of that backlog.
+    long backlogMs = toldDueAtMs - nowMs > 2 * FetchClass.DUE_MS ? 0 : mostBacklogMs;
     return remotes.areNarrow()
         && (slackMs > FetchClass.DUE_MS
-            || nowMs - waitsSinceMs < Remotes.PATIENCE_MS + remotes.fetchMs() + mostBacklogMs);
+            || nowMs - waitsSinceMs < Remotes.PATIENCE_MS + remotes.fetchMs() + backlogMs);
   }
 
   /**
@@ -99,8 +105,7 @@ final class SourceOrder {
   OwnerRank rankOf(Remote source) {
     OwnerRank rank = source.isSite() ? OwnerRank.LAST_RESORT : OwnerRank.NONE;
     for (Owners.Hop hop : route()) {
-      // A machine must know that it is asked from within its site.
-      if (hop.site() == source && hop.rank().isAbove(fetch.need.rank()) && rank != OwnerRank.SITE) {
+      if (hop.site() == source && hop.rank().isAbove(fetch.need.rank())) {
         rank = hop.rank();
       }
     }

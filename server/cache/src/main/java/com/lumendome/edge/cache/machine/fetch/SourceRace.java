@@ -367,6 +367,9 @@ public final class SourceRace {
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     askedAtMs = time.nowMs();
     dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
+    if (awaitsOwner()) {
+      order.waitsForOwner(askedAtMs);
+    }
   }
 
   private long patienceMs() {

@@ -62,9 +62,9 @@ public record Pieces(int... numbers) {
   /** The base layer never shares a fetch with sharp tiles. */
   /** Every piece of the levels that these have. */
   public Pieces wholeLevels() {
-    int levels = IntStream.of(numbers).reduce(0, (bits, piece) -> bits | 1 << level(piece));
+    int levels = IntStream.of(numbers).reduce(0, (bits, piece) -> bits | (1 << level(piece)));
     return new Pieces(
-        IntStream.range(0, IN_SEGMENT).filter(it -> (levels & 1 << level(it)) != 0).toArray());
+        IntStream.range(0, IN_SEGMENT).filter(it -> (levels & (1 << level(it))) != 0).toArray());
   }
 
   public boolean sharp() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which other sites a fetch goes through. Rendezvous hashing gives each segment an owner in every
  * region and one in the fleet, so it leaves the origins once, and a site that comes or goes moves
- * only its own share. See journal/owners.md.
+ * only its own share. Within a site, the machine whose disk keeps the segment acts for all. See
+ * journal/owners.md.
  */
 public final class Owners {
   /** A crowd's tiles have owners of their own, or one site would send a whole second to all. */
@@ -48,27 +50,51 @@ public final class Owners {
   private static final int ANY_SEGMENT = Integer.MIN_VALUE;
 
   private static final List<OwnerRank> FROM_THE_TOP =
-      List.of(OwnerRank.FLEET, OwnerRank.TILE, OwnerRank.REGION, OwnerRank.SITE);
+      List.of(OwnerRank.FLEET, OwnerRank.TILE, OwnerRank.REGION);
 
   /** A site to ask, and as what. */
   public record Hop(Remote site, OwnerRank rank) {}
 
-  /** {@code remote} is null for this edge. */
-  private record Candidate(FleetEdge edge, @Nullable Remote remote) {
+  /** A site or one of its machines. */
+  private sealed interface Candidate {
+    String name();
+
+    double mbps();
+
+    boolean isDown();
+
     /** The lowest wins. */
-    double lot(long key) {
-      return -Math.log(1 - Remote.draw(key, edge.node())) / edge.mbps();
+    default double lot(long key) {
+      return -Math.log(1 - Remote.draw(key, name())) / mbps();
+    }
+  }
+
+  /** {@code remote} is null for this edge. */
+  private record OwningEdge(String name, double mbps, @Nullable Remote remote)
+      implements Candidate {
+    @Override
+    public boolean isDown() {
+      return remote != null && remote.isDown();
+    }
+  }
+
+  private record OwningSite(String name, String region, double mbps, List<OwningEdge> machines)
+      implements Candidate {
+    @Override
+    public boolean isDown() {
+      return machines.stream().allMatch(OwningEdge::isDown);
     }
 
-    boolean isDown() {
-      return remote != null && remote.isDown();
+    /** Null if it is this edge. */
+    @Nullable Remote machineFor(Digest show, int segment, boolean evenIfDown) {
+      return winner(machines, key(show, segment / SEGMENTS_A_MACHINE), evenIfDown).remote;
     }
   }
 
   private record Lottery(OwnerRank rank, long key) {}
 
   /** Of this period, whoever is down. Each of a crowd's tiles asks for three. */
-  private final Map<Lottery, Optional<Remote>> winners = new HashMap<>();
+  private final Map<Lottery, OwningSite> winners = new HashMap<>();
 
   /** When another site last asked for a segment's tiles for a crowd. */
   private final Map<Long, Long> askedForCrowdAtMs = new HashMap<>();
@@ -77,9 +103,9 @@ public final class Owners {
   private final Map<Long, Long> baseAskedForCrowdAtMs = new HashMap<>();
 
   private final CacheTime time;
-  private List<Candidate> fleet = List.of();
-  private List<Candidate> region = List.of();
-  private List<Candidate> site = List.of();
+  private OwningSite own = new OwningSite("", "", 1, List.of(new OwningEdge("", 1, null)));
+  private List<OwningSite> fleet = List.of(own);
+  private List<OwningSite> region = fleet;
 
   // How many viewers have come to each segment, in this period and the last.
   private Map<Long, Integer> arrivals = new HashMap<>();
@@ -91,32 +117,42 @@ public final class Owners {
   }
 
   void use(FleetEdge self, List<FleetEdge> others, Function<String, Remote> remotes) {
+    Map<String, List<FleetEdge>> bySite =
+        Stream.concat(Stream.of(self), others.stream())
+            .collect(
+                Collectors.groupingBy(FleetEdge::site, LinkedHashMap::new, Collectors.toList()));
+    Function<FleetEdge, OwningEdge> machine =
+        it ->
+            new OwningEdge(it.node(), it.mbps(), it.equals(self) ? null : remotes.apply(it.node()));
     fleet =
-        Stream.concat(
-                Stream.of(new Candidate(self, null)),
-                others.stream().map(edge -> new Candidate(edge, remotes.apply(edge.node()))))
+        bySite.values().stream()
+            .map(
+                edges ->
+                    new OwningSite(
+                        edges.getFirst().site(),
+                        edges.getFirst().region(),
+                        edges.stream().mapToDouble(FleetEdge::mbps).sum(),
+                        edges.stream().map(machine).toList()))
             .toList();
+    own = fleet.getFirst();
+    region = fleet.stream().filter(it -> it.region.equals(own.region)).toList();
     winners.clear();
-    region = fleet.stream().filter(it -> it.edge.region().equals(self.region())).toList();
-    site = region.stream().filter(it -> it.edge.site().equals(self.site())).toList();
   }
 
   /** Whether this edge owns the segment for its site or its region, whoever is down. */
   public boolean owns(Digest show, int segment, OwnerRank as) {
-    return owner(as, key(show, as == OwnerRank.SITE ? segment / SEGMENTS_A_MACHINE : segment))
-        == null;
+    return own.machineFor(show, segment, true) == null
+        && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true)));
   }
 
   /** The lower it is, the likelier that other sites want the segment from this one. */
   public double ownLot(Digest show, int segment) {
-    return fleet.size() < 2 ? segment : fleet.getFirst().lot(key(show, segment));
+    return fleet.size() < 2 ? segment : own.lot(key(show, segment));
   }
 
   /** About how much of each show this edge owns there. */
   public double shareOfRegion() {
-    return region.isEmpty()
-        ? 1
-        : region.getFirst().edge.mbps() / region.stream().mapToDouble(it -> it.edge.mbps()).sum();
+    return own.machines.getFirst().mbps / region.stream().mapToDouble(OwningSite::mbps).sum();
   }
 
   /** A viewer has come to this segment. */
@@ -167,63 +203,64 @@ public final class Owners {
   public List<Remote> lastResorts(Wanted wanted) {
     long key = key(wanted.show(), SegmentKey.of(wanted).segment());
     return Stream.of(region, fleet)
-        .flatMap(group -> group.stream().sorted(Comparator.comparingDouble(it -> it.lot(key))))
+        .map(group -> group.stream().flatMap(site -> site.machines.stream()))
+        .flatMap(group -> group.sorted(Comparator.comparingDouble(it -> it.lot(key))))
         .distinct()
         .sorted(Comparator.comparing(Candidate::isDown))
-        .map(Candidate::remote)
+        .map(OwningEdge::remote)
         .filter(Objects::nonNull)
         .limit(LAST_RESORTS)
         .toList();
   }
 
   private List<Hop> route(Digest show, int segment, int piece) {
-    if (fleet.size() < 2) {
-      return List.of();
-    }
     boolean byTile = piece != Pieces.BASE && hasCrowd(show, segment, true);
     long segmentKey = key(show, segment);
     long tileKey = segmentKey + ((1L + Pieces.firstTile(piece)) << Integer.SIZE);
     List<Hop> hops = new ArrayList<>();
     for (OwnerRank rank : FROM_THE_TOP) {
-      if ((rank == OwnerRank.TILE && (!byTile || region.size() == fleet.size()))) {
+      if (rank == OwnerRank.TILE && (!byTile || region.size() == fleet.size())) {
         continue;
       }
-      long key =
-          rank == OwnerRank.SITE
-              ? key(show, segment / SEGMENTS_A_MACHINE)
-              : byTile && rank != OwnerRank.FLEET ? tileKey : segmentKey;
-      Remote owner = owner(rank, key);
-      Remote acting = owner != null && owner.isDown() ? winner(rank, key, false) : owner;
-      if (acting != null) {
-        hops.addFirst(new Hop(acting, rank));
-      }
-      if (owner != null && owner != acting) {
-        hops.addFirst(new Hop(owner, rank));
-      }
-      if (acting == null) {
+      List<OwningSite> group = rank == OwnerRank.REGION ? region : fleet;
+      long key = byTile && rank != OwnerRank.FLEET ? tileKey : segmentKey;
+      OwningSite owner =
+          winners.computeIfAbsent(new Lottery(rank, key), _ -> winner(group, key, true));
+      OwningSite acting = owner.isDown() ? winner(group, key, false) : owner;
+      Stream.of(acting, owner)
+          .filter(site -> !isOwn(site))
+          .forEach(site -> prepend(hops, site, rank, show, segment));
+      if (isOwn(acting)) {
         break;
       }
     }
+    prepend(hops, own, OwnerRank.SITE, show, segment);
     return hops;
   }
 
-  /** Null if it is this edge. */
-  private @Nullable Remote owner(OwnerRank rank, long key) {
-    return winners
-        .computeIfAbsent(new Lottery(rank, key), _ -> Optional.ofNullable(winner(rank, key, true)))
-        .orElse(null);
+  private static void prepend(
+      List<Hop> hops, OwningSite site, OwnerRank rank, Digest show, int segment) {
+    for (boolean evenIfDown : new boolean[] {false, true}) {
+      Remote machine = site.machineFor(show, segment, evenIfDown);
+      if (machine != null && !hops.contains(new Hop(machine, rank))) {
+        hops.addFirst(new Hop(machine, rank));
+      }
+    }
   }
 
-  private @Nullable Remote winner(OwnerRank rank, long key, boolean evenIfDown) {
-    List<Candidate> group =
-        rank == OwnerRank.SITE ? site : rank == OwnerRank.REGION ? region : fleet;
-    Remote winner = null;
+  private boolean isOwn(OwningSite site) {
+    return site.name.equals(own.name);
+  }
+
+  /** Of a group that is all down, the first. */
+  private static <C extends Candidate> C winner(List<C> group, long key, boolean evenIfDown) {
+    C winner = group.getFirst();
     double lowest = Double.POSITIVE_INFINITY;
-    for (Candidate candidate : group) {
+    for (C candidate : group) {
       double lot = candidate.lot(key);
       if (lot < lowest && (evenIfDown || !candidate.isDown())) {
         lowest = lot;
-        winner = candidate.remote;
+        winner = candidate;
       }
     }
     return winner;
