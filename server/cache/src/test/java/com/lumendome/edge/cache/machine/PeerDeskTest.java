@@ -70,6 +70,16 @@ class PeerDeskTest {
   }
 
   @Test
+  void aBaseLayerThatWasLetInDoesNotCrawlOnceViewersFillTheLink() {
+    ask(2, DUE);
+    assertThat(rig.cache.peerShare().takeBeforeSale(1_000)).isEqualTo(30);
+
+    rig.pass(200);
+
+    assertThat(rig.cache.peerShare().takeBeforeSale(1_000)).isEqualTo(400);
+  }
+
+  @Test
   void aSiteWhoseViewersLeaveTooLittleRefusesAtOnce() {
     for (int tick = 0; tick < 200; tick++, rig.pass(25)) {
       rig.cache.peerShare().takeBeforeSale(5_000);

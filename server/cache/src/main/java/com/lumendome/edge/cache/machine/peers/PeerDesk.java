@@ -196,7 +196,7 @@ public final class PeerDesk {
         end(answer);
         allow(answer.bytes());
       } else {
-        outbox.add(kind, isNeeded(), answer, this);
+        outbox.add(kind, isNeeded(), need.dueAtMs(), answer, this);
       }
     }
 

@@ -46,10 +46,11 @@ public final class PeerOutbox implements PeerShare {
 
   private static final class Waiting {
     final FetchClass kind;
-    final boolean needed;
     final Answer answer;
     final PeerReply reply;
     final long beginByMs;
+    boolean needed;
+    long neededFromMs = Long.MAX_VALUE;
     long leftBytes;
     boolean begun;
 
@@ -161,12 +162,19 @@ public final class PeerOutbox implements PeerShare {
         "this site's link has no room for it");
   }
 
-  void add(FetchClass kind, boolean isNeeded, Answer answer, PeerReply reply) {
+  void add(FetchClass kind, boolean isNeeded, long dueAtMs, Answer answer, PeerReply reply) {
     if (!hasRoom(kind, isNeeded, answer.bytes())) {
       reply.begin(refusal(kind));
       return;
     }
     Waiting waiting = new Waiting(kind, isNeeded, answer, reply, time.nowMs());
+    if (!kind.isBulk()) {
+      // Viewers may come to fill the room by which it was let in, and somebody would stall.
+      waiting.neededFromMs =
+          Math.min(
+              time.nowMs() + LONG_WAIT_MS,
+              Math.max(time.nowMs() + DUE_WAIT_MS, dueAtMs - 2 * FetchClass.DUE_MS));
+    }
     Objects.requireNonNull(queues.get(kind)).add(waiting);
     queuedBytes.merge(kind, waiting.leftBytes, Long::sum);
     countNeeded(waiting, 1);
@@ -194,6 +202,9 @@ public final class PeerOutbox implements PeerShare {
     }
     release();
     for (Queue<Waiting> queue : queues.values()) {
+      queue.stream()
+          .filter(it -> !it.needed && it.neededFromMs <= time.nowMs())
+          .forEach(this::hurry);
       Predicate<Waiting> isLate = it -> !it.begun && it.beginByMs < time.nowMs();
       List<Waiting> late = queue.stream().filter(isLate).toList();
       queue.removeIf(isLate);
@@ -228,6 +239,11 @@ public final class PeerOutbox implements PeerShare {
         first.reply.allow(bytes - headBytes);
       }
     }
+  }
+
+  private void hurry(Waiting overdue) {
+    overdue.needed = true;
+    countNeeded(overdue, 1);
   }
 
   private void refuse(Waiting late) {

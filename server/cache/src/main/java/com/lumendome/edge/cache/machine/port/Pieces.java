@@ -59,7 +59,6 @@ public record Pieces(int... numbers) {
     return new Pieces(IntStream.rangeClosed(first, last).toArray());
   }
 
-  /** The base layer never shares a fetch with sharp tiles. */
   /** Every piece of the levels that these have. */
   public Pieces wholeLevels() {
     int levels = IntStream.of(numbers).reduce(0, (bits, piece) -> bits | (1 << level(piece)));
@@ -67,6 +66,7 @@ public record Pieces(int... numbers) {
         IntStream.range(0, IN_SEGMENT).filter(it -> (levels & (1 << level(it))) != 0).toArray());
   }
 
+  /** The base layer never shares a fetch with sharp tiles. */
   public boolean sharp() {
     return numbers[0] != BASE;
   }
