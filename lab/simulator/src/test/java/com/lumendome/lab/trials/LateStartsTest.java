@@ -96,15 +96,13 @@ class LateStartsTest {
   /** Whether it is about one of a viewer's first two segments. */
   private static boolean isAtAStart(String objection, Scenario scenario) {
     Matcher late =
-        Pattern.compile("base_deadline: broken: (\\S+) waited .* due at ([0-9]+),.*")
+        Pattern.compile("base_deadline: broken: (\\S+) waited .* for segment ([0-9]+),.*")
             .matcher(objection);
     return late.matches()
         && scenario.viewers().stream()
             .filter(viewer -> viewer.id().equals(late.group(1)))
             .anyMatch(
-                viewer ->
-                    Long.parseLong(late.group(2))
-                        <= viewer.joinUs() + Scenario.STARTUP_US + Grid.SEGMENT_US);
+                viewer -> Long.parseLong(late.group(2)) <= viewer.startUs() / Grid.SEGMENT_US + 1);
   }
 
   private void assertPasses(long seed) {
