@@ -5,7 +5,7 @@ duration_s: 45
 byte_scale: 0.05
 routed: true
 bucket_servers: 1
-cache: {memory_mb: 128, disk_mb: 100}
+cache: {memory_mb: 128, disk_mb: 2000000, warm: true}
 generate:
   viewers: 10000
   sites: 30

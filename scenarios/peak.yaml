@@ -1,6 +1,7 @@
-# The peak: 40,000 viewers on 120 uneven sites of 10 Gbps, all cold, from a bucket. Half come to a
-# premiere, and half are scattered over 100 two-hour shows. Once all are in, a region, a member of
-# each group and an origin crash together. Other sites then pause or are cut off.
+# The peak: 40,000 viewers on 120 uneven sites of 10 Gbps, behind a bucket. Half come to a premiere
+# that no site holds. Half are scattered over 100 two-hour shows, of which each site holds those that
+# its own viewers want. Once all are in, a region, a member of each group and an origin crash together.
+# Other sites then pause or are cut off.
 name: peak
 seed: 4401
 duration_s: 45
@@ -9,7 +10,7 @@ routed: true
 bucket_servers: 1
 registrar_groups: 2
 trace_groups: 2
-cache: {memory_mb: 128, disk_mb: 100}
+cache: {memory_mb: 128, disk_mb: 2000000, warm: true}
 generate:
   viewers: 40000
   sites: 120

@@ -1,8 +1,9 @@
 package com.lumendome.store;
 
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.lab.run.bucket.MinioServer;
+import com.lumendome.node.config.Address;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.files.AtomicFiles;
@@ -13,8 +14,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -22,49 +21,25 @@ import software.amazon.awssdk.services.s3.S3Client;
 public final class Minio implements AutoCloseable {
   private static final String USER = "lumen-test";
   private static final String PASSWORD = "only-for-this-test";
-  private static final String POLICY =
-      """
-      {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": {"AWS": ["*"]},
-        "Action": ["%s"], "Resource": ["arn:aws:s3:::lumen", "arn:aws:s3:::lumen/*"]}]}""";
 
   public final Bucket bucket;
   public final S3Storage storage;
+  private final MinioServer server;
   private final Process process;
   private final Keys keys;
 
   /** Skips the test if the server is not installed. */
   public Minio(Path folder) throws IOException {
     assumeTrue(isInstalled("minio"), "minio is not on the PATH; .ci/run installs it");
-    String address = "127.0.0.1:" + LocalCluster.freePorts(1);
+    Address address = Address.loopback(LocalCluster.freePorts(1));
     bucket = new Bucket(URI.create("http://" + address), "us-east-1", "lumen", "shows/", false);
-    ProcessBuilder server =
-        new ProcessBuilder("minio", "server", "--quiet", "--address", address, "objects")
-            .directory(Files.createDirectories(folder).toFile());
-    server
-        .environment()
-        .putAll(
-            Map.of(
-                "HOME",
-                folder.toString(),
-                "MINIO_ROOT_USER",
-                USER,
-                "MINIO_ROOT_PASSWORD",
-                PASSWORD,
-                "MINIO_UPDATE",
-                "off",
-                "MINIO_BROWSER",
-                "off"));
-    process =
-        server.redirectErrorStream(true).redirectOutput(folder.resolve("log").toFile()).start();
     keys = new Keys(folder.resolve("keys"));
     giveKeyTo(keys.folder());
-    try (S3Client s3 = S3Clients.of(bucket, keys, false)) {
-      await()
-          .ignoreExceptions()
-          .atMost(Duration.ofSeconds(60))
-          .until(() -> s3.createBucket(r -> r.bucket(bucket.name())) != null);
-      s3.putBucketPolicy(r -> r.bucket(bucket.name()).policy(POLICY.formatted("s3:GetObject")));
-    } catch (RuntimeException e) {
+    server = new MinioServer(bucket, folder, keys);
+    process = server.start(address);
+    try {
+      server.createBucket();
+    } catch (IOException e) {
       process.destroyForcibly();
       throw e;
     }
@@ -91,9 +66,7 @@ public final class Minio implements AutoCloseable {
 
   /** Lets unsigned requests list, write and delete too. */
   void openToAll() {
-    try (S3Client s3 = S3Clients.of(bucket, keys, false)) {
-      s3.putBucketPolicy(r -> r.bucket(bucket.name()).policy(POLICY.formatted("s3:*")));
-    }
+    server.allowAnybody("s3:*");
   }
 
   public void keepVersions() {

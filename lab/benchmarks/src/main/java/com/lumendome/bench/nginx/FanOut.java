@@ -111,7 +111,7 @@ public final class FanOut implements Callable<Integer> {
       Path shows = scratch.resolve("shows");
       Digest show = new Publisher(shows).publish("bench", 1, seconds, byteScale, _ -> {}).id();
       if (bucket != null) {
-        bucket.fill(shows);
+        bucket.fill(shows.resolve(show.toString()));
       }
       // Unprinted, so that the first row does not meet a cold compiler.
       for (Tier tier : tiers) {

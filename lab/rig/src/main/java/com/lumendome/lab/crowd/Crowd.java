@@ -4,7 +4,7 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.run.net.PacketPaths;
-import com.lumendome.lab.run.os.SlowClock;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.viewer.Stage;
@@ -85,6 +85,9 @@ public final class Crowd {
   private static final Duration BOOKING = Duration.ofMillis(1);
 
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  public static final List<String> FEWER_CACHE_MISSES =
+      List.of("-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders");
 
   private final Scenario scenario;
   private final ClusterFile cluster;
@@ -194,13 +197,25 @@ public final class Crowd {
     return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * 200));
   }
 
-  /** A pause would show as late tiles, so the collector is concurrent and the heap is ready. */
-  public static List<String> jvmOptions(Scenario scenario, Part part) {
+  /**
+   * A pause would show as late tiles, so the collector is as a rule concurrent, and the heap is
+   * ready.
+   */
+  public static List<String> jvmOptions(Scenario scenario, Part part, boolean mayPause) {
     if (isLight(scenario)) {
       return List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", QUICK_COMPILER_ONLY);
     }
-    // Most of it is room for garbage, which comes more slowly on a slowed clock.
-    long heapMb = 128L + scenario.peakViewers() / part.of() / (SlowClock.inEffect() ? 3 : 1);
+    long heapMb = 128L + scenario.peakViewers() / part.of();
+    if (mayPause) {
+      return Tool.concat(
+          FEWER_CACHE_MISSES,
+          List.of(
+              "-XX:+UseParallelGC",
+              "-XX:ParallelGCThreads=2",
+              "-Xmn" + heapMb / 8 + "m",
+              "-Xms" + heapMb / 2 + "m",
+              "-Xmx" + 2 * heapMb + "m"));
+    }
     return List.of(
         "-XX:+UseZGC",
         "-XX:+AlwaysPreTouch",

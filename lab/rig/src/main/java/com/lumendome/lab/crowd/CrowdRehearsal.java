@@ -27,6 +27,7 @@ public final class CrowdRehearsal {
 
   private static final int FROM_VIEWERS = 300;
   private static final int VIEWERS = 900;
+  private static final int MOST_VIEWERS = 4_500;
   private static final long JOIN_OVER_US = 5_000_000;
   private static final long WATCH_US = 3_200_000;
   private static final long FROM_END_US = 20_000_000;
@@ -51,6 +52,9 @@ public final class CrowdRehearsal {
 
   /** The scenario with a site for each crowd that needs one. A crowd is given by its home sites. */
   public static Scenario withSitesFor(Scenario scenario, Collection<List<String>> crowds) {
+    if (crowds.contains(List.of())) {
+      return withSite(scenario);
+    }
     Stream<Site> added =
         crowds.stream()
             .filter(homes -> needsOwnSite(scenario.homeAt(homes)))
@@ -93,8 +97,11 @@ public final class CrowdRehearsal {
   /** Viewers like the scenario's first ones come and go, so that joining and leaving warm too. */
   private static Scenario of(Scenario scenario, String site, Crowd.Part part) {
     List<Viewer> models = models(scenario);
-    // The site has room for the crowds of one machine. More crowds than that share it.
-    int room = site.equals(SITE) ? VIEWERS * Crowd.partsFor(scenario) : scenario.peakViewers();
+    // Many crowds share the site's room.
+    int room =
+        site.equals(SITE)
+            ? Math.min(MOST_VIEWERS, VIEWERS * Crowd.partsFor(scenario))
+            : scenario.peakViewers();
     int count = Math.min(VIEWERS, Math.ceilDiv(room, part.of()));
     List<Viewer> viewers =
         IntStream.range(0, count)

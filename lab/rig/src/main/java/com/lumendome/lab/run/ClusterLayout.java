@@ -17,6 +17,7 @@ import com.lumendome.node.config.Security;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.net.KernelClock;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,10 +66,16 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         cores.isPresent()
             ? NodeLauncher.commandOn(cores.getAsInt(), cluster, folder.clusterFile(), id)
             : NodeLauncher.command(cluster, folder.clusterFile(), id);
+    if (plan.slowdown() != 1) {
+      command.add(1, "-D" + KernelClock.SLOWDOWN_PROPERTY + "=" + plan.slowdown());
+    }
     if (Crowd.isLight(scenario)) {
       command.add(1, Crowd.QUICK_COMPILER_ONLY);
     }
     if (scenario.isSite(id)) {
+      if (plan.isLeisurely() && NodeLauncher.isSmallEdge(cluster, id)) {
+        command.addAll(1, Crowd.FEWER_CACHE_MISSES);
+      }
       command.addAll(plan.policyOptions());
       if (recorded && !CrowdRehearsal.isItsSite(id)) {
         command.add("--record=" + folder.root().resolve("record"));

@@ -30,16 +30,31 @@ final class CrowdProcess {
     int parts = Crowd.partsFor(scenario);
     return IntStream.rangeClosed(1, parts)
         .mapToObj(
-            number -> new CrowdProcess(plan, scenario, new Crowd.Part(number, parts), homes, rig))
+            number ->
+                new CrowdProcess(plan, scenario, new Crowd.Part(number, parts), parts, homes, rig))
+        .toList();
+  }
+
+  /** Starts one machine's equal share of all the viewers. */
+  static List<CrowdProcess> startShare(RunPlan plan, Scenario scenario, Crowd.Part share, Rig rig) {
+    int own = Math.ceilDiv(Crowd.partsFor(scenario), share.of());
+    return IntStream.range(0, own)
+        .mapToObj(i -> new Crowd.Part(share.number() + i * share.of(), own * share.of()))
+        .map(part -> new CrowdProcess(plan, scenario, part, own, List.of(), rig))
         .toList();
   }
 
   private CrowdProcess(
-      RunPlan plan, Scenario scenario, Crowd.Part part, List<String> homes, Rig rig) {
+      RunPlan plan,
+      Scenario scenario,
+      Crowd.Part part,
+      int crowdsOnMachine,
+      List<String> homes,
+      Rig rig) {
     RunFolder folder = rig.folder();
     List<String> command = command(plan, scenario, part, folder);
     boolean packets = rig.network().includesOwnLinks();
-    command.add("--threads=" + Crowd.threadsFor(scenario, part, part.of(), packets));
+    command.add("--threads=" + Crowd.threadsFor(scenario, part, crowdsOnMachine, packets));
     command.add("--start-at=-");
     command.addAll(packets ? List.of("--packet-network") : List.of());
     homes.forEach(home -> command.add("--sites=" + home));
@@ -69,7 +84,8 @@ final class CrowdProcess {
             "--out=" + folder.root(),
             "--part=" + part.number() + "/" + part.of());
     return NodeLauncher.java(
-        Crowd.jvmOptions(scenario, part), Tool.concat(arguments, plan.policyOptions()));
+        Crowd.jvmOptions(scenario, part, plan.isLeisurely()),
+        Tool.concat(arguments, plan.policyOptions()));
   }
 
   boolean ready() {

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * Places a whole run on separate machines. The site with the largest audience goes first, each to
- * the machine with the fewest viewers so far, and its crowd goes with it.
+ * the machine with the fewest viewers so far, and its crowd goes with it. Routed viewers may play
+ * anywhere, so they are dealt evenly instead.
  *
  * @param sites the machines for the sites, best first
  * @param backendHosts origins, registrars, trace stores and the bucket's servers are dealt to these
@@ -41,11 +42,16 @@ public record FleetPlacement(Placement sites, List<String> backendHosts, List<St
             .sorted(Comparator.comparingLong(site -> -audiences.getOrDefault(site, 0L)))
             .toList();
     Map<String, String> hostOf = spread(largestFirst, audiences, sites.hosts(), sites.pinned());
-    Map<String, String> crowdHostOf =
-        crowdHosts.isEmpty() ? hostOf : spread(largestFirst, audiences, crowdHosts, Map.of());
     Map<String, List<String>> crowds = new LinkedHashMap<>();
-    for (String site : largestFirst.stream().filter(audiences::containsKey).toList()) {
-      crowds.computeIfAbsent(crowdHostOf.get(site), _ -> new ArrayList<>()).add(site);
+    if (scenario.backend().routed()) {
+      (crowdHosts.isEmpty() ? sites.hosts() : crowdHosts)
+          .forEach(host -> crowds.put(host, List.of()));
+    } else {
+      Map<String, String> crowdHostOf =
+          crowdHosts.isEmpty() ? hostOf : spread(largestFirst, audiences, crowdHosts, Map.of());
+      for (String site : largestFirst.stream().filter(audiences::containsKey).toList()) {
+        crowds.computeIfAbsent(crowdHostOf.get(site), _ -> new ArrayList<>()).add(site);
+      }
     }
 
     List<String> nodes =

@@ -248,10 +248,8 @@ final class MachineRunner {
 
   private MachineFacts playShowing(Rig rig, Meeting meeting)
       throws IOException, InterruptedException {
-    List<String> homes = machines.crowds().getOrDefault(host, List.of());
     Performance showing =
-        new Performance(
-            scenario, rig, listener, CrowdProcess.start(plan, scenario.homeAt(homes), homes, rig));
+        new Performance(scenario, rig, listener, machines.startCrowds(host, plan, scenario, rig));
     showing.awaitCrowdsReady();
     meeting.reach("rehearsed");
     showing.retireRehearsalSites();

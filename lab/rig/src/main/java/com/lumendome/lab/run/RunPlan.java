@@ -50,6 +50,13 @@ public record RunPlan(
         scenario, "run", policy, network, linkScale, slowdown, faults, sites, origins);
   }
 
+  /**
+   * Whether the clocks are so slow that viewers notice neither cold code nor a collector's pauses.
+   */
+  boolean isLeisurely() {
+    return slowdown >= 3;
+  }
+
   /** How an edge or a crowd is told the policy. */
   List<String> policyOptions() {
     List<String> options = new ArrayList<>(List.of("--policy=" + policy));

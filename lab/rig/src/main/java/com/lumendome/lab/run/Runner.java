@@ -60,9 +60,13 @@ public final class Runner {
     this.plan = plan;
     this.scenario = plan.checkedScenario();
     this.staged =
-        CrowdRehearsal.withSite(
-            scenario,
-            mode == NetworkMode.PACKET || mode == NetworkMode.FAR ? PacketPaths.VIEWER_WEIGHT : 1);
+        plan.isLeisurely()
+            ? scenario
+            : CrowdRehearsal.withSite(
+                scenario,
+                mode == NetworkMode.PACKET || mode == NetworkMode.FAR
+                    ? PacketPaths.VIEWER_WEIGHT
+                    : 1);
     this.mode = mode;
     this.folder = new RunFolder(out);
     this.listener = listener;

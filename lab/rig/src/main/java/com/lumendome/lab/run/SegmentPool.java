@@ -41,7 +41,7 @@ public record SegmentPool(int stretches, double byteScale) {
         : wholeBytes(scenario);
   }
 
-  private static long wholeBytes(Scenario scenario) {
+  static long wholeBytes(Scenario scenario) {
     return scenario.shows().stream()
         .filter(show -> show.video() == null)
         .mapToLong(show -> Publisher.diskBytes(show.seconds(), scenario.byteScaleOf(show)))

@@ -49,6 +49,7 @@ public final class ShowCache implements Closeable {
   private final long limitBytes;
   private final Map<String, FileChannel> inUse = new HashMap<>();
   private final Map<SegmentPool, ShowFolder> pools = new HashMap<>();
+  private final Map<Map.Entry<Scenario.Show, SegmentPool>, Path> pooled = new HashMap<>();
 
   interface EntryWriter {
     void write(Path draft) throws IOException;
@@ -108,8 +109,13 @@ public final class ShowCache implements Closeable {
 
   /** The folder of a synthetic show that is made of the {@link SegmentPool}. */
   Path getPooled(Scenario.Show show, SegmentPool pool, Consumer<String> steps) throws IOException {
-    PooledShow maker = new PooledShow(show, pool, folderOf(pool, steps));
-    return obtain(maker.recipe() + "-" + maker.diskBytes(), maker, () -> {}, _ -> {});
+    Path published = pooled.get(Map.entry(show, pool));
+    if (published == null) {
+      PooledShow maker = new PooledShow(show, pool, folderOf(pool, steps));
+      published = obtain(maker.recipe() + "-" + maker.diskBytes(), maker, () -> {}, _ -> {});
+      pooled.put(Map.entry(show, pool), published);
+    }
+    return published;
   }
 
   private ShowFolder folderOf(SegmentPool pool, Consumer<String> steps) throws IOException {

@@ -15,6 +15,7 @@ import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.origin.EachSegment;
 import com.lumendome.origin.ShowFolder;
@@ -42,6 +43,9 @@ final class WarmDisks {
   /** A file of ext4 may have 65,000 names. */
   private static final int MOST_LINKS = 60_000;
 
+  /** Beside the nodes' disks. No node's id has a space. */
+  private static final String COMMON = "warm shows";
+
   private record Stretch(
       CacheFolder cache, ShowFolder origin, Digest show, int number, List<Digest> indexes) {
     Path file(String layer) {
@@ -68,12 +72,22 @@ final class WarmDisks {
       return;
     }
     Map<List<Digest>, List<Stretch>> alike = new HashMap<>();
+    CacheFolder common = new CacheFolder(cluster.settings().data().resolve(COMMON));
     for (Member node : nodes) {
-      CacheFolder cache = new CacheFolder(cluster.dataFolder(node.id()).resolve("cache"));
-      if (node.role() == Role.EDGE && !Files.exists(cache.root())) {
+      CacheFolder own = new CacheFolder(cluster.dataFolder(node.id()).resolve("cache"));
+      if (node.role() == Role.EDGE && !Files.exists(own.root())) {
+        CacheFolder cache = mayShare(cluster.site(node.id()), scenario) ? common : own;
         for (Scenario.Show show : showsAt(node.id(), scenario)) {
-          for (Stretch stretch : begin(cache, new ShowFolder(shows.get(scenario, show, steps)))) {
-            alike.computeIfAbsent(stretch.indexes, _ -> new ArrayList<>()).add(stretch);
+          Path published = shows.get(scenario, show, steps);
+          Path laid = cache.root().resolve(published.getFileName());
+          if (!Files.exists(laid)) {
+            for (Stretch stretch : begin(cache, new ShowFolder(published))) {
+              alike.computeIfAbsent(stretch.indexes, _ -> new ArrayList<>()).add(stretch);
+            }
+          }
+          if (cache.equals(common)) {
+            Files.createSymbolicLink(
+                Files.createDirectories(own.root()).resolve(laid.getFileName()), laid);
           }
         }
       }
@@ -89,6 +103,12 @@ final class WarmDisks {
             return group;
           });
     }
+  }
+
+  /** A fleet would need millions of links, so edges that never evict share each show's folder. */
+  private static boolean mayShare(SiteSpec edge, Scenario scenario) {
+    return scenario.sites().size() > 1
+        && (long) edge.cacheDiskMb() << 20 > 2 * SegmentPool.wholeBytes(scenario);
   }
 
   private static List<Scenario.Show> showsAt(String site, Scenario scenario) {

@@ -121,7 +121,8 @@ public final class SocketPeers implements Peers {
   }
 
   private void prepare(Channel channel, @Nullable String node) {
-    channel.setOption(EpollChannelOption.TCP_USER_TIMEOUT, lane.unacknowledgedMs);
+    channel.setOption(
+        EpollChannelOption.TCP_USER_TIMEOUT, KernelClock.kernelDuration(lane.unacknowledgedMs));
     if (lane == PeerLane.BULK) {
       channel.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BULK_BYTES);
     }

@@ -57,6 +57,14 @@ public record MinioServer(Bucket bucket, Path folder, Keys keys) {
         folder.resolve("objects").toString());
   }
 
+  /** Starts it on this machine's own network, with its log in its folder. */
+  public Process start(Address listen) throws IOException {
+    return new ProcessBuilder(command(listen))
+        .redirectErrorStream(true)
+        .redirectOutput(Files.createDirectories(folder).resolve("log").toFile())
+        .start();
+  }
+
   /** Waits half a minute for the server. Anybody may read the bucket's objects. */
   public void createBucket() throws IOException {
     try (S3Client s3 = S3Clients.of(bucket, keys, /* patient= */ true)) {

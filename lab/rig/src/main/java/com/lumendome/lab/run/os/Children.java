@@ -11,7 +11,9 @@ import java.util.concurrent.Executors;
 
 /**
  * Starts processes that the kernel kills when this one ends, however it ends. Each has a session of
- * its own, so that Ctrl-C reaches the runner alone.
+ * its own, so that Ctrl-C reaches the runner alone. On slowed clocks they share one and ignore
+ * Ctrl-C, since Linux may divide a busy machine equally among sessions, and give a crowd no more
+ * than the smallest of 120 edges.
  */
 public final class Children implements AutoCloseable {
   /** The kernel's signal follows the thread that started a child, so one thread starts them all. */
@@ -33,7 +35,8 @@ public final class Children implements AutoCloseable {
   /** The test of PPID covers a parent that died before the child had asked for the signal. */
   private static List<String> dieWithParent() {
     return List.of(
-        "setsid",
+        "env",
+        SlowClock.inEffect() ? "--ignore-signal=INT" : "setsid",
         "setpriv",
         "--pdeathsig=KILL",
         "sh",

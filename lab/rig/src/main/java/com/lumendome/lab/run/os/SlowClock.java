@@ -31,7 +31,11 @@ public record SlowClock(double slowdown, Instant epoch) {
     Instant now = Instant.now();
     double offsetS = Duration.between(now, at(now)).toMillis() / 1e3;
     String clock = String.format(Locale.ROOT, "%+.3f x%s", offsetS, 1 / slowdown);
-    return List.of("env", "LD_PRELOAD=" + library, "FAKETIME=" + clock);
+    return List.of(
+        "env",
+        "LD_PRELOAD=" + library,
+        "FAKETIME=" + clock,
+        "FAKETIME_CACHE_DURATION=" + Integer.MAX_VALUE);
   }
 
   /** What the slowed wall clock reads at a real time. */
@@ -40,9 +44,13 @@ public record SlowClock(double slowdown, Instant epoch) {
         Math.round(Duration.between(epoch, real).toMillis() * (1 - 1 / slowdown)));
   }
 
+  /**
+   * The build for threads blocks signals and takes a lock at each reading, only to reload the
+   * setting safely.
+   */
   private static String library() {
     try {
-      return Tool.run(List.of(), "faketime -m -f +0 printenv LD_PRELOAD").strip();
+      return Tool.run(List.of(), "faketime -f +0 printenv LD_PRELOAD").strip();
     } catch (UncheckedIOException e) {
       throw new BadInputException("--slowdown needs the program faketime: " + e.getMessage(), e);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.site.load.PortRule;
+import com.lumendome.node.net.KernelClock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -101,7 +102,7 @@ public final class ViewerPort implements AutoCloseable {
       channel.close();
       return;
     }
-    long queuedUs = tcp.lastDataRecv() * 1_000;
+    long queuedUs = KernelClock.ownDuration(tcp.lastDataRecv() * 1_000);
     if (rule.turnsAway(queuedUs)) {
       shared.meters().count(ViewerMeters.Cut.SHORT_OF_CPU);
       channel.close();

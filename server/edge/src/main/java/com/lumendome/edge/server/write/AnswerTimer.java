@@ -3,6 +3,7 @@ package com.lumendome.edge.server.write;
 import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.monitoring.Timings;
+import com.lumendome.node.net.KernelClock;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import io.netty.channel.Channel;
@@ -30,7 +31,10 @@ public final class AnswerTimer {
   public void urgentBidRead(int number) {
     if (waitingBid == NONE && channel.isActive()) {
       waitingBid = number;
-      arrivedUs = nowUs() - ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() * 1_000;
+      arrivedUs =
+          nowUs()
+              - KernelClock.ownDuration(
+                  ((EpollSocketChannel) channel).tcpInfo().lastDataRecv() * 1_000);
     }
   }
 

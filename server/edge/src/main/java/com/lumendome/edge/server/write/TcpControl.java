@@ -3,6 +3,7 @@ package com.lumendome.edge.server.write;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.node.net.KernelClock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.Epoll;
@@ -183,7 +184,7 @@ public final class TcpControl {
     long segmentBytes = info.getInt(16); // tcpi_snd_mss
     long segmentsOut = info.getInt(24); // tcpi_unacked
     long segmentsSacked = info.getInt(28); // tcpi_sacked
-    long roundTripUs = Math.max(1, info.getInt(68)); // tcpi_rtt
+    long roundTripUs = Math.max(1, KernelClock.ownDuration(info.getInt(68))); // tcpi_rtt
     long windowBytes = info.getInt(80) * segmentBytes; // tcpi_snd_cwnd
     long pace = info.getLong(104); // tcpi_pacing_rate, which is all ones for none
     long acknowledged = info.getLong(120); // tcpi_bytes_acked
@@ -199,15 +200,15 @@ public final class TcpControl {
         unsent + Math.max(0, out - segmentsSacked * segmentBytes),
         resent + detour.resentBytes,
         roundTripUs + detour.roundTripUs,
-        Math.min(leastRoundTripUs, roundTripUs) + detour.roundTripUs,
+        Math.min(KernelClock.ownDuration(leastRoundTripUs), roundTripUs) + detour.roundTripUs,
         recovering,
-        paced && pace > 0 ? pace : Double.POSITIVE_INFINITY,
+        paced && pace > 0 ? KernelClock.ownRate(pace) : Double.POSITIVE_INFINITY,
         receiverBytes > 0 ? Math.min(windowBytes, receiverBytes) : windowBytes,
-        (double) deliveryRate);
+        KernelClock.ownRate(deliveryRate));
   }
 
   private void limitPace(Channel channel) {
-    channel.config().setOption(MAX_PACING_RATE, maxPaceBytesPerSecond);
+    channel.config().setOption(MAX_PACING_RATE, KernelClock.kernelRate(maxPaceBytesPerSecond));
   }
 
   private static void choose(Channel channel, String name) {
