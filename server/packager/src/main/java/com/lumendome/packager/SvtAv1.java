@@ -12,7 +12,7 @@ import java.util.stream.Gatherers;
 
 /** The settings for AV1, which docs/reference/video.md promises to players. See journal/av1.md. */
 final class SvtAv1 implements ClipEncoder {
-  private static final int PRESET = 8;
+  private static final int PRESET = 6;
   private static final int LEAST_SIDE = 64;
 
   // Its own rate factor equals x264's at 20, takes 14 to halve the size, and ends at 63.
@@ -96,6 +96,7 @@ final class SvtAv1 implements ClipEncoder {
     int own = Math.clamp(Math.round(SAME_CRF + (crf - SAME_CRF) * STEPS_PER_CRF), 1, MAX_OWN_CRF);
     return ("-c:v libsvtav1 -preset %1$s -crf %2$s -svtav1-params"
             + " lp=1:keyint=%3$s:scd=0:irefresh-type=2:fps-num=%3$s:fps-denom=1"
+            + ":hierarchical-levels=3"
             + ":color-primaries=1:transfer-characteristics=1:matrix-coefficients=1%4$s"
             + " -fps_mode passthrough -f ivf %5$s")
         .formatted(PRESET, own, frameRate, cap, file);
