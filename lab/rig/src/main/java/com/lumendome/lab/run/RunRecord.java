@@ -17,9 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/**
- * Writes the runner's part of lab/checker/README.md: {@code run.txt} and each {@code *.store}.
- */
+/** Writes the runner's part of lab/checker/README.md: {@code run.txt} and each {@code *.store}. */
 public final class RunRecord {
   private static final String FIRST_LINE = "lumen-record 1\n";
 
