@@ -193,7 +193,8 @@ class BrowserFrontDoorIT {
       browser.awaitTrue("document.body.dataset.state === 'playing'");
       browser.driver.executeScript(
           """
-          return import(new URL('playhead.js', location)).then(({ Playhead }) => {
+          return import(document.querySelector('script').src).then(({ modules }) => {
+            const { Playhead } = modules['playhead.js'];
             const { advance } = Playhead.prototype;
             Playhead.prototype.advance = function (nowMs) {
               advance.call(this, nowMs);

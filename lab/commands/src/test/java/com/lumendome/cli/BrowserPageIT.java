@@ -360,7 +360,7 @@ class BrowserPageIT {
   void aScriptThatDoesNotLoadIsExplained() throws Exception {
     browser.driver.executeCdpCommand("Network.enable", Map.of());
     browser.driver.executeCdpCommand(
-        "Network.setBlockedURLs", Map.of("urls", List.of("*/meter.js")));
+        "Network.setBlockedURLs", Map.of("urls", List.of("*/bundle.js*")));
     try {
       browser.open(URI.create(link("yul")));
       browser.awaitTrue(
@@ -368,7 +368,7 @@ class BrowserPageIT {
     } finally {
       browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
     }
-    assertThat(browser.errors()).allMatch(error -> error.contains("meter.js"));
+    assertThat(browser.errors()).allMatch(error -> error.contains("bundle.js"));
   }
 
   @Test

@@ -37,8 +37,6 @@ final class DashboardPages implements HttpHandler {
       Pattern.compile("\\bgzip(?!\\s*;\\s*q=0[.0]*+(?![0-9]))");
 
   private final PageFiles files = new PageFiles();
-  private final String viewerPolicy =
-      VIEWER_POLICY + "; script-src 'self' " + files.importMapSource();
   private final Watcher watcher;
 
   DashboardPages(Watcher watcher) {
@@ -50,7 +48,7 @@ final class DashboardPages implements HttpHandler {
     try (exchange) {
       String path = exchange.getRequestURI().getRawPath();
       Headers headers = exchange.getResponseHeaders();
-      headers.set("content-security-policy", path.startsWith(VIEWER) ? viewerPolicy : POLICY);
+      headers.set("content-security-policy", path.startsWith(VIEWER) ? VIEWER_POLICY : POLICY);
       headers.set("x-content-type-options", "nosniff");
       headers.set("cache-control", "no-store");
       if (!exchange.getRequestMethod().equals("GET")) {

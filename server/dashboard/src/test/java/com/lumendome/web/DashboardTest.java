@@ -202,16 +202,17 @@ class DashboardTest {
   }
 
   @Test
-  void theViewersPageNamesAllItsModulesWhichComeCompressedAndMayBeKept() throws Exception {
-    List<String> modules =
-        Pattern.compile("modulepreload\" href=\"\\./([^\"]+)")
+  void theViewersPageNamesOneScriptWhichComesCompressedAndMayBeKept() throws Exception {
+    List<String> scripts =
+        Pattern.compile("[\\w-]+\\.js[^\"]*")
             .matcher(get("/viewer/", null).body())
             .results()
-            .map(it -> "/viewer/" + it.group(1))
+            .map(it -> "/viewer/" + it.group())
             .toList();
-    assertThat(modules).anyMatch(path -> path.startsWith("/viewer/failover/hedge.js?"));
+    assertThat(scripts).hasSize(1);
+    String module = scripts.getFirst();
+    assertThat(get(module, null).body()).contains("function nextStep(").doesNotContain("\nimport ");
 
-    String module = modules.getFirst();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(dashboard.link().resolve(module)).header("accept-encoding", "gzip");
     HttpResponse<byte[]> packed =
