@@ -24,9 +24,6 @@ export class Connection {
   /** The site's id; empty until it has said. */
   site = '';
 
-  /** Whether the site can hedge, which it shows by telling its pace. */
-  hedges = false;
-
   /** @type {Omit<Message<'pace'>, 'type'>} */
   pace = { slowness: 'NONE', calmBidMs: 0, beatMs: USUAL_BEAT_MS };
 

@@ -133,7 +133,7 @@ export class Player {
       if (connection === failover.playing) {
         this.bidder.bidIfDue(connection, playhead, this.#gaze, nowMs);
         trace.upload(connection, nowMs);
-      } else if (connection.hedges) {
+      } else {
         this.bidder.wantIfDue(connection, playhead, nowMs);
       }
     }

@@ -38,12 +38,9 @@ export class Connections {
     return this.playing !== connection && this.playing?.site === connection.site;
   }
 
-  /**
-   * The hello asks only if nobody else has been asked. Otherwise it could displace the player's own connection.
-   * @param {string} address @param {Plea} plea
-   */
-  dial(address, plea) {
-    this.all = [...this.all, this.#opener.dial(address, this.#hello(address, plea, this.all.some(it => it.asks)))];
+  /** A dial whose hello does not ask for base layer makes a standby. @param {string} address @param {Plea} plea @param {boolean} asks */
+  dial(address, plea, asks) {
+    this.all = [...this.all, this.#opener.dial(address, this.#hello(address, plea, !asks))];
   }
 
   /** Its counter of 0 displaces nobody. @param {string} address */
@@ -68,7 +65,6 @@ export class Connections {
 
   /** @param {Connection} connection @param {Message<'pace'>} pace @param {number} nowMs */
   paced(connection, pace, nowMs) {
-    connection.hedges = true;
     connection.pace = pace;
     if (connection.state === 'dialing' && connection.asks) this.answered(connection, nowMs);
   }
@@ -90,14 +86,14 @@ export class Connections {
     connection.hears = hears;
   }
 
-  /** A site that can hedge keeps the connection after it has refused an ask. @param {Connection} connection */
+  /** A site keeps the connection after it has refused an ask. @param {Connection} connection */
   refused(connection) {
     connection.state = 'resting';
   }
 
-  /** Takes an ask back, and keeps the connection if the site can. @param {Connection} connection */
+  /** Takes an ask back, and keeps the connection if the site has welcomed it. @param {Connection} connection */
   withdraw(connection) {
-    if (!connection.hedges || !connection.media) return this.close(connection);
+    if (!connection.media) return this.close(connection);
     connection.send(REST);
     connection.state = 'resting';
     connection.media = undefined;

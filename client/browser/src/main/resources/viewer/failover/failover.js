@@ -117,12 +117,10 @@ export class Failover {
     }
   }
 
-  /** Returns whether the player has asked for this. A site of release 0.2.0 takes any dial for an ask. @param {Connection} connection @param {number} nowMs */
+  /** Returns whether the player has asked for this. @param {Connection} connection @param {number} nowMs */
   welcomed(connection, nowMs) {
-    const { state, isSpare } = connection;
-    if (state === 'dialing' && isSpare) this.#drop(connection, nowMs);
-    else if (state === 'dialing' || state === 'asked') this.connections.answered(connection, nowMs);
-    return connection.state === 'asked';
+    if (connection.asks) this.connections.answered(connection, nowMs);
+    return connection.asks;
   }
 
   /** The site has sent a piece of the base layer that the player needs next. @param {Connection} connection @param {number} nowMs */
@@ -138,7 +136,7 @@ export class Failover {
       if (connection.hello.need === Need.lastResort) this.sites.holdOff(connection.address, nowMs);
       this.sites.refused(connection.address, nowMs);
       this.#voluntaryMoves.turnedDown(connection.address);
-      if (connection.hedges && connection.state === 'asked' && !connection.media) {
+      if (connection.state === 'asked' && !connection.media) {
         this.connections.refused(connection);
       } else {
         this.sites.ended(connection, nowMs);
@@ -193,7 +191,7 @@ export class Failover {
     // With no other site to give up, the seat may as well be claimed at the welcome.
     const first = !playing && other === connections.all.find(it => it.asks);
     // A move rests the playing site, whose first segment may be just behind the other's.
-    const racing = playing && !playing.delivered && other.hedges && this.#deadline.awaits(other.hello.playhead.baseFrom);
+    const racing = playing && !playing.delivered && this.#deadline.awaits(other.hello.playhead.baseFrom);
     // A second welcome from the playing site means that it has ended the first connection.
     const wanted = connections.isTwin(other) || (other.delivered ? !racing && this.#policy.prefers(other) : first);
     // The site that has played is given its time to deliver on a fresh connection.

@@ -65,9 +65,9 @@ export class MovePolicy {
     return motive !== 'voluntary' || address === this.#voluntaryMoves.current?.address;
   }
 
-  /** Whether to bid from now on at a site that has delivered. An older site serves only a player that bids. @param {Connection} other */
+  /** Whether to bid from now on at a site that has delivered. @param {Connection} other */
   prefers(other) {
-    if (!this.#connections.playing?.delivered || (!other.hedges && this.isInTrouble)) return true;
+    if (!this.#connections.playing?.delivered) return true;
     if (this.motive === 'drained') return !other.leaving;
     const move = this.#voluntaryMoves.current;
     if (this.motive === 'voluntary') return other.address === move?.address && other.invited === move.invited;

@@ -105,7 +105,7 @@ export class BaseSearch {
     if (!connection) {
       budget.spend(this.#isBurdened(address) && budget.allows(true, nowMs), nowMs);
       sites.dialed(address, nowMs);
-      connections.dial(address, plea);
+      connections.dial(address, plea, this.#mayAskInHello(address));
       return;
     }
     if (sites.wasTriedInVain(address)) budget.spend(false, nowMs);
@@ -117,6 +117,16 @@ export class BaseSearch {
       connections.withdraw(other);
     }
     connections.ask(connection, plea, nowMs);
+  }
+
+  /**
+   * That saves a round trip. But it could displace the player's own connection, or bring bytes that come meanwhile,
+   * so all who have been asked must be other sites, and silent with time short.
+   * @param {string} address
+   */
+  #mayAskInHello(address) {
+    const { connections, deadline } = this.#parts;
+    return connections.all.every(it => !it.asks || (deadline.slackMs <= HORIZON_MS && it.state === 'asked' && deadline.isSilent(it) && it.address !== address));
   }
 
   /** @param {string} address @param {Motive} motive @param {number} nowMs @returns {Candidate[]} */

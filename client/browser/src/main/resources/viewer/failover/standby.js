@@ -37,15 +37,13 @@ export class StandbyKeeper {
   /** @param {Connection} playing @param {Connection[]} others @param {number} nowMs */
   #keepTheBest(playing, others, nowMs) {
     const { connections, sites, deadline } = this.#parts;
-    // The oldest sites end the playing connection for a second dial, so that cannot be called off.
-    const spare = others.filter(it => it.address !== playing.address || playing.hedges);
     const isSilent = (/** @type {Connection} */ it) => nowMs - deadline.lateMs - it.heardAtMs >= 2 * PING_MS;
-    for (const it of spare) {
+    for (const it of others) {
       if (isLeftOver(it) ? deadline.isOverdue(it) : isSilent(it)) sites.failed(it.address, nowMs);
     }
     const cost = (/** @type {string} */ address) => this.#cost(address, playing, nowMs);
-    const best = spare.filter(it => !isLeftOver(it) && !isSilent(it)).sort((a, b) => cost(a.address) - cost(b.address)).at(0);
-    connections.close(...spare.filter(it => it !== best));
+    const best = others.filter(it => !isLeftOver(it) && !isSilent(it)).sort((a, b) => cost(a.address) - cost(b.address)).at(0);
+    connections.close(...others.filter(it => it !== best));
     if (best?.state !== 'standby') return;
     this.timer.restart(nowMs);
     // A site that is short of CPU has room again soon, and its neighbors cannot afford a crowd.

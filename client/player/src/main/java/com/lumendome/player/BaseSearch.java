@@ -161,7 +161,7 @@ final class BaseSearch {
     if (site.connection == null) {
       budget.spend(isBurdened(site.address) && budget.allows(true, nowUs), nowUs);
       sites.dialed(site.address, nowUs);
-      connections.dial(site.address, plea, nowUs);
+      connections.dial(site.address, plea, mayAskInHello(site.address), nowUs);
       return;
     }
     // A site that is a little late may still be the first, but a viewer must not hold many places.
@@ -179,6 +179,21 @@ final class BaseSearch {
       budget.spend(false, nowUs);
     }
     connections.ask(site.connection, plea, nowUs);
+  }
+
+  /**
+   * That saves a round trip. But it could displace the player's own connection, or bring bytes that
+   * come meanwhile, so all who have been asked must be other sites, and silent with time short.
+   */
+  private boolean mayAskInHello(String address) {
+    return connections.all().stream()
+        .filter(SiteConnection::asks)
+        .allMatch(
+            it ->
+                deadline.slackUs() <= Hedge.HORIZON_US
+                    && it.state == State.ASKED
+                    && deadline.isSilent(it)
+                    && !it.address.equals(address));
   }
 
   private List<Candidate> candidates(Motive motive, long nowUs) {

@@ -98,12 +98,9 @@ final class Connections {
     return playing != null && !playing.equals(connection) && playing.site.equals(connection.site);
   }
 
-  /**
-   * The hello asks for base layer only if nobody else has been asked. Otherwise it could displace
-   * the player's own connection, or bring bytes that have come meanwhile.
-   */
-  void dial(String address, Plea plea, long nowUs) {
-    open(address, hello(address, plea, first(SiteConnection::asks) != null, nowUs), nowUs);
+  /** A dial whose hello does not ask for base layer makes a standby. */
+  void dial(String address, Plea plea, boolean asks, long nowUs) {
+    open(address, hello(address, plea, !asks, nowUs), nowUs);
   }
 
   void dialSpare(String address, long nowUs) {
@@ -133,11 +130,9 @@ final class Connections {
   }
 
   void paced(SiteConnection connection, Pace pace, long nowUs) {
-    connection.hedges = true;
     connection.pace = pace;
     if (connection.state == State.DIALING && connection.asks()) {
-      connection.state = State.ASKED;
-      connection.progressAtUs = nowUs;
+      answered(connection, nowUs);
     }
   }
 
@@ -160,20 +155,19 @@ final class Connections {
     ready.hears().forEach(connection.lost::remove);
   }
 
-  /** A site of release 0.2.0 takes any dial for an ask. */
-  void welcomed(SiteConnection connection, long nowUs) {
+  void answered(SiteConnection connection, long nowUs) {
     connection.state = State.ASKED;
     connection.progressAtUs = nowUs;
   }
 
-  /** A site that can hedge keeps the connection after it has refused an ask. */
+  /** A site keeps the connection after it has refused an ask. */
   void refused(SiteConnection connection) {
     connection.state = State.RESTING;
   }
 
-  /** Takes an ask back, and keeps the connection if the site can. */
+  /** Takes an ask back, and keeps the connection if the site has welcomed it. */
   void withdraw(SiteConnection connection) {
-    if (connection.hedges && connection.media != null) {
+    if (connection.media != null) {
       connection.socket.send(new ViewerMessage.Rest());
       connection.state = State.RESTING;
       connection.media = null;

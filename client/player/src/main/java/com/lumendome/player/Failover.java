@@ -214,15 +214,10 @@ final class Failover {
 
   /** Returns whether the player has asked for this. */
   boolean welcomed(SiteConnection connection, long nowUs) {
-    if (connection.state == State.DIALING && connection.isSpare()) {
-      drop(connection, "too old to stand by", nowUs);
-      return false;
+    if (connection.asks()) {
+      connections.answered(connection, nowUs);
     }
-    if (connection.state == State.DIALING || connection.state == State.ASKED) {
-      connections.welcomed(connection, nowUs);
-      return true;
-    }
-    return false;
+    return connection.asks();
   }
 
   /** The site has sent a piece of the base layer that the player needs next. */
@@ -283,10 +278,7 @@ final class Failover {
   private boolean hasWon(SiteConnection other) {
     SiteConnection playing = connections.playing();
     boolean racing =
-        playing != null
-            && !playing.delivered
-            && other.hedges
-            && deadline.awaits(other.hello.playhead().baseFrom());
+        playing != null && !playing.delivered && deadline.awaits(other.hello.playhead().baseFrom());
     return !racing && policy.prefers(other);
   }
 
@@ -347,7 +339,7 @@ final class Failover {
     sites.refused(connection.address, nowUs);
     moves.turnedDown(connection.address);
     blame(connection, goodbye.cause());
-    if (connection.hedges && connection.state == State.ASKED && connection.media == null) {
+    if (connection.state == State.ASKED && connection.media == null) {
       connections.refused(connection);
     } else {
       sites.ended(connection, nowUs);

@@ -112,15 +112,13 @@ final class MovePolicy {
     if (playing == null || !playing.delivered) {
       return true;
     }
-    // An older site serves only a player that bids.
-    return (!other.hedges && isInTrouble())
-        || switch (motive) {
-          case NONE, IN_DOUBT -> false;
-          case LOST, NO_SHARP_TILES -> true;
-          case DRAINED -> !other.askedToLeave();
-          case VOLUNTARY ->
-              other.address.equals(moves.destination()) && other.isInvited() == moves.isInvited();
-        };
+    return switch (motive) {
+      case NONE, IN_DOUBT -> false;
+      case LOST, NO_SHARP_TILES -> true;
+      case DRAINED -> !other.askedToLeave();
+      case VOLUNTARY ->
+          other.address.equals(moves.destination()) && other.isInvited() == moves.isInvited();
+    };
   }
 
   /** The playing site has sent base layer. */

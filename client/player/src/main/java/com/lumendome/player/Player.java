@@ -136,7 +136,7 @@ public final class Player {
       if (connection.equals(failover.playing())) {
         bidding.bidIfDue(connection, nowUs);
         uploader.send(connection.socket, nowUs);
-      } else if (connection.media != null && connection.hedges) {
+      } else if (connection.media != null) {
         bidding.wantIfDue(connection, nowUs);
       }
     }

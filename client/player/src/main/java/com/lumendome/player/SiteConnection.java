@@ -58,9 +58,6 @@ final class SiteConnection {
   /** The site's id; empty until it has said. */
   String site = "";
 
-  /** Whether the site can hedge, which it shows by telling its pace. */
-  boolean hedges;
-
   Pace pace = Pace.USUAL;
   List<Neighbor> neighbors = List.of();
   List<Neighbor> refuges = List.of();
@@ -160,7 +157,7 @@ final class SiteConnection {
     return state == State.DIALING && socket.isUnreached();
   }
 
-  /** Whether it was dialed only to be at hand, and displaces nobody even at the oldest site. */
+  /** Whether it was dialed only to be at hand, and displaces nobody. */
   boolean isSpare() {
     return hello.counter() == 0;
   }

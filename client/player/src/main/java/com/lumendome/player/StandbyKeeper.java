@@ -1,7 +1,9 @@
 package com.lumendome.player;
 
 import com.lumendome.player.SiteConnection.State;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one connection to another site ready, so that a failover needs no handshake. */
@@ -68,26 +70,18 @@ final class StandbyKeeper {
   private void keepTheBest(SiteConnection playing, long nowUs) {
     Comparator<String> order = order(playing, nowUs);
     SiteConnection best = null;
-    for (SiteConnection it : connections.all()) {
-      // The oldest sites end the playing connection for such a dial, so it cannot be called off.
-      if (it.equals(playing) || (it.address.equals(playing.address) && !playing.hedges)) {
-        continue;
-      }
+    List<SiteConnection> others = new ArrayList<>(connections.all());
+    others.remove(playing);
+    for (SiteConnection it : others) {
       boolean silent = nowUs - deadline.lateUs() - it.heardAtUs >= 2 * PING_US;
       if (isLeftOver(it) ? deadline.isOverdue(it) : silent) {
         sites.failed(it.address, nowUs);
-      }
-      if (isLeftOver(it)
-          || silent
-          || (best != null && order.compare(it.address, best.address) >= 0)) {
-        connections.close(it);
-      } else {
-        if (best != null) {
-          connections.close(best);
-        }
+      } else if (!isLeftOver(it) && (best == null || order.compare(it.address, best.address) < 0)) {
         best = it;
       }
     }
+    others.remove(best);
+    others.forEach(connections::close);
     if (best != null && best.state == State.STANDBY) {
       timer.restart(nowUs);
       String ideal = choose(playing, nowUs);

@@ -97,7 +97,7 @@ class ChoiceOfSitesTest {
   void itIsNotSteeredBackToAHostThatItHasFled() {
     PlayerRig rig = PlayerRig.playing(1, new Neighbor("host", 9));
     Socket home = rig.last().hedging().say(new MoveTo("host"));
-    Socket host = rig.last().hedging().welcome().base(10, 11);
+    Socket host = rig.last().hedging().standBy("home").welcome().base(10, 11);
     home.standBy("host");
     assertThat(rig.player.stats().site()).isEqualTo("host");
 

@@ -13,6 +13,7 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Slowness;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,9 +35,9 @@ class FailoverTest {
     assertThat(rig.last().address).isEqualTo("near");
     assertThat(rig.last().hello.need()).isEqualTo(Need.DISPLACED);
     assertThat(rig.last().hello.playhead().baseFrom()).isEqualTo(10);
-    rig.last().welcome();
+    rig.last().standBy().welcome();
     assertThat(home.open).isTrue();
-    assertThat(rig.last().sent).isEmpty();
+    assertThat(rig.last().sent(Bid.class)).isEmpty();
     rig.last().base(10, 11);
     assertThat(home.open).isFalse();
     assertThat(rig.last().sent(Bid.class)).hasSize(1);
@@ -56,8 +57,8 @@ class FailoverTest {
     assertThat(full).isNotIn(empty.address, "home");
     assertThat(rig.last().address).isEqualTo(full);
     assertThat(rig.last().hello.need()).isEqualTo(Need.LAST_RESORT);
-    rig.last().welcome().base(10, 11);
-    assertThat(empty.open).isFalse();
+    rig.last().standBy().welcome().base(10, 11);
+    assertThat(empty.sent).endsWith(new Rest());
   }
 
   @Test
@@ -74,8 +75,8 @@ class FailoverTest {
     assertThat(rig.last().hello.need()).isEqualTo(Need.LAST_RESORT);
     assertThat(rig.last().address).isNotEqualTo(empty.address);
     assertThat(rig.last().open).isTrue();
-    rig.last().welcome().base(10, 11);
-    assertThat(empty.open).isFalse();
+    rig.last().standBy().welcome().base(10, 11);
+    assertThat(empty.sent).endsWith(new Rest());
   }
 
   @Test
@@ -83,7 +84,7 @@ class FailoverTest {
     rig.player.seek(38_000_000, 0, rig.nowUs);
     home.base(38, 40).beating = false;
     rig.runTo(3_400);
-    rig.last().welcome();
+    rig.last().standBy().welcome();
 
     assertThat(home.open).isFalse();
   }
@@ -129,13 +130,14 @@ class FailoverTest {
   void aDrainedViewerDoesNotMoveToASiteThatIsDrainedToo() {
     home.leave = true;
     rig.runTo(3_010);
-    Socket near = rig.last().welcome();
+    Socket near = rig.last().standBy("home").welcome();
     near.leave = true;
     rig.runTo(3_020);
     near.base(10, 11);
     rig.runTo(8_000);
 
-    assertThat(near.open).isFalse();
+    assertThat(near.sent).contains(new Rest()).doesNotHaveAnyElementsOfTypes(Bid.class);
+    assertThat(home.sent(Rest.class)).isEmpty();
     assertThat(home.open).isTrue();
     assertThat(rig.sockets).hasSize(2);
   }
@@ -296,15 +298,13 @@ class FailoverTest {
     alone.runTo(11_190);
     assertThat(alone.sockets).hasSize(1);
     alone.runTo(13_300);
-    alone.sockets.getFirst().base(10, 20).beating = true;
-    alone.runTo(13_400);
-    alone.last().welcome();
+    alone.last().standBy().welcome();
 
     assertThat(alone.sockets).extracting(it -> it.open).containsExactly(false, true);
   }
 
   @Test
-  void theOnlySiteIsDialedAnewAfterALongSilenceAndThatDialIsNeverCalledOff() {
+  void theOnlySiteIsDialedAnewAfterALongSilenceAndThatDialIsCalledOffIfItSpeaks() {
     PlayerRig alone = playing(1);
     Socket old = alone.last();
     old.beating = false;
@@ -313,9 +313,8 @@ class FailoverTest {
     alone.runTo(4_200);
     old.base(10, 14).beating = true;
     alone.runTo(4_400);
-    alone.last().welcome();
 
-    assertThat(alone.sockets).extracting(it -> it.open).containsExactly(false, true);
+    assertThat(alone.sockets).extracting(it -> it.open).containsExactly(true, false);
   }
 
   @Test

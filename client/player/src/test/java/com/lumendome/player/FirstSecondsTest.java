@@ -35,6 +35,18 @@ class FirstSecondsTest {
   }
 
   @Test
+  void theFirstDialAfterHomeFallsSilentAsksInItsHelloAndOneBesideAHomeThatSpeaksDoesNot() {
+    home.hedging();
+    rig.runTo(700);
+    PlayerRig waiting = new PlayerRig(1, "home", "a");
+    waiting.last().hedging().welcome();
+    waiting.runTo(700);
+
+    assertThat(rig.sockets).extracting(Socket::asks).containsExactly(1, 1, 0, 0);
+    assertThat(waiting.sockets).extracting(Socket::asks).containsExactly(1, 0);
+  }
+
+  @Test
   void besideADeadSiteOneWhoseHandshakeHangsIsDialedOnceMore() {
     PlayerRig pair = new PlayerRig(1, "dead", "alive");
     pair.last().unreached = true;

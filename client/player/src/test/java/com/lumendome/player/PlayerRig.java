@@ -64,7 +64,7 @@ final class PlayerRig implements Dialer, PlayerListener {
       return say(new Welcome(address, 1, SHOW.catalog.manifest()));
     }
 
-    /** Answers as a site of this release does. Without this, it is one of an earlier release. */
+    /** A site's first word, which a test may leave out. */
     Socket hedging() {
       return say(Pace.USUAL);
     }

@@ -151,10 +151,10 @@ class StandbyTest {
   }
 
   @Test
-  void aSiteTooOldToStandByIsNotPlayedOn() {
+  void aStandbyThatWelcomesUnaskedIsNotPlayedOn() {
     standby.welcome().base(14, 15);
 
-    assertThat(standby.open).isFalse();
+    assertThat(rig.player.stats().site()).isEqualTo("home");
     assertThat(standby.sent).isEmpty();
     assertThat(home.open).isTrue();
   }

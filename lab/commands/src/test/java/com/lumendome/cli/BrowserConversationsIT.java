@@ -46,7 +46,7 @@ class BrowserConversationsIT {
     }
   }
 
-  /** Each mood of home, at the start and in play, with its neighbors well or in the same mood. */
+  /** Each mood of home, at the start and in play, with ever more other sites in the same mood. */
   static List<List<Spell>> stories() {
     List<List<Spell>> stories = new ArrayList<>();
     for (Mood mood : EnumSet.complementOf(EnumSet.of(Mood.WELL))) {
@@ -92,7 +92,7 @@ class BrowserConversationsIT {
     Map<String, Object> recording =
         Map.of(
             "show", MoodySites.SHOW.toString(),
-            "sites", MoodySites.ADDRESSES,
+            "sites", MoodySites.HOME_REGION,
             "stepMs", Conversation.STEP_MS,
             "lengthMs", Conversation.LENGTH_MS,
             "said", conversation.said);

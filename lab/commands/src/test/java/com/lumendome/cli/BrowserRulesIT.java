@@ -53,7 +53,7 @@ class BrowserRulesIT {
           failover.search(now);
         }
       };
-      const hear = it => { it.heardAtMs = now; it.hedges = true; };
+      const hear = it => { it.heardAtMs = now; };
       const serve = it => { hear(it); failover.welcomed(it, now); Object.assign(it, { media: {}, site: it.address, delivered: true }); };
       const ready = it => { hear(it); failover.ready(it, { room: 9, hears: [it.address, HOME] }, now); };
       run(10);

@@ -134,7 +134,7 @@ final class Conversation implements Dialer {
   Conversation(MoodySites sites) {
     this.sites = sites;
     PlayerConfig config =
-        new PlayerConfig("ticket", MoodySites.SHOW, MoodySites.ADDRESSES, 5, true, false);
+        new PlayerConfig("ticket", MoodySites.SHOW, MoodySites.HOME_REGION, 5, true, false);
     player =
         new Player(
             config,

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 
-/** A cluster of two or three sites under {@code lumen up}, with one small show called encore. */
+/** A cluster of a few sites under {@code lumen up}, with one small show called encore. */
 record LiveCluster(Path folder, Launched up) implements AutoCloseable {
   static LiveCluster start(Path folder, int showSeconds) throws IOException, InterruptedException {
     return start(folder, showSeconds, UnaryOperator.identity());
@@ -23,7 +23,7 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
 
   static LiveCluster start(Path folder, int showSeconds, int sites, UnaryOperator<String> edit)
       throws IOException, InterruptedException {
-    int port = LocalCluster.freePorts(LocalCluster.ports(3));
+    int port = LocalCluster.freePorts(LocalCluster.ports(Math.max(3, sites)));
     Launched.lumen(folder, "init", folder, "--port", port, "--sites", sites, "--byte-scale", "0.05")
         .exitsWith(0);
     Path file = folder.resolve("cluster.yaml");

@@ -19,9 +19,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three neighboring sites that answer one player, each as its mood of the moment has it. */
+/**
+ * Three neighbors and two refuges that answer one player, each as its mood of the moment has it.
+ */
 final class MoodySites {
-  static final List<String> ADDRESSES = List.of("wss://home", "wss://near", "wss://far");
+  static final List<String> ADDRESSES =
+      List.of("wss://home", "wss://near", "wss://far", "wss://refuge", "wss://last");
+
+  /** The player knows these from the start, and learns of the others from them. */
+  static final List<String> HOME_REGION = ADDRESSES.subList(0, 3);
 
   private static final int SEGMENTS = 60;
   private static final int ROUND_TRIP_MS = 60;
@@ -43,10 +49,13 @@ final class MoodySites {
     SILENT,
     RESETTING,
     FULL,
+    /** It refuses even a last resort, and calls the viewer once the spell is over. */
+    WAITING_LINE,
     DRAINING,
     /** It speaks, and sends no base layer. */
     BARREN,
     NO_SOURCE,
+    SOURCES_CROWDED,
     SHORT_OF_CPU,
     /** It asks its viewer to move to the next site. */
     STEERING
@@ -89,6 +98,7 @@ final class MoodySites {
     private int nextSegment;
     private @Nullable Pace told;
     private boolean steered;
+    private boolean inLine;
 
     private Session(int site, Hello hello, Wire wire, int nowMs) {
       this.site = site;
@@ -119,6 +129,7 @@ final class MoodySites {
       Pace pace =
           switch (mood) {
             case NO_SOURCE -> new Pace(Slowness.NO_SOURCE, 0, 200);
+            case SOURCES_CROWDED -> new Pace(Slowness.SOURCES_CROWDED, 0, 200);
             case SHORT_OF_CPU -> new Pace(Slowness.SHORT_OF_CPU, 500, 400);
             default -> Pace.USUAL;
           };
@@ -131,6 +142,9 @@ final class MoodySites {
         answer(mood, nowMs);
       } else if (serving && nowMs % BEAT_MS == 0) {
         serve(mood, positionUs, nowMs);
+      } else if (inLine && mood != Mood.WAITING_LINE) {
+        inLine = false;
+        wire.say(new SiteMessage.YourTurn());
       }
     }
 
@@ -138,12 +152,13 @@ final class MoodySites {
       Hello hello = ask;
       if (hello == null) {
         Stream<String> heard =
-            others().stream()
-                .map(Neighbor::address)
-                .filter(other -> mood(ADDRESSES.indexOf(other), nowMs) != Mood.SILENT);
+            others().filter(other -> mood(ADDRESSES.indexOf(other), nowMs) != Mood.SILENT);
         List<String> hears = Stream.concat(Stream.of(ADDRESSES.get(site)), heard).toList();
-        wire.say(new SiteMessage.Ready(mood == Mood.FULL ? 0 : room(site), hears));
-      } else if (mood == Mood.FULL && hello.need() != Hello.Need.LAST_RESORT) {
+        boolean full = mood == Mood.FULL || mood == Mood.WAITING_LINE;
+        wire.say(new SiteMessage.Ready(full ? 0 : room(site), hears));
+      } else if (mood == Mood.WAITING_LINE
+          || (mood == Mood.FULL && hello.need() != Hello.Need.LAST_RESORT)) {
+        inLine = mood == Mood.WAITING_LINE;
         ask = null;
         answerAtMs = nowMs;
         wire.say(SiteMessage.Goodbye.of(SiteMessage.Reason.FULL, "full"));
@@ -151,7 +166,8 @@ final class MoodySites {
         serving = true;
         nextSegment = hello.playhead().baseFrom();
         wire.say(new SiteMessage.Welcome(ADDRESSES.get(site), 1, CATALOG.manifest()));
-        wire.say(new SiteMessage.Neighbors(others()));
+        wire.say(new SiteMessage.Neighbors(listed(true)));
+        wire.say(new SiteMessage.Refuges(listed(false)));
       }
     }
 
@@ -163,7 +179,8 @@ final class MoodySites {
         steered = true;
         wire.say(new SiteMessage.MoveTo(ADDRESSES.get((site + 1) % ADDRESSES.size())));
       }
-      boolean hasBase = mood != Mood.BARREN && mood != Mood.NO_SOURCE;
+      boolean hasBase =
+          mood != Mood.BARREN && mood != Mood.NO_SOURCE && mood != Mood.SOURCES_CROWDED;
       if (hasBase && nextSegment <= positionUs / Grid.SEGMENT_US + 10) {
         int segment = nextSegment++;
         int[] sizes = new int[Grid.TILES];
@@ -174,16 +191,21 @@ final class MoodySites {
       }
     }
 
-    private List<Neighbor> others() {
-      return ADDRESSES.stream()
-          .filter(address -> !address.equals(ADDRESSES.get(site)))
+    private Stream<String> others() {
+      return ADDRESSES.stream().filter(address -> !address.equals(ADDRESSES.get(site)));
+    }
+
+    private List<Neighbor> listed(boolean inOwnRegion) {
+      boolean nearHome = HOME_REGION.contains(ADDRESSES.get(site)) == inOwnRegion;
+      return others()
+          .filter(address -> HOME_REGION.contains(address) == nearHome)
           .map(address -> new Neighbor(address, room(ADDRESSES.indexOf(address))))
           .toList();
     }
 
     /** They differ, so that no choice of a site is a tie. */
     private static int room(int site) {
-      return 300 - 100 * site;
+      return 500 - 100 * site;
     }
   }
 }
