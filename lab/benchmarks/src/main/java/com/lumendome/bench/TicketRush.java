@@ -95,7 +95,9 @@ final class TicketRush implements Callable<Integer> {
         Thread.sleep(200);
       }
       Thread.sleep(Duration.ofSeconds(10));
-      measure(client, processes.getFirst(), fleet.getFirst().tickets(), random);
+      try (HealthProbe health = new HealthProbe(file, ORIGIN)) {
+        measure(client, processes.getFirst(), health, fleet.getFirst().tickets(), random);
+      }
     } finally {
       processes.forEach(Process::destroyForcibly);
       fleet.parallelStream().forEach(Node::close);
@@ -104,7 +106,7 @@ final class TicketRush implements Callable<Integer> {
     return 0;
   }
 
-  private void measure(OperatorClient client, Process origin, Tickets keys, SplittableRandom random)
+  private void measure(OperatorClient client, Process origin, HealthProbe health, Tickets keys, SplittableRandom random)
       throws IOException, InterruptedException {
     List<Map<String, Object>> all =
         IntStream.range(0, orders)
@@ -132,15 +134,10 @@ final class TicketRush implements Callable<Integer> {
                             atOnce, (Map<String, Object> order) -> buy(client, order)))
                     .toList(),
             Thread::startVirtualThread);
-    long slowestNs = 0;
-    while (!sales.isDone()) {
-      long askedNs = System.nanoTime();
-      client.call(ORIGIN, "GET", "/health", new byte[0]);
-      slowestNs = Math.max(slowestNs, System.nanoTime() - askedNs);
-      Thread.sleep(20);
-    }
+    var _ = sales.join();
     double tookS = (System.nanoTime() - startNs) / 1e9;
     Duration cpu = origin.info().totalCpuDuration().orElseThrow().minus(cpuBefore);
+    long slowestMs = health.slowestMs();
     long good =
         sales.join().parallelStream()
             .flatMap(sale -> sale.tickets().stream())
@@ -154,8 +151,8 @@ final class TicketRush implements Callable<Integer> {
             .distinct()
             .count();
     System.out.printf(
-        "%,d good tickets for %d homes in %.1f s, at %d us of CPU each; health took at most %.0f ms%n",
-        good, homes, tookS, cpu.toNanos() / 1_000 / good, slowestNs / 1e6);
+        "%,d good tickets for %d homes in %.1f s, at %d us of CPU each; health took at most %d ms%n",
+        good, homes, tookS, cpu.toNanos() / 1_000 / good, slowestMs);
   }
 
   private static TicketOffice.Issued buy(OperatorClient client, Map<String, Object> order) {
