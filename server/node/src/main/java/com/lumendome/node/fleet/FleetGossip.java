@@ -179,6 +179,10 @@ public final class FleetGossip implements PeerMachine {
     return isFresh(assumed, nowUs) ? assumed : null;
   }
 
+  String self() {
+    return self;
+  }
+
   private boolean isFresh(@Nullable News it, long nowUs) {
     return it != null && nowUs - it.atUs <= silentAfterUs;
   }

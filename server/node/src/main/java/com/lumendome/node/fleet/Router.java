@@ -26,7 +26,7 @@ public final class Router {
   /**
    * Up to this price rate matters little, so it may be given up to keep viewers with their shows.
    */
-  public static final double COMFORTABLE_PRICE = 2 * AMPLE_PRICE;
+  private static final double COMFORTABLE_PRICE = 2 * AMPLE_PRICE;
 
   /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
   public static final double FACTOR_A_DETOUR_MS = 1.004;
@@ -52,6 +52,15 @@ public final class Router {
    */
   private static final double NOT_ITS_SHOW = 9;
 
+  /** Steering moves a routed viewer only to divide its cost by this. */
+  private static final double WORTH_A_MOVE = 2;
+
+  /**
+   * About so many sites choose among the same sites from the same old news. Each takes its own
+   * choices for theirs too, or together they would overfill the cheapest.
+   */
+  private static final int SITES_THAT_CHOOSE_ALIKE = 8;
+
   /** From a choice until the site's news counts the viewer. */
   private static final long ARRIVAL_US = 250_000;
 
@@ -74,6 +83,9 @@ public final class Router {
   private final SiteDistances distances;
   private final List<SentViewers> sent;
 
+  /** How many viewers each of this node's choices stands for. An origin sells by itself. */
+  private final int doors;
+
   /** The machines of a site share its capacity. */
   private final double[] capacities;
 
@@ -83,12 +95,29 @@ public final class Router {
     this.map = map;
     this.gossip = gossip;
     sites = map.entries();
+    boolean atSite = sites.stream().anyMatch(it -> it.id().equals(gossip.self()));
+    doors = atSite ? Math.min(SITES_THAT_CHOOSE_ALIKE, sites.size()) : 1;
     distances = new SiteDistances(map);
     capacities =
         sites.stream()
             .mapToDouble(it -> (double) it.capacity() / it.place().machinesWith(it.id()).count())
             .toArray();
     sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
+  }
+
+  /**
+   * How many times cheaper than a routed viewer's site another must be for steering to move it
+   * there. It goes by the router's own costs, so that steering does not undo a choice.
+   */
+  public static double tolerance(double price, boolean otherHasShow) {
+    double cost = costOf(price) / (otherHasShow ? WORTH_A_MOVE : 1 + NOT_ITS_SHOW);
+    return price / Math.min(cost, COMFORTABLE_PRICE * Math.pow(cost / COMFORTABLE_PRICE, 1.0 / 4));
+  }
+
+  /** Past the comfortable price, quality soon outweighs the show. */
+  private static double costOf(double price) {
+    double scarcity = Math.max(1, price / COMFORTABLE_PRICE);
+    return price * scarcity * scarcity * scarcity;
   }
 
   /** Whether the place says which sites are near, as a location does not where no site has one. */
@@ -227,7 +256,7 @@ public final class Router {
               Math.max(
                       load.price(),
                       Math.min(AMPLE_PRICE, FULL_PRICE * load.viewers() / capacities[number]))
-                  + FULL_PRICE * coming / capacities[number]);
+                  + FULL_PRICE * doors * coming / capacities[number]);
       double holds =
           Math.max(
               shows.share(show),
@@ -240,13 +269,9 @@ public final class Router {
       double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
       double felt = price * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
-      // Past the comfortable price, quality soon outweighs the show.
-      double scarcity = Math.max(1, felt / COMFORTABLE_PRICE);
       // Past the limit, a millisecond outweighs any price.
       double cost =
-          detourMs > MAX_DETOUR_MS
-              ? detourMs
-              : Math.min(MAX_DETOUR_MS, felt * scarcity * scarcity * scarcity * forShow);
+          detourMs > MAX_DETOUR_MS ? detourMs : Math.min(MAX_DETOUR_MS, costOf(felt) * forShow);
       return new SiteChoice(site.id(), state, load.viewers(), coming, detourMs, price, holds, cost);
     }
   }

@@ -1,6 +1,7 @@
 package com.lumendome.node.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.machine.PeerMachine;
@@ -59,6 +60,14 @@ class RouterTest {
     loads.put("s5", new SiteLoad(false, 0, 0));
     run(3);
     assertThat(best(NEAR_S5)).isEqualTo("s4");
+  }
+
+  @Test
+  void steeringLeavesARoutedViewerLessSlackTheScarcerRateIs() {
+    assertThat(Router.tolerance(0.04, true)).isCloseTo(2, within(0.01));
+    assertThat(Router.tolerance(0.04, false)).isCloseTo(10, within(0.01));
+    assertThat(Router.tolerance(0.2, true)).isCloseTo(1.19, within(0.01));
+    assertThat(Router.tolerance(0.2, false)).isCloseTo(1.78, within(0.01));
   }
 
   @Test

@@ -28,9 +28,6 @@ final class MovePlan {
   /** A show that nobody at the host watches must be fetched. */
   private static final double NEW_SHOW_FACTOR = 1.25;
 
-  /** The front door has weighed the price already, and has put the viewer with its show. */
-  private static final double ROUTED_FACTOR = 2;
-
   /** Guests go home while that leaves its price this far under the ample one. */
   private static final double HOME_IS_AMPLE = 0.8;
 
@@ -192,15 +189,12 @@ final class MovePlan {
   }
 
   private double showFactor(Option option, Steerable viewer) {
-    if (viewer.wasRouted() && priceHere() <= Router.COMFORTABLE_PRICE) {
-      return ROUTED_FACTOR;
-    }
     Details details = option.route().quote.details();
-    return option.homeward()
-            || details == null
-            || details.shows().contains(Details.key(viewer.show()))
-        ? 1
-        : NEW_SHOW_FACTOR;
+    boolean hasShow = details == null || details.shows().contains(Details.key(viewer.show()));
+    if (viewer.wasRouted()) {
+      return Router.tolerance(priceHere(), hasShow);
+    }
+    return option.homeward() || hasShow ? 1 : NEW_SHOW_FACTOR;
   }
 
   private static boolean isOpen(Option option, Mover mover) {
