@@ -46,8 +46,9 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
     sources.filter(it => stages.includes(it.stage) && it.says !== 'NO_SOURCE' && it.waitedMs < expectedMs(it.stage, roundTripMs, lateMs)).length;
   if (!moving && slackMs > HORIZON_MS) return NOTHING;
 
-  // The slack that it takes to dial a site and ask it, and for TCP to open its window and repair a loss.
-  const lastChanceMs = expectedMs('DIALED', roundTripMs, 0) + expectedMs('ASKED', roundTripMs, 0) + 2 * PATIENCE_MS;
+  // The slack that it takes to ask a standby, and for TCP to open its window and repair a loss; and the same with a dial first.
+  const lastAskMs = expectedMs('ASKED', roundTripMs, 0) + 2 * PATIENCE_MS;
+  const lastChanceMs = expectedMs('DIALED', roundTripMs, 0) + lastAskMs;
   const lastChance = slackMs <= lastChanceMs;
   const feeding = awaitedAt('FEEDING');
   const slow = sources.filter(it => it.says !== 'NONE');
@@ -58,8 +59,9 @@ export function nextStep({ slackMs, moving, fastLink, roundTripMs, lateMs, sourc
   // Sites that send at once share the viewer's link.
   const mayAsk = asked < (lastChance ? 2 : 1);
   // Sites share their sources, so a second fetch would only lengthen the queue in which the first one waits.
+  // But a site whose requests are lost says the same, so it is not believed while one more ask could just prevent a stall.
   const crowded = slow.filter(it => it.says === 'SOURCES_CROWDED');
-  const queued = crowded.some(it => it.stage === 'FEEDING' || it.stage === 'ASKED');
+  const queued = !(slackMs > 0 && slackMs <= lastAskMs) && crowded.some(it => it.stage === 'FEEDING' || it.stage === 'ASKED');
   const ailing = slow.filter(it => it.says !== 'SOURCES_CROWDED');
   const mayDial = feeding === 0 && !(queued && crowded.length >= 2) && awaited < mostAwaited(ailing, lastChance, lateMs);
   const anyWillDo = awaited === 0 || slackMs - LATE_TURNS * lateMs <= lastChanceMs;

@@ -150,13 +150,15 @@ final class Hedge {
   }
 
   /**
-   * The slack that it takes to dial a site and ask it, and as much patience again for TCP to open
-   * its window and to repair a loss.
+   * The slack that it takes to ask a standby, and for TCP to open its window and to repair a loss.
    */
+  private long lastAskUs() {
+    return expectedUs(Stage.ASKED, outlook.roundTripUs, 0) + 2 * PATIENCE_US;
+  }
+
+  /** The same for a site that must be dialed first. */
   private long lastChanceUs() {
-    return expectedUs(Stage.DIALED, outlook.roundTripUs, 0)
-        + expectedUs(Stage.ASKED, outlook.roundTripUs, 0)
-        + 2 * PATIENCE_US;
+    return expectedUs(Stage.DIALED, outlook.roundTripUs, 0) + lastAskUs();
   }
 
   private long slowSites() {
@@ -182,9 +184,15 @@ final class Hedge {
         && !(fedSlowly && other.poor && other.says == Slowness.SHORT_OF_CPU);
   }
 
-  /** Sites share their sources, so a second fetch would only lengthen the first one's queue. */
+  /**
+   * Sites share their sources, so a second fetch would only lengthen the first one's queue. But a
+   * site whose requests are lost says the same, so it is not believed while one more ask could just
+   * prevent a stall.
+   */
   private boolean isQueuedAtSources() {
-    return count(it -> isCrowded(it) && (it.stage == Stage.FEEDING || it.stage == Stage.ASKED)) > 0;
+    boolean lastAsk = outlook.slackUs > 0 && outlook.slackUs <= lastAskUs();
+    return !lastAsk
+        && count(it -> isCrowded(it) && (it.stage == Stage.FEEDING || it.stage == Stage.ASKED)) > 0;
   }
 
   private long crowdedSites() {

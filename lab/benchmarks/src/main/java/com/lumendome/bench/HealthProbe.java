@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 
-/** Times a node's health checks from a JVM of its own, which a benchmark's pauses do not hold up. */
+/**
+ * Times a node's health checks from a JVM of its own, which a benchmark's pauses do not hold up.
+ */
 final class HealthProbe implements AutoCloseable {
   private static final int WARM_UP_CHECKS = 200;
 

@@ -106,7 +106,12 @@ final class TicketRush implements Callable<Integer> {
     return 0;
   }
 
-  private void measure(OperatorClient client, Process origin, HealthProbe health, Tickets keys, SplittableRandom random)
+  private void measure(
+      OperatorClient client,
+      Process origin,
+      HealthProbe health,
+      Tickets keys,
+      SplittableRandom random)
       throws IOException, InterruptedException {
     List<Map<String, Object>> all =
         IntStream.range(0, orders)

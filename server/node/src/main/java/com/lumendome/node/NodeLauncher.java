@@ -170,7 +170,8 @@ public final class NodeLauncher {
     boolean large = member.role() == Role.EDGE && !isSmallEdge(cluster, member.id());
     List<String> options = new ArrayList<>();
     if (!Jdk.collectorIsChosen()) {
-      // In a large sale, the serial collector stops an origin for 80 ms. See journal/ticket-rush.md.
+      // In a large sale, the serial collector stops an origin for 80 ms. See
+      // journal/ticket-rush.md.
       List<String> plain = member.role() == Role.ORIGIN ? G1 : SERIAL;
       options.addAll(large ? shortPauses(Jdk.ofThisProcess()) : plain);
       if (large) {

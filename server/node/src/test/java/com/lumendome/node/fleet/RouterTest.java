@@ -1,8 +1,8 @@
 package com.lumendome.node.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
