@@ -13,16 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Many sites route a rush at once, each from news that is a second old. */
 class RoutedRushTest {
-  private static final String SCENARIO =
-      """
-      name: rush
-      seed: 5103
-      duration_s: 12
-      byte_scale: 0.02
-      routed: %s
-      generate: {viewers: 400, sites: 12, site_link_mbps: [500], shows: 1, show_seconds: 20, history: 0, join_over_s: 4, detour_ms: 15}
-      """;
-
   @TempDir Path folder;
 
   @Test
@@ -36,7 +26,17 @@ class RoutedRushTest {
   }
 
   private Report play(boolean routed) throws IOException {
-    Path file = Files.writeString(folder.resolve("rush.yaml"), SCENARIO.formatted(routed));
+    String scenario =
+        """
+      name: rush
+      seed: 5103
+      duration_s: 12
+      byte_scale: 0.02
+      routed: %s
+      generate: {viewers: 400, sites: 12, site_link_mbps: [500], shows: 1, show_seconds: 20, history: 0, join_over_s: 4, detour_ms: 15}
+      """
+            .formatted(routed);
+    Path file = Files.writeString(folder.resolve("rush.yaml"), scenario);
     SimulationSettings settings = new SimulationSettings(new LumenPolicy(), 1, 1);
     return new Simulation(ScenarioReader.read(file), settings, new Assets()).measure();
   }
