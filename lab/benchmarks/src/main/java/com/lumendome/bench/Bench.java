@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       Cheaters.class,
       NodeWork.class,
       TraceStores.class,
+      PurgeCost.class,
       Nginx.class,
       Joins.class,
       TicketRush.class,

@@ -6,7 +6,6 @@ import com.lumendome.traces.wire.ShowDelete;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -49,7 +48,7 @@ public final class DeleteHistory {
   /** Whether the store whose list this is may have saved chunks, or holds a delete of a show. */
   public boolean hasBegunAt(String store) {
     return !generations.isEmpty()
-        || groups.names().stream().anyMatch(name -> List.of(name.split(",")).contains(store));
+        || groups.names().stream().anyMatch(name -> KnownGroups.stores(name).contains(store));
   }
 
   /**

@@ -34,6 +34,12 @@ public final class Expiries {
     return cut != null && number <= cut.through() ? cut.tombstone() : null;
   }
 
+  /** The number of the stream's last entry that has expired, or 0. */
+  public long through(long stream) {
+    ExpiryVote cut = agreed.get(stream);
+    return cut == null ? 0 : cut.through();
+  }
+
   /** Whether any store has voted for the entry's expiry, so that one more vote may take it. */
   public boolean isDoomed(long stream, long number) {
     return votes.getOrDefault(stream, Map.of()).values().stream()

@@ -31,6 +31,11 @@ public final class KnownGroups {
     return String.join(",", stores.stream().sorted().toList());
   }
 
+  /** The stores of the group that has this {@link #name}. */
+  public static List<String> stores(String name) {
+    return List.of(name.split(","));
+  }
+
   public static boolean isNote(Entry entry) {
     return entry instanceof Tombstone && entry.show().equals(NOTES);
   }

@@ -24,9 +24,7 @@ import java.util.stream.Stream;
  * <p>Marks are dated in {@link MeasuredTime}. A vote needs a peer whose setting is as short.
  */
 public final class ChunkAges {
-  /**
-   * A chunk outlives its time by up to this. Each mark ends in a purge, which rewrites the store.
-   */
+  /** A chunk outlives its time by up to this. Each mark ends in votes, which stay for good. */
   private static final Duration LONGEST_STEP = Duration.ofDays(1).minusMinutes(5);
 
   /** A vote is final, so it waits out a cluster file that is half saved. */

@@ -9,18 +9,15 @@ import java.util.List;
  * expires. Its own row names the one that came last, and each of those names the one before.
  */
 record ChunkPositions(Storage storage) {
-  /** Call when the chunk with this key is about to be written at the position. */
-  void add(byte[] key, Position position, List<Change> changes) {
-    byte[] held = storage.get(key);
-    if (held != null) {
-      changes.add(new Change(Layout.earlier(position), Position.read(held).toBytes()));
-    }
+  /** To write when a chunk whose row has this value gets another position. */
+  static Change link(byte[] value, Position position) {
+    return new Change(Layout.earlier(position), Position.read(value).toBytes());
   }
 
-  /** None if the chunk is not here. */
-  List<Position> of(byte[] key) {
+  /** Takes the value of the chunk's row. */
+  List<Position> of(byte[] value) {
     List<Position> positions = new ArrayList<>();
-    for (byte[] next = storage.get(key); next != null; ) {
+    for (byte[] next = value; next != null; ) {
       positions.add(Position.read(next));
       next = storage.get(Layout.earlier(positions.getLast()));
     }

@@ -4,78 +4,131 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import java.util.ArrayList;
+import com.lumendome.traces.wire.ShowDelete;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Works out which rows a tombstone takes off a disk. */
-record Eraser(Storage storage, WindowIndex index) {
-  /** Counting holds the store's thread for about a microsecond a chunk. */
-  static final int MOST_COUNTED_IN_SHOW = 100_000;
-
-  void eraseViewer(Tombstone tombstone, List<Change> changes) {
-    visitChunksOfViewer(tombstone, (key, value) -> remove(key, value, changes));
+/** Works out which rows a delete or an expiry takes off a disk, and notes them for the purge. */
+record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes notes) {
+  /** Says whether any chunk was loose, so that the streams hold its key. */
+  boolean eraseViewer(Tombstone tombstone, List<Change> changes) {
+    boolean anyLoose = false;
+    for (byte[] prefix : held.prefixesUnder(tombstone)) {
+      storage.forEach(
+          Layout.inDirectory(prefix),
+          (_, listed) -> {
+            Slot slot = Slot.decode(listed);
+            eraseSlot(slot, changes);
+            changes.add(new Change(Slot.ownerRow(slot.number), Layout.key(tombstone)));
+          });
+      int before = changes.size();
+      storage.forEach(prefix, (key, value) -> eraseLoose(key, value, changes));
+      anyLoose |= changes.size() > before;
+    }
+    return anyLoose;
   }
 
   /**
-   * For one that has expired. Another stream may go on naming it, which earlier versions cannot
-   * take.
+   * A disk takes no chunk of a generation before it has erased the earlier ones, so all go. Their
+   * slots can no longer be found, and are left to {@link #emptySlots}. Returns as {@link
+   * #eraseViewer}.
    */
-  void eraseChunk(byte[] key, List<Change> changes) {
-    byte[] value = storage.get(key);
-    if (value != null) {
-      remove(key, value, changes);
-      changes.add(new Change(Layout.FORMAT_KEY, Layout.number(Layout.FORMAT_WITH_GENERATIONS)));
+  boolean eraseShow(Digest show, List<Change> changes) {
+    byte[] chunks = Layout.chunksOf(show);
+    held.slots().forgetAll();
+    for (byte[] prefix :
+        List.of(chunks, Layout.index(show), Layout.inDirectory(chunks), Layout.stretches(show))) {
+      eraseAll(prefix, changes);
     }
+    return storage.firstKey(chunks, chunks) != null;
   }
 
-  private void remove(byte[] key, byte[] value, List<Change> changes) {
-    index.remove(key, (Chunk) Layout.entry(key, value), changes);
-    changes.add(new Change(key, null));
-  }
-
-  /** A disk takes no chunk of a generation before it has erased the earlier ones, so all go. */
-  static void eraseShow(Digest show, List<Change> changes) {
-    changes.add(Change.removeAll(Layout.chunksOf(show)));
-    changes.add(Change.removeAll(Layout.index(show)));
-    changes.add(new Change(Layout.FORMAT_KEY, Layout.number(Layout.FORMAT_WITH_GENERATIONS)));
-  }
-
-  long countOfViewer(Tombstone tombstone) {
-    long[] count = {0};
-    visitChunksOfViewer(tombstone, (_, _) -> count[0]++);
-    return count[0];
-  }
-
-  long countOfShow(Digest show) {
-    long[] count = {0};
+  /**
+   * Erases up to {@code most} of the slots that a show's delete has left.
+   *
+   * @param from what the last call returned, or null to begin
+   * @return where to go on, or null if no slot is left
+   */
+  byte @Nullable [] emptySlots(
+      ShowDelete delete, byte @Nullable [] from, int most, List<Change> changes) {
+    byte[] prefix = Layout.slotsOf(delete.show());
+    byte[] living = Layout.join(prefix, Layout.number(delete.generation()));
+    TreeSet<byte[]> rows = new TreeSet<>(Arrays::compareUnsigned);
     storage.scan(
-        Layout.chunksOf(show), Layout.chunksOf(show), (_, _) -> ++count[0] < MOST_COUNTED_IN_SHOW);
-    return count[0];
+        prefix,
+        from == null ? prefix : from,
+        (row, _) -> Arrays.compareUnsigned(row, living) < 0 && rows.add(row) && rows.size() < most);
+    for (byte[] row : rows) {
+      long slot = ByteBuffer.wrap(row).getLong(living.length);
+      eraseAll(Slot.rows(slot), changes);
+      changes.add(new Change(Slot.ownerRow(slot), Layout.key(delete.tombstone())));
+      changes.add(new Change(row, null));
+    }
+    return rows.size() < most ? null : rows.last();
   }
 
-  private void visitChunksOfViewer(Tombstone tombstone, BiConsumer<byte[], byte[]> visitor) {
-    boolean everyShow = tombstone.show().equals(Tombstone.EVERY_SHOW);
-    for (Digest show : everyShow ? shows() : List.of(tombstone.show())) {
-      byte[] prefix = Layout.chunksOf(show, tombstone.viewer());
-      storage.scan(
-          prefix,
-          prefix,
-          (key, value) -> {
-            visitor.accept(key, value);
-            return true;
-          });
+  /**
+   * Erases the slot's chunks whose values pass the test, and with the last of them the slot.
+   *
+   * @return how many chunks it has read
+   */
+  int expireSlot(long number, Predicate<byte[]> hasExpired, List<Change> changes) {
+    byte[] owner = storage.get(Slot.ownerRow(number));
+    Slot slot =
+        owner == null || Layout.startsWith(owner, Layout.TOMBSTONES)
+            ? null
+            : held.slots().of(owner);
+    if (slot == null || slot.number != number) {
+      return 0;
     }
+    Set<byte[]> expired = new TreeSet<>(Arrays::compareUnsigned);
+    int[] read = {0};
+    storage.forEach(
+        slot.chunkRows(),
+        (row, value) -> {
+          read[0]++;
+          if (hasExpired.test(value)) {
+            expired.add(Slot.chunkIdIn(row));
+          }
+        });
+    if (expired.size() == read[0]) {
+      eraseSlot(slot, changes);
+    } else if (!expired.isEmpty()) {
+      expired.forEach(id -> changes.add(new Change(Layout.join(slot.chunkRows(), id), null)));
+      index.remove(slot, expired, changes).forEach(row -> notes.add(row, changes));
+      notes.add(Slot.rows(number), changes);
+    }
+    return read[0];
   }
 
-  /** One seek for each show. */
-  List<Digest> shows() {
-    List<Digest> shows = new ArrayList<>();
-    for (int found = -1; found < shows.size(); ) {
-      found = shows.size();
-      byte[] from = found == 0 ? Layout.CHUNKS : Layout.afterAll(Layout.chunksOf(shows.getLast()));
-      storage.scan(Layout.CHUNKS, from, (key, _) -> !shows.add(Layout.show(key)));
-    }
-    return shows;
+  void eraseLoose(byte[] key, byte[] value, List<Change> changes) {
+    Chunk chunk = (Chunk) Layout.entry(key, value);
+    index.removeLoose(key, chunk, changes);
+    changes.add(new Change(key, null));
+    notes.add(Layout.viewingOf(key), changes);
+    notes.add(Layout.index(chunk.show()), changes);
+  }
+
+  private void eraseSlot(Slot slot, List<Change> changes) {
+    held.slots().forget(slot);
+    index.stretchRowsOf(slot).forEach(row -> erase(row, changes));
+    erase(Layout.inDirectory(slot.viewing), changes);
+    erase(Layout.slotOfShow(slot), changes);
+    eraseAll(Slot.rows(slot.number), changes);
+  }
+
+  private void erase(byte[] row, List<Change> changes) {
+    changes.add(new Change(row, null));
+    notes.add(row, changes);
+  }
+
+  private void eraseAll(byte[] prefix, List<Change> changes) {
+    changes.add(Change.removeAll(prefix));
+    notes.add(prefix, changes);
   }
 }

@@ -6,12 +6,11 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.wire.Entry;
-import com.lumendome.traces.wire.MapWindow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Disk formats 1 and 2: the keys and values of a trace store. Numbers are big-endian.
+ * Disk formats 1 to 3: the keys and values of a trace store. Numbers are big-endian.
  *
  * <pre>
  * key                                              value
@@ -24,29 +23,48 @@ import java.util.Arrays;
  * 'h' stream u64                                   the stream's last number u64
  * 't'                                              measured ms | wall ms | (boot | uptime ms) ..., each i64
  * 'm' measured ms i64                              each stream's last position at that time
- * 'l' stream u64 | number u64                      the 'e' key of that entry, or of its tombstone
+ * 'l' stream u64 | number u64                      a reference, or the 'e' key of the entry or its tombstone
+ * 'j' stream u64                                   the number up to which its expiry is carried out u64
  * 'x' position                                     the position that the same chunk had before
  * 'e' 0 | show 32 | viewer                         position                  (a tombstone)
+ * 'q' prefix                                       nothing; see PurgeNotes
+ *
+ * Chunks in slots:
+ * 'i'                                              the last slot u64
+ * 'c' slot u64 | 0 | number u32 | SHA-256          position | chunk
+ * 'c' slot u64 | 1 | window u32 | number u32 | SHA-256    first ms u32 | last ms u32
+ * 'c' slot u64 | 2                                 owner, or the 'e' key of the tombstone that erased it
+ * 'n' 1 | show 32 | viewer | viewing u64           owner
+ * 's' show 32 | generation u32 | slot u64          nothing
+ * 'r' show 32 | stretch u32 | hash u64 | viewer | viewing u64    a bit for each window u32
+ *
+ * Loose chunks, which formats 1 and 2 wrote:
  * 'e' 1 | show 32 | viewer | tail | generation     position | chunk
  * 'w' show 32 | window u32 | hash u64 | viewer | tail    first ms u32 | last ms u32
+ * 'k'                                              the count of deletes when one last erased some u64
  *
+ * owner: 'e' 1 | show 32 | viewer | viewing u64 | secret 16 | slot u64 | generation u32
+ * reference: 'c' slot u64 | number u32 | SHA-256 xor SHA-256(secret | number)
  * viewer: length u16 | UTF-8      tail: viewing u64 | number u32 | SHA-256 of the chunk
  * position: stream u64 | number u64        generation: u32, or nothing if it is 0
  * </pre>
  *
  * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'u',
  * 'o', 'd', 't' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first
- * erases a whole show or an expired chunk.
+ * erases a whole show or an expired chunk. Version 0.5.0 refuses format 3, to which any disk turns
+ * with its next entry or purge. No chunk is moved for that.
  */
 public final class Layout {
-  static final int FORMAT = 1;
-  static final int FORMAT_WITH_GENERATIONS = 2;
+  static final int FIRST_FORMAT = 1;
+  static final int FORMAT = 3;
   static final byte[] FORMAT_KEY = {'v'};
   static final byte[] GROUP_KEY = {'g'};
   static final byte[] PURGED_KEY = {'p'};
   static final byte[] LINEAGE_KEY = {'o'};
   static final byte[] DISK_KEY = {'d'};
 
+  static final byte[] LAST_SLOT_KEY = {'i'};
+  static final byte[] LOOSE_DELETE_KEY = {'k'};
   static final byte[] TIME_KEY = {'t'};
   static final byte[] COMMIT_LINKS = {'u'};
 
@@ -56,7 +74,12 @@ public final class Layout {
   static final byte[] ENTRIES = {'e'};
   static final byte[] TOMBSTONES = {'e', 0};
   static final byte[] CHUNKS = {'e', 1};
-  static final int TAIL_BYTES = 8 + 4 + Digest.BYTES;
+  static final byte[] LOOSE_INDEX = {'w'};
+  static final byte[] SLOTS = {'c'};
+  static final byte[] DIRECTORY = {'n', 1};
+  static final byte[] PURGE_NOTES = {'q'};
+  static final int VIEWING_BYTES = 8;
+  static final int TAIL_BYTES = VIEWING_BYTES + Slot.CHUNK_ID_BYTES;
 
   private Layout() {}
 
@@ -79,8 +102,36 @@ public final class Layout {
   }
 
   static byte[] chunkKey(Digest show, String viewer, byte[] tail, int generation) {
-    byte[] key = join(chunksOf(show, viewer), tail);
+    return inGeneration(join(chunksOf(show, viewer), tail), generation);
+  }
+
+  static byte[] inGeneration(byte[] key, int generation) {
     return generation == 0 ? key : join(key, number(generation));
+  }
+
+  /** A chunk's key up to the end of its viewing, or all of one that ends sooner. */
+  static byte[] viewingOf(byte[] key) {
+    return key.length < CHUNKS.length + Digest.BYTES + 2
+        ? key
+        : Arrays.copyOf(key, Math.min(key.length, tailOffset(key) + VIEWING_BYTES));
+  }
+
+  /** The directory has the same order as the chunks' keys. Takes the beginning of such a key. */
+  static byte[] inDirectory(byte[] prefix) {
+    return ByteBuffer.wrap(prefix.clone()).put(DIRECTORY).array();
+  }
+
+  static byte[] slotsOf(Digest show) {
+    return join(new byte[] {'s'}, show.toBytes());
+  }
+
+  static byte[] slotOfShow(Slot slot) {
+    ByteBuffer rest = ByteBuffer.allocate(12).putInt(slot.generation).putLong(slot.number);
+    return join(slotsOf(slot.show()), rest.array());
+  }
+
+  static byte[] swept(long stream) {
+    return ByteBuffer.allocate(9).put((byte) 'j').putLong(stream).array();
   }
 
   /** For a reader that knows no generations: a key that is past this one in all of them. */
@@ -158,25 +209,23 @@ public final class Layout {
   }
 
   static byte[] index(Digest show) {
-    return join(new byte[] {'w'}, show.toBytes());
+    return join(LOOSE_INDEX, show.toBytes());
   }
 
-  static byte[] index(MapWindow window) {
-    return join(index(window.show()), number(window.number()));
+  static byte[] stretches(Digest show) {
+    return join(new byte[] {'r'}, show.toBytes());
   }
 
-  /** The hash puts viewers in an order that owes nothing to their names, for a fair sample. */
-  static byte[] index(MapWindow window, String viewer) {
-    byte[] hash = ByteBuffer.allocate(8).putLong(StoreGroups.hash(viewer)).array();
-    return join(join(index(window), hash), name(viewer));
+  /**
+   * How 'w' and 'r' rows name a viewer. The hash puts viewers in an order that owes nothing to
+   * their names, for a fair sample.
+   */
+  static byte[] shuffled(String viewer) {
+    return join(ByteBuffer.allocate(8).putLong(StoreGroups.hash(viewer)).array(), name(viewer));
   }
 
-  static String indexedViewer(byte[] indexKey) {
-    return nameAt(indexKey, 1 + Digest.BYTES + 4 + 8);
-  }
-
-  static byte[] indexedTail(byte[] indexKey) {
-    return Arrays.copyOfRange(indexKey, indexKey.length - TAIL_BYTES, indexKey.length);
+  static String unshuffled(byte[] shuffled) {
+    return nameAt(shuffled, 8);
   }
 
   /** The first key after this one. */

@@ -19,8 +19,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +30,16 @@ import org.jspecify.annotations.Nullable;
  * the heads alone say what a store has and what it lacks.
  */
 public final class Ledger {
-  public static final int MOST_COUNTED_IN_SHOW = Eraser.MOST_COUNTED_IN_SHOW;
-
-  /** Erasing a chunk costs about as much as passing this many rows. */
-  private static final int ROWS_AN_EXPIRY = 8;
+  public static final int MOST_COUNTED_IN_SHOW = HeldEntries.MOST_COUNTED_IN_SHOW;
 
   private final Storage storage;
   private final long ownStream;
   private final WindowIndex index;
   private final SortedMap<Long, Long> heads = new TreeMap<>();
   private final Eraser eraser;
-  private final ChunkPositions positions;
+  private final HeldEntries held;
   private Deletes deletes = new Deletes();
-  private boolean missedShowDeletes;
+  private int format;
   private long lastOwnTombstone;
   private int purgedDeletes;
   private @Nullable String group;
@@ -57,27 +56,31 @@ public final class Ledger {
   public Ledger(Storage storage, long ownStream, String mapViewerPrefix) {
     this.storage = storage;
     this.ownStream = ownStream;
-    this.index = new WindowIndex(storage, mapViewerPrefix, show -> deletes.generation(show));
-    this.eraser = new Eraser(storage, index);
-    this.positions = new ChunkPositions(storage);
-    if (format() != Layout.FORMAT && format() != Layout.FORMAT_WITH_GENERATIONS) {
-      throw new BadInputException(
-          "these traces are in disk format %d, and this version reads only formats 1 and 2"
-              .formatted(format()));
-    }
+    this.held = new HeldEntries(storage, new Slots(storage));
+    this.index = new WindowIndex(held, mapViewerPrefix, show -> deletes.generation(show));
+    this.eraser = new Eraser(storage, held, index, new PurgeNotes(storage));
     reload();
   }
 
   /** Every chunk on a disk, in order. For disks that fit in memory. */
   public static List<Chunk> chunksIn(Storage storage) {
     List<Chunk> chunks = new ArrayList<>();
-    storage.scan(
-        Layout.CHUNKS, Layout.CHUNKS, (key, value) -> chunks.add((Chunk) Layout.entry(key, value)));
+    for (Entry entry : new Ledger(storage, 0, "").page(Layout.CHUNKS, Integer.MAX_VALUE, true)) {
+      chunks.add((Chunk) entry);
+    }
     return chunks;
   }
 
   /** Forgets whatever a failed write took with it. */
   public void reload() {
+    byte[] stated = storage.get(Layout.FORMAT_KEY);
+    format = stated == null ? Layout.FIRST_FORMAT : ByteBuffer.wrap(stated).getInt();
+    if (format < Layout.FIRST_FORMAT || format > Layout.FORMAT) {
+      throw new BadInputException(
+          "these traces are in disk format %d, and this version reads only formats 1 to %d"
+              .formatted(format, Layout.FORMAT));
+    }
+    held.slots().forgetAll();
     heads.clear();
     storage.scan(
         Layout.HEADS,
@@ -88,11 +91,10 @@ public final class Ledger {
         });
     deletes = new Deletes();
     tombstones(0, Integer.MAX_VALUE).forEach(entry -> deletes.learn((Tombstone) entry));
-    missedShowDeletes = format() == Layout.FORMAT && !deletes.wholeShows().isEmpty();
     lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
     byte[] purged = storage.get(Layout.PURGED_KEY);
     purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
-    lineage = readLong(Layout.LINEAGE_KEY);
+    lineage = storage.getLong(Layout.LINEAGE_KEY);
     byte[] name = storage.get(Layout.GROUP_KEY);
     group = name == null || name.length == 0 ? null : new String(name, UTF_8);
     joined = name == null ? !heads.isEmpty() : name.length > 0;
@@ -106,9 +108,9 @@ public final class Ledger {
    */
   public Position add(Entry entry) {
     Keyed keyed = Keyed.of(entry);
-    byte[] held = storage.get(keyed.key());
-    if (held != null && !isDoomed(entry, Position.read(held))) {
-      return Position.read(held);
+    byte[] value = held.get(keyed.key());
+    if (value != null && !isDoomed(entry, Position.read(value))) {
+      return Position.read(value);
     }
     Position position = new Position(ownStream, head(ownStream) + 1);
     write(position, keyed);
@@ -138,6 +140,10 @@ public final class Ledger {
     write(position, Keyed.of(expiry == null ? entry : expiry));
   }
 
+  public boolean holds(Entry entry) {
+    return held.get(Layout.key(entry)) != null;
+  }
+
   /** Whether the entry is a chunk that has expired at this position, or may be about to. */
   public boolean isDoomed(Entry entry, Position position) {
     return entry instanceof Chunk
@@ -160,17 +166,19 @@ public final class Ledger {
     storage.scan(
         Layout.log(stream),
         Layout.log(stream, number + 1),
-        (row, key) -> {
-          if (!Arrays.equals(row, Layout.log(stream, number + 1 + page.entries.size()))) {
+        (row, named) -> {
+          Position position = new Position(stream, number + 1 + page.entries.size());
+          if (!Arrays.equals(row, Layout.log(stream, position.number()))) {
             throw new IllegalStateException(
                 "entries are missing from its disk. Start it with an empty folder");
           }
-          byte[] value = storage.get(key);
-          Entry entry = value == null ? standInFor(key) : Layout.entry(key, value);
-          return page.add(
-              Objects.requireNonNull(
-                  entry, "the trace log names a chunk that is neither here nor deleted"),
-              key);
+          byte[] key = Layout.startsWith(named, Layout.SLOTS) ? held.slots().keyOf(named) : named;
+          byte[] value = key == null ? null : held.get(key);
+          if (key != null && value != null) {
+            return page.add(Layout.entry(key, value), key);
+          }
+          Tombstone standIn = standInFor(key, position);
+          return page.add(standIn, Layout.key(standIn));
         });
     return page.entries;
   }
@@ -181,16 +189,33 @@ public final class Ledger {
    * @param withNotes whether to include the stores' {@link Deletes#holdsNotes notes}
    */
   public List<Entry> page(byte @Nullable [] afterKey, int maxBytes, boolean withNotes) {
-    Page page = new Page(Long.MAX_VALUE, maxBytes);
     byte[] from = afterKey == null ? Layout.ENTRIES : Layout.after(afterKey);
-    storage.scan(
-        Layout.ENTRIES,
-        from,
-        (key, value) -> {
-          Entry entry = Layout.entry(key, value);
-          return (!withNotes && Deletes.holdsNotes(entry.show())) || page.add(entry, key);
-        });
+    SortedMap<byte[], Entry> merged = new TreeMap<>(Arrays::compareUnsigned);
+    storage.scan(Layout.ENTRIES, from, onePageInto(merged, maxBytes, withNotes));
+    byte[] fromChunk = Arrays.compareUnsigned(from, Layout.CHUNKS) < 0 ? Layout.CHUNKS : from;
+    if (Layout.startsWith(from, Layout.ENTRIES) && Layout.startsWith(fromChunk, Layout.CHUNKS)) {
+      held.slots().scan(Layout.CHUNKS, fromChunk, onePageInto(merged, maxBytes, withNotes));
+    }
+    Page page = new Page(Long.MAX_VALUE, maxBytes);
+    for (Map.Entry<byte[], Entry> next : merged.entrySet()) {
+      if (!page.add(next.getValue(), next.getKey())) {
+        break;
+      }
+    }
     return page.entries;
+  }
+
+  private static BiPredicate<byte[], byte[]> onePageInto(
+      Map<byte[], Entry> byKey, int maxBytes, boolean withNotes) {
+    Page page = new Page(Long.MAX_VALUE, maxBytes);
+    return (key, value) -> {
+      Entry entry = Layout.entry(key, value);
+      if (!withNotes && Deletes.holdsNotes(entry.show())) {
+        return true;
+      }
+      byKey.put(key, entry);
+      return page.add(entry, key);
+    };
   }
 
   /**
@@ -202,14 +227,14 @@ public final class Ledger {
         .map(
             delete ->
                 delete.generation() > deletes.generation(delete.show())
-                    ? eraser.countOfShow(delete.show())
+                    ? held.countOfShow(delete.show())
                     : 0)
-        .orElseGet(() -> eraser.countOfViewer(tombstone));
+        .orElseGet(() -> held.countOfViewer(tombstone));
   }
 
   /** Those of which it holds chunks. */
   public List<Digest> shows() {
-    return eraser.shows();
+    return held.shows();
   }
 
   /** A part of the list of tombstones, which has the same order on every store. */
@@ -269,7 +294,7 @@ public final class Ledger {
 
   /** 0 until it has one. */
   public long diskId() {
-    return readLong(Layout.DISK_KEY);
+    return storage.getLong(Layout.DISK_KEY);
   }
 
   public void recordDiskId(long id) {
@@ -278,7 +303,7 @@ public final class Ledger {
 
   /** Deletes whose chunks may still have bytes on this disk. */
   public int unpurgedDeletes() {
-    return missedShowDeletes ? deletes.count() : deletes.count() - purgedDeletes;
+    return missedShowDeletes() ? deletes.count() : deletes.count() - purgedDeletes;
   }
 
   /** Grows whenever a purge may have taken expired chunks. */
@@ -287,56 +312,45 @@ public final class Ledger {
   }
 
   /** An earlier version keeps the delete of a whole show as a tombstone that erases nothing. */
-  void eraseMissedShows() {
-    if (missedShowDeletes) {
-      List<Change> changes = new ArrayList<>();
-      deletes.wholeShows().forEach(show -> Eraser.eraseShow(show, changes));
-      recordPurged(0);
-      apply(changes);
-      missedShowDeletes = false;
+  private boolean missedShowDeletes() {
+    return format == Layout.FIRST_FORMAT && !deletes.wholeShows().isEmpty();
+  }
+
+  /** Turns the disk to today's format, in one write. */
+  void upgrade() {
+    if (format == Layout.FORMAT) {
+      return;
     }
+    List<Change> changes = new ArrayList<>();
+    int purged = deletes.count() - unpurgedDeletes();
+    if (missedShowDeletes()) {
+      deletes.wholeShows().forEach(show -> eraser.eraseShow(show, changes));
+    }
+    if (unpurgedDeletes() > 0) {
+      // Earlier versions did not note where they erased.
+      List.of(Layout.CHUNKS, Layout.LOOSE_INDEX, Layout.LOGS)
+          .forEach(prefix -> eraser.notes().add(prefix, changes));
+      changes.add(Change.setLong(Layout.LOOSE_DELETE_KEY, deletes.count()));
+      changes.add(new Change(Layout.PURGED_KEY, Layout.number(purged)));
+    }
+    changes.add(new Change(Layout.FORMAT_KEY, Layout.number(Layout.FORMAT)));
+    apply(changes);
+    purgedDeletes = purged;
+    format = Layout.FORMAT;
+  }
+
+  /** Whether a delete that is not yet purged has erased loose chunks. */
+  boolean streamsHoldDeletedKeys() {
+    return storage.getLong(Layout.LOOSE_DELETE_KEY) > purgedDeletes;
+  }
+
+  Eraser eraser() {
+    return eraser;
   }
 
   void recordPurged(int count) {
     apply(List.of(new Change(Layout.PURGED_KEY, Layout.number(count))));
     purgedDeletes = count;
-  }
-
-  /**
-   * Makes the streams' rows of deleted chunks name the tombstone instead. A chunk does not know all
-   * its rows, since each store that took it has put it in a stream. Chunks that have expired in all
-   * their streams are erased on the way.
-   *
-   * @return the row to go on from, or null at the end
-   */
-  byte @Nullable [] dropDeletedKeys(byte[] fromRow, int maxRows) {
-    List<Change> changes = new ArrayList<>();
-    List<byte[]> rows = new ArrayList<>();
-    int[] work = {0};
-    storage.scan(
-        Layout.LOGS,
-        fromRow,
-        (row, key) -> {
-          if (Layout.startsWith(key, Layout.CHUNKS)) {
-            Position at = Position.read(Arrays.copyOfRange(row, Layout.LOGS.length, row.length));
-            Tombstone expiry = expiryOf(at);
-            if (expiry != null) {
-              if (positions.of(key).stream().allMatch(each -> expiryOf(each) != null)) {
-                eraser.eraseChunk(key, changes);
-              }
-              work[0] += ROWS_AN_EXPIRY;
-            }
-            Tombstone tombstone = expiry == null ? eraserOf(key) : expiry;
-            if (tombstone != null) {
-              changes.add(new Change(row, Layout.key(tombstone)));
-            }
-          }
-          return rows.add(row) && ++work[0] < maxRows;
-        });
-    if (!changes.isEmpty()) {
-      apply(changes);
-    }
-    return work[0] < maxRows ? null : Layout.after(rows.getLast());
   }
 
   public long head(long stream) {
@@ -356,44 +370,33 @@ public final class Ledger {
     return index;
   }
 
-  private @Nullable Tombstone expiryOf(Position position) {
+  @Nullable Tombstone expiryOf(Position position) {
     return deletes.expiries().eraserOf(position.stream(), position.number());
   }
 
-  private long readLong(byte[] key) {
-    byte[] value = storage.get(key);
-    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
-  }
-
   private void writeLong(byte[] key, long value) {
-    apply(List.of(new Change(key, ByteBuffer.allocate(8).putLong(value).array())));
-  }
-
-  private int format() {
-    byte[] format = storage.get(Layout.FORMAT_KEY);
-    return format == null ? Layout.FORMAT : ByteBuffer.wrap(format).getInt();
+    apply(List.of(Change.setLong(key, value)));
   }
 
   private void write(Position position, Keyed keyed) {
-    eraseMissedShows();
+    upgrade();
     List<Change> changes = new ArrayList<>();
     if (heads.isEmpty()) {
-      changes.add(new Change(Layout.FORMAT_KEY, Layout.number(Layout.FORMAT)));
       changes.add(new Change(Layout.GROUP_KEY, new byte[0]));
     }
-    byte[] head = ByteBuffer.allocate(8).putLong(position.number()).array();
-    changes.add(new Change(Layout.head(position.stream()), head));
-    changes.add(new Change(Layout.log(position.stream(), position.number()), keyed.key()));
+    changes.add(Change.setLong(Layout.head(position.stream()), position.number()));
     Entry entry = keyed.entry();
-    TraceChunk decoded = keyed.decoded();
+    byte[] named = keyed.key();
     if (entry instanceof Tombstone tombstone) {
       changes.add(new Change(keyed.key(), Layout.value(position, entry)));
-      erase(tombstone, changes);
-    } else if (decoded != null && deletes.eraserOf(entry) == null) {
-      positions.add(keyed.key(), position, changes);
-      changes.add(new Change(keyed.key(), Layout.value(position, entry)));
-      index.add(keyed.key(), (Chunk) entry, decoded, changes);
+      if (erase(tombstone, changes)) {
+        changes.add(Change.setLong(Layout.LOOSE_DELETE_KEY, deletes.count() + 1L));
+      }
+    } else {
+      Tombstone delete = deletes.eraserOf(entry);
+      named = delete == null ? putChunk(position, keyed, changes) : Layout.key(delete);
     }
+    changes.add(new Change(Layout.log(position.stream(), position.number()), named));
     apply(changes);
     heads.put(position.stream(), position.number());
     if (entry instanceof Tombstone tombstone) {
@@ -404,30 +407,54 @@ public final class Ledger {
     }
   }
 
-  private void erase(Tombstone tombstone, List<Change> changes) {
-    ShowDelete whole = ShowDelete.in(tombstone).orElse(null);
-    if (whole != null) {
-      if (whole.generation() > deletes.generation(whole.show())) {
-        Eraser.eraseShow(whole.show(), changes);
+  /** Returns how its stream names it. A chunk that is here already stays where it is. */
+  private byte[] putChunk(Position position, Keyed chunk, List<Change> changes) {
+    byte[] key = chunk.key();
+    byte[] value = Layout.value(position, chunk.entry());
+    byte[] before = held.get(key);
+    if (before != null) {
+      changes.add(ChunkPositions.link(before, position));
+      if (storage.get(key) != null) {
+        changes.add(new Change(key, value));
+        return key;
       }
-    } else if (!deletes.has(tombstone)) {
-      eraser.eraseViewer(tombstone, changes);
     }
+    Slot slot = held.slots().ofOrNew(key, changes);
+    changes.add(new Change(slot.chunkRow(key), value));
+    index.add(slot, key, Objects.requireNonNull(chunk.decoded()), changes);
+    return slot.reference(key);
+  }
+
+  /** Says whether it erases any loose chunk. */
+  private boolean erase(Tombstone tombstone, List<Change> changes) {
+    ShowDelete whole = ShowDelete.in(tombstone).orElse(null);
+    return whole == null
+        ? !deletes.has(tombstone) && eraser.eraseViewer(tombstone, changes)
+        : whole.generation() > deletes.generation(whole.show())
+            && eraser.eraseShow(whole.show(), changes);
   }
 
   void apply(List<Change> changes) {
-    storage.write(changes);
-    unsynced = true;
+    if (!changes.isEmpty()) {
+      storage.write(changes);
+      unsynced = true;
+    }
   }
 
-  private @Nullable Tombstone eraserOf(byte[] chunkKey) {
+  @Nullable Tombstone eraserOf(byte[] chunkKey) {
     return deletes.eraserOf(
         Layout.show(chunkKey), Layout.viewer(chunkKey), Layout.generation(chunkKey));
   }
 
-  private @Nullable Tombstone standInFor(byte[] chunkKey) {
-    Tombstone tombstone = eraserOf(chunkKey);
-    return tombstone == null ? deletes.expiries().anyEraser() : tombstone;
+  private Tombstone standInFor(byte @Nullable [] chunkKey, Position position) {
+    return Optional.ofNullable(chunkKey)
+        .map(this::eraserOf)
+        .or(() -> Optional.ofNullable(expiryOf(position)))
+        .or(() -> Optional.ofNullable(deletes.expiries().anyEraser()))
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the trace log names a chunk that is neither here nor deleted"));
   }
 
   /** An entry with what it costs to work out once. */

@@ -1,40 +1,50 @@
 package com.lumendome.traces.disk;
 
 import com.lumendome.node.Causes;
+import com.lumendome.traces.disk.Storage.Change;
+import com.lumendome.traces.wire.ShowDelete;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes what is left of deleted chunks off the disk: first their keys out of the streams, and then
- * their bytes out of the engine's files. One purge covers every delete that came before it began.
+ * Erases what has expired, and takes what is left of it and of deleted chunks off the disk, by
+ * rewriting the engine's files where they lay. One purge covers every delete that came before it
+ * began. Every step may be repeated, so one that is cut short simply begins again.
  */
 public final class Purge {
   /** Lets a burst of deletes share a purge. */
   private static final long GATHER_US = 2_000_000;
 
-  /**
-   * A purge rewrites the whole store, so it gets a tenth of the time at most, unless the disk is
-   * full.
-   */
+  /** Even a small purge rewrites a few whole files, so a run of deletes must share them. */
   private static final int REST_PER_WORK = 9;
 
-  private static final long AFTER_FAILURE_US = 60_000_000;
+  /** It also follows a failure. */
+  private static final long LONGEST_REST_US = 60_000_000;
 
   /** A few milliseconds of the store's thread. */
   static final int ROWS_A_TICK = 4_096;
 
+  /** Erasing a slot costs about as much as passing this many rows. */
+  static final int ROWS_A_SLOT = 64;
+
+  private interface Step {
+    /** Does a tick's work, and says whether none is left. */
+    boolean advance();
+  }
+
   private final Ledger ledger;
   private final Storage storage;
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private CompletableFuture<?> rewriting = CompletableFuture.completedFuture(true);
+  private boolean underWay;
   private long notBeforeUs = Long.MIN_VALUE;
   private long restedUs = Long.MIN_VALUE;
   private long startedUs;
   private int coveredDeletes;
-
-  // The steps of a purge, in order. Each is null unless it is under way or to come.
-  private @Nullable CompletableFuture<?> firstRewrite;
-  private byte @Nullable [] nextRow;
-  private @Nullable CompletableFuture<?> rewrite;
-
   private long failures;
   private @Nullable String failure;
 
@@ -45,22 +55,9 @@ public final class Purge {
 
   /** Throws {@link Storage.WriteFailedException}. */
   public void tick(long nowUs) {
-    if (firstRewrite != null) {
-      if (firstRewrite.isDone() && succeeded(firstRewrite, nowUs)) {
-        firstRewrite = null;
-      }
-    } else if (nextRow != null) {
-      if (makeRoom()) {
-        nextRow = ledger.dropDeletedKeys(nextRow, ROWS_A_TICK);
-        rewrite = nextRow == null ? storage.rewrite() : null;
-      }
-    } else if (rewrite != null) {
-      if (rewrite.isDone() && succeeded(rewrite, nowUs) && makeRoom()) {
-        rewrite = null;
-        failure = null;
-        restedUs = nowUs + REST_PER_WORK * (nowUs - startedUs);
-        notBeforeUs = nowUs + GATHER_US;
-        ledger.recordPurged(coveredDeletes);
+    if (underWay) {
+      if (rewriting.isDone()) {
+        goOn(nowUs);
       }
     } else if (ledger.unpurgedDeletes() == 0) {
       notBeforeUs = Math.max(notBeforeUs, nowUs + GATHER_US);
@@ -71,9 +68,10 @@ public final class Purge {
 
   /** A failed write may have taken part of the work with it. */
   public void startOver() {
-    firstRewrite = null;
-    nextRow = null;
-    rewrite = null;
+    underWay = false;
+    steps.clear();
+    rewriting = CompletableFuture.completedFuture(true);
+    ledger.eraser().notes().rewind();
   }
 
   public long failures() {
@@ -86,12 +84,65 @@ public final class Purge {
   }
 
   private void start(long nowUs) {
-    ledger.eraseMissedShows();
+    ledger.upgrade();
+    underWay = true;
     startedUs = nowUs;
     coveredDeletes = ledger.deletes().count();
-    // The streams' new rows take room, which on a full disk the chunks must give up first.
-    firstRewrite = storage.hasRoom() ? null : storage.rewrite();
-    nextRow = Layout.LOGS;
+    ledger.deletes().wholeShows().stream()
+        .map(show -> new ShowDelete(show, ledger.deletes().generation(show)))
+        .forEach(delete -> steps.add(new EmptyShow(delete)));
+    if (!storage.hasRoom()) {
+      // The streams' new rows take room, which the chunks must give up first.
+      steps.add(this::rewriteNoted);
+    }
+    boolean whole = ledger.streamsHoldDeletedKeys();
+    for (long stream : ledger.heads().keySet()) {
+      steps.add(new StreamSweep(ledger, storage, stream, whole)::advance);
+    }
+    steps.add(this::rewriteNoted);
+    steps.add(this::rewriteNotes);
+  }
+
+  private void goOn(long nowUs) {
+    if (rewriting.isCompletedExceptionally()) {
+      failures++;
+      failure = Causes.describe(rewriting.exceptionNow());
+      notBeforeUs = nowUs + LONGEST_REST_US;
+      startOver();
+    } else if (makeRoom()) {
+      if (steps.isEmpty()) {
+        finish(nowUs);
+      }
+      while (!steps.isEmpty() && steps.element().advance()) {
+        steps.remove();
+      }
+    }
+  }
+
+  private void finish(long nowUs) {
+    underWay = false;
+    failure = null;
+    restedUs = nowUs + Math.min(REST_PER_WORK * (nowUs - startedUs), LONGEST_REST_US);
+    notBeforeUs = nowUs + GATHER_US;
+    ledger.recordPurged(coveredDeletes);
+  }
+
+  private boolean rewriteNoted() {
+    PurgeNotes notes = ledger.eraser().notes();
+    ledger.apply(notes.dropTaken());
+    List<byte[]> prefixes = notes.take();
+    if (prefixes.isEmpty()) {
+      notes.rewind();
+    } else {
+      rewriting = storage.rewrite(prefixes);
+    }
+    return prefixes.isEmpty();
+  }
+
+  /** The dropped notes say which shows a deleted viewer watched. */
+  private boolean rewriteNotes() {
+    rewriting = storage.rewrite(List.of(Layout.PURGE_NOTES));
+    return true;
   }
 
   private boolean makeRoom() {
@@ -102,14 +153,20 @@ public final class Purge {
     return made;
   }
 
-  private boolean succeeded(CompletableFuture<?> step, long nowUs) {
-    if (!step.isCompletedExceptionally()) {
-      return true;
+  private final class EmptyShow implements Step {
+    private final ShowDelete delete;
+    private byte @Nullable [] next;
+
+    EmptyShow(ShowDelete delete) {
+      this.delete = delete;
     }
-    failures++;
-    failure = Causes.describe(step.exceptionNow());
-    notBeforeUs = nowUs + Math.max(REST_PER_WORK * (nowUs - startedUs), AFTER_FAILURE_US);
-    startOver();
-    return false;
+
+    @Override
+    public boolean advance() {
+      List<Change> changes = new ArrayList<>();
+      next = ledger.eraser().emptySlots(delete, next, ROWS_A_TICK / ROWS_A_SLOT, changes);
+      ledger.apply(changes);
+      return next == null;
+    }
   }
 }

@@ -14,6 +14,8 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFactory;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.util.Environment;
 
 /** Loads RocksDB, and tunes it for a trace store. */
@@ -22,7 +24,7 @@ final class RocksEngine {
    * The largest step of a purge merges four write buffers into the first level, or one table into
    * those below it. These sizes keep either within three quarters of the reserve.
    */
-  private static final long TABLE_BYTES = 32 << 20;
+  static final long TABLE_BYTES = 32 << 20;
 
   private static final long FIRST_LEVEL_BYTES = 128 << 20;
   private static final long COMPACTION_BYTES = 192 << 20;
@@ -60,8 +62,10 @@ final class RocksEngine {
     freshManifest.setProperty("max_manifest_file_size", "1");
     freshManifest.setProperty("max_manifest_space_amp_pct", "0");
     try (DBOptions base = DBOptions.getDBOptionsFromProps(freshManifest);
-        ColumnFamilyOptions tables = new ColumnFamilyOptions()) {
-      return tune(new Options(base, tables), filter);
+        ColumnFamilyOptions tables = new ColumnFamilyOptions();
+        // Each kind of row has its own tables, so purging a few small rows rewrites no chunks.
+        SstPartitionerFactory byKind = new SstPartitionerFixedPrefixFactory(1)) {
+      return tune(new Options(base, tables), filter).setSstPartitionerFactory(byKind);
     }
   }
 

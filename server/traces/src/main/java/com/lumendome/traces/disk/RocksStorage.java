@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
@@ -45,6 +45,8 @@ public final class RocksStorage implements Storage, AutoCloseable {
   public static final long RESERVE_BYTES = 512L << 20;
 
   private static final Pattern LOCKED = Pattern.compile("lock hold by|While lock file");
+
+  private static final byte[] AFTER_ALL_KEYS = {-1};
 
   /** Enough for a tombstone, and the rows that it removes. */
   private static final long LEAST_ERASE_BYTES = 1 << 20;
@@ -78,10 +80,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final Options options = RocksEngine.options(filter);
   private final WriteOptions unsynced = new WriteOptions();
   private final WriteBatch batch = new WriteBatch();
-  private final CompactRangeOptions wholeRewrite =
+  private final CompactRangeOptions toTheBottom =
       new CompactRangeOptions()
           .setExclusiveManualCompaction(false)
-          .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+          .setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
   private CompletableFuture<?> rewriting = CompletableFuture.completedFuture(null);
   private RocksDB db;
   private CommitChain chain;
@@ -159,7 +161,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   @Override
   public void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor) {
-    try (RocksIterator rows = engine().newIterator()) {
+    // Without a bound, the engine would step over all removed rows up to the next living one.
+    try (Slice end = new Slice(prefix.length == 0 ? AFTER_ALL_KEYS : Layout.afterAll(prefix));
+        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        RocksIterator rows = engine().newIterator(bounded)) {
       for (rows.seek(from); rows.isValid(); rows.next()) {
         byte[] key = rows.key();
         if (!Layout.startsWith(key, prefix) || !visitor.test(key, rows.value())) {
@@ -266,11 +271,14 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<?> rewrite() {
-    RocksDB open = engine();
+  public CompletableFuture<?> rewrite(List<byte[]> prefixes) {
+    TableRewrite rewrite = new TableRewrite(engine(), files, toTheBottom);
     rewriting =
         rewriting.handleAsync(
-            (_, _) -> rewrite(open),
+            (_, _) -> {
+              rewrite.run(prefixes);
+              return true;
+            },
             task -> Thread.ofPlatform().name("purge").daemon().start(task));
     return rewriting;
   }
@@ -278,31 +286,18 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public void close() {
     closeEngine();
-    wholeRewrite.close();
+    toTheBottom.close();
     batch.close();
     unsynced.close();
     options.close();
     filter.close();
   }
 
-  /** Runs on a thread of its own. The first flush ends the log, and the last one the manifest. */
-  private RocksDB rewrite(RocksDB open) {
-    try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
-      open.flush(flush);
-      open.compactRange(open.getDefaultColumnFamily(), null, null, wholeRewrite);
-      open.delete(new byte[1]);
-      open.flush(flush);
-      return open;
-    } catch (RocksDBException e) {
-      throw new CompletionException(e);
-    }
-  }
-
   private void closeEngine() {
-    wholeRewrite.setCanceled(true);
+    toTheBottom.setCanceled(true);
     rewriting.handle((_, _) -> db).join();
     rewriting = CompletableFuture.completedFuture(null);
-    wholeRewrite.setCanceled(false);
+    toTheBottom.setCanceled(false);
     db.close();
   }
 

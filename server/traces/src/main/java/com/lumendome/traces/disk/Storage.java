@@ -1,7 +1,10 @@
 package com.lumendome.traces.disk;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ public interface Storage {
       this(key, value, false);
     }
 
+    static Change setLong(byte[] key, long value) {
+      return new Change(key, ByteBuffer.allocate(8).putLong(value).array());
+    }
+
     static Change removeAll(byte[] prefix) {
       return new Change(prefix, null, true);
     }
@@ -36,6 +43,28 @@ public interface Storage {
 
   /** Visits keys with this prefix, from {@code from} on, for as long as the visitor says true. */
   void scan(byte[] prefix, byte[] from, BiPredicate<byte[], byte[]> visitor);
+
+  /** 0 if there is no such key. */
+  default long getLong(byte[] key) {
+    byte[] value = get(key);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  default void forEach(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+    scan(
+        prefix,
+        prefix,
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
+  }
+
+  default byte @Nullable [] firstKey(byte[] prefix, byte[] from) {
+    List<byte[]> found = new ArrayList<>(1);
+    scan(prefix, from, (key, _) -> !found.add(key));
+    return found.isEmpty() ? null : found.getFirst();
+  }
 
   /** Makes all the changes or none. Throws {@link WriteFailedException}. */
   void write(List<Change> changes);
@@ -61,8 +90,8 @@ public interface Storage {
   boolean makeRoomToErase();
 
   /**
-   * Takes the bytes of everything that has been removed or overwritten off the disk. Other calls go
-   * on meanwhile.
+   * Takes all that has been removed or overwritten under these prefixes, which are in order, off
+   * the disk. Other calls go on meanwhile.
    */
-  CompletableFuture<?> rewrite();
+  CompletableFuture<?> rewrite(List<byte[]> prefixes);
 }

@@ -69,17 +69,25 @@ final class StoreFolder {
     return Files.readAttributes(path.resolve("LOCK"), BasicFileAttributes.class).fileKey();
   }
 
-  /** The oldest first. */
+  List<Path> tables() throws IOException {
+    return numbered("sst");
+  }
+
   private List<Path> logs() throws IOException {
+    return numbered("log");
+  }
+
+  /** The oldest first. */
+  private List<Path> numbered(String ending) throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files
-          .filter(file -> String.valueOf(file.getFileName()).matches("[0-9]{1,18}\\.log"))
+          .filter(file -> String.valueOf(file.getFileName()).matches("[0-9]{1,18}\\." + ending))
           .sorted((first, second) -> Long.compare(number(first), number(second)))
           .toList();
     }
   }
 
-  private static long number(Path log) {
-    return Long.parseLong(String.valueOf(log.getFileName()).replace(".log", ""));
+  private static long number(Path file) {
+    return Long.parseLong(String.valueOf(file.getFileName()).replaceFirst("\\..*", ""));
   }
 }

@@ -10,10 +10,16 @@ import com.lumendome.traces.wire.MapWindow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a few of the viewers who watched a window, at a cost that depends neither on the length of
@@ -30,82 +36,193 @@ public final class WindowIndex {
   /** Room for chunks of one second each. A viewer's further ones in a window are ignored. */
   private static final int MAX_CHUNKS_IN_WINDOW = MapWindow.SEGMENTS + 2;
 
-  private static final int VIEWING_BYTES = 8;
+  /**
+   * Windows that share a row in the list of viewings. That list is spread over the show, so every
+   * delete rewrites much of it, and it must be small: this makes it a 1,400th of the chunks.
+   */
+  private static final int WINDOWS_A_STRETCH = 16;
+
+  /** Viewers who are of no use for a window are passed over, but not without end. */
+  private static final int SEEKS_A_VIEWER = 16;
+
+  private static final int ROWS_A_SEEK = 16;
 
   private final Storage storage;
+  private final HeldEntries held;
   private final String viewerPrefix;
   private final ToIntFunction<Digest> generations;
 
-  WindowIndex(Storage storage, String viewerPrefix, ToIntFunction<Digest> generations) {
+  WindowIndex(HeldEntries held, String viewerPrefix, ToIntFunction<Digest> generations) {
     this.generations = generations;
-    this.storage = storage;
+    this.storage = held.storage();
+    this.held = held;
     this.viewerPrefix = viewerPrefix;
   }
 
   /** The chunks of one viewing for each of up to {@code viewers} viewers, with their context. */
   public List<Entry> sample(MapWindow window, int viewers, int maxBytes) {
+    Digest show = window.show();
+    int number = window.number();
+    TreeSet<byte[]> viewings = new TreeSet<>(Arrays::compareUnsigned);
+    viewings.addAll(firstViewings(looseRows(show, number), viewers, _ -> true));
+    viewings.addAll(
+        firstViewings(
+            stretchRows(show, number), viewers, bits -> (windowsIn(bits) & bit(number)) != 0));
     List<Entry> sample = new ArrayList<>();
-    byte[] prefix = Layout.index(window);
-    byte[] from = prefix;
+    Set<String> taken = new HashSet<>();
     int bytes = 0;
-    // Viewers who were indexed under another prefix are passed over, but not without end.
-    for (int taken = 0, seen = 0; taken < viewers && seen < 16 * viewers; seen++) {
-      List<byte[]> first = new ArrayList<>(1);
-      storage.scan(prefix, from, (key, _) -> !first.add(key));
-      if (first.isEmpty()) {
-        break;
-      }
-      String viewer = Layout.indexedViewer(first.getFirst());
-      from = Layout.afterAll(Layout.index(window, viewer));
-      if (viewer.startsWith(viewerPrefix)) {
-        byte[] viewing = Arrays.copyOf(Layout.indexedTail(first.getFirst()), VIEWING_BYTES);
-        List<Entry.Chunk> chunks = chunksAround(window, viewer, viewing);
+    for (byte[] viewing : viewings) {
+      if (taken.size() < viewers && taken.add(Layout.unshuffled(viewing))) {
+        List<Entry.Chunk> chunks = chunksAround(window, viewing);
         bytes += chunks.stream().mapToInt(chunk -> chunk.encode().length).sum();
         if (bytes > maxBytes) {
           break;
         }
         sample.addAll(chunks);
-        taken++;
       }
     }
     return sample;
   }
 
-  void add(byte[] chunkKey, Entry.Chunk chunk, TraceChunk decoded, List<Change> changes) {
-    if (!chunk.viewer().startsWith(viewerPrefix)) {
+  void add(Slot slot, byte[] chunkKey, TraceChunk decoded, List<Change> changes) {
+    if (!Layout.viewer(chunkKey).startsWith(viewerPrefix)) {
       return;
     }
     var timesMs = decoded.samples().stream().mapToInt(s -> s.mediaMs()).summaryStatistics();
     byte[] span = ByteBuffer.allocate(8).putInt(timesMs.getMin()).putInt(timesMs.getMax()).array();
-    keys(chunkKey, chunk, decoded).forEach(key -> changes.add(new Change(key, span)));
+    Map<byte[], Integer> stretches = new TreeMap<>(Arrays::compareUnsigned);
+    for (int window : windowsOf(decoded)) {
+      changes.add(new Change(slot.windowRow(window, chunkKey), span));
+      stretches.merge(stretchRow(slot, window), bit(window), (a, b) -> a | b);
+    }
+    stretches.forEach(
+        (row, windows) -> {
+          int before = windowsIn(storage.get(row));
+          if ((before | windows) != before) {
+            changes.add(new Change(row, Layout.number(before | windows)));
+          }
+        });
   }
 
-  void remove(byte[] chunkKey, Entry.Chunk chunk, List<Change> changes) {
-    keys(chunkKey, chunk, TraceChunk.decode(chunk.bytes()))
-        .forEach(key -> changes.add(new Change(key, null)));
+  /** The rows that name the slot's viewing outside of it. */
+  Set<byte[]> stretchRowsOf(Slot slot) {
+    return stretchesWithout(slot, Set.of()).keySet();
   }
 
-  private static List<byte[]> keys(byte[] chunkKey, Entry.Chunk chunk, TraceChunk decoded) {
-    List<byte[]> keys = new ArrayList<>(2);
+  /** Takes some of a slot's chunks out. Returns the rows outside of it that this changes. */
+  Set<byte[]> remove(Slot slot, Set<byte[]> chunkIds, List<Change> changes) {
+    storage.forEach(
+        slot.windowRows(),
+        (row, _) -> {
+          if (chunkIds.contains(Slot.chunkIdIn(row))) {
+            changes.add(new Change(row, null));
+          }
+        });
+    Map<byte[], Integer> left = stretchesWithout(slot, chunkIds);
+    left.forEach(
+        (row, windows) ->
+            changes.add(new Change(row, windows == 0 ? null : Layout.number(windows))));
+    return left.keySet();
+  }
+
+  void removeLoose(byte[] chunkKey, Entry.Chunk chunk, List<Change> changes) {
+    byte[] end = Layout.join(Layout.shuffled(chunk.viewer()), Layout.chunkTail(chunkKey));
+    for (int window : windowsOf(TraceChunk.decode(chunk.bytes()))) {
+      changes.add(new Change(Layout.join(looseRows(chunk.show(), window), end), null));
+    }
+  }
+
+  /** Each of the slot's stretch rows, with the windows that the other chunks touch. */
+  private Map<byte[], Integer> stretchesWithout(Slot slot, Set<byte[]> chunkIds) {
+    Map<byte[], Integer> stretches = new TreeMap<>(Arrays::compareUnsigned);
+    storage.forEach(
+        slot.windowRows(),
+        (row, _) -> {
+          int window = Slot.windowIn(row);
+          int kept = chunkIds.contains(Slot.chunkIdIn(row)) ? 0 : bit(window);
+          stretches.merge(stretchRow(slot, window), kept, (a, b) -> a | b);
+        });
+    return stretches;
+  }
+
+  private static List<Integer> windowsOf(TraceChunk decoded) {
+    List<Integer> windows = new ArrayList<>(2);
     int last = -1;
     for (TraceChunk.Sample sample : decoded.samples()) {
       int number = sample.mediaMs() / WINDOW_MS;
-      if (number != last && keys.size() < MAX_WINDOWS_OF_CHUNK) {
-        byte[] prefix = Layout.index(new MapWindow(chunk.show(), number), chunk.viewer());
-        keys.add(Layout.join(prefix, Layout.chunkTail(chunkKey)));
+      if (number != last && windows.size() < MAX_WINDOWS_OF_CHUNK) {
+        windows.add(number);
       }
       last = number;
     }
-    return keys;
+    return windows;
   }
 
-  private List<Entry.Chunk> chunksAround(MapWindow window, String viewer, byte[] viewing) {
+  private static byte[] looseRows(Digest show, int window) {
+    return Layout.join(Layout.index(show), Layout.number(window));
+  }
+
+  private static byte[] stretchRows(Digest show, int window) {
+    return Layout.join(Layout.stretches(show), Layout.number(window / WINDOWS_A_STRETCH));
+  }
+
+  private static byte[] stretchRow(Slot slot, int window) {
+    return Layout.join(stretchRows(slot.show(), window), slot.shuffledViewing);
+  }
+
+  private static int bit(int window) {
+    return 1 << (window % WINDOWS_A_STRETCH);
+  }
+
+  private static int windowsIn(byte @Nullable [] stretchValue) {
+    return stretchValue == null ? 0 : ByteBuffer.wrap(stretchValue).getInt();
+  }
+
+  /**
+   * Of the first viewers with a row that suits, each {@link Layout#shuffled} and with a viewing.
+   */
+  private List<byte[]> firstViewings(byte[] prefix, int viewers, Predicate<byte[]> suits) {
+    List<byte[]> found = new ArrayList<>();
+    byte[] from = prefix;
+    for (int seeks = 0; found.size() < viewers && seeks < SEEKS_A_VIEWER * viewers; seeks++) {
+      List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+      storage.scan(
+          prefix,
+          from,
+          (key, value) ->
+              rows.add(Map.entry(key, value)) && !suits.test(value) && rows.size() < ROWS_A_SEEK);
+      if (rows.isEmpty()) {
+        break;
+      }
+      byte[] key = rows.getLast().getKey();
+      byte[] rest = Arrays.copyOfRange(key, prefix.length, key.length);
+      String viewer = Layout.unshuffled(rest);
+      byte[] shuffled = Layout.shuffled(viewer);
+      from = Layout.afterAll(Layout.join(prefix, shuffled));
+      if (viewer.startsWith(viewerPrefix) && suits.test(rows.getLast().getValue())) {
+        found.add(Arrays.copyOf(rest, shuffled.length + Layout.VIEWING_BYTES));
+      }
+    }
+    return found;
+  }
+
+  private List<Entry.Chunk> chunksAround(MapWindow window, byte[] shuffledViewing) {
+    byte[] viewing =
+        Layout.join(
+            Layout.chunksOf(window.show()),
+            Arrays.copyOfRange(shuffledViewing, Long.BYTES, shuffledViewing.length));
+    Slot slot = held.slots().of(viewing);
     long fromMs = (long) window.number() * WINDOW_MS - CONTEXT_MS;
     long untilMs = fromMs + WINDOW_MS + 2L * CONTEXT_MS;
-    TreeSet<byte[]> tails = new TreeSet<>(Arrays::compareUnsigned);
+    List<byte[]> prefixes = new ArrayList<>();
     for (long number = Math.max(0, fromMs) / WINDOW_MS; number * WINDOW_MS < untilMs; number++) {
-      byte[] prefix =
-          Layout.join(Layout.index(new MapWindow(window.show(), (int) number), viewer), viewing);
+      prefixes.add(Layout.join(looseRows(window.show(), (int) number), shuffledViewing));
+      if (slot != null) {
+        prefixes.add(slot.windowRows((int) number));
+      }
+    }
+    TreeSet<byte[]> chunkIds = new TreeSet<>(Arrays::compareUnsigned);
+    for (byte[] prefix : prefixes) {
       int[] seen = {0};
       storage.scan(
           prefix,
@@ -113,16 +230,16 @@ public final class WindowIndex {
           (key, value) -> {
             ByteBuffer span = ByteBuffer.wrap(value);
             if (span.getInt() < untilMs && span.getInt() >= fromMs) {
-              tails.add(Layout.indexedTail(key));
+              chunkIds.add(Slot.chunkIdIn(key));
             }
             return ++seen[0] < MAX_CHUNKS_IN_WINDOW;
           });
     }
     List<Entry.Chunk> chunks = new ArrayList<>();
-    for (byte[] tail : tails) {
+    for (byte[] id : chunkIds) {
       byte[] key =
-          Layout.chunkKey(window.show(), viewer, tail, generations.applyAsInt(window.show()));
-      byte[] value = Objects.requireNonNull(storage.get(key), "a chunk and its index go together");
+          Layout.inGeneration(Layout.join(viewing, id), generations.applyAsInt(window.show()));
+      byte[] value = Objects.requireNonNull(held.get(key), "a chunk and its index go together");
       chunks.add((Entry.Chunk) Layout.entry(key, value));
     }
     return chunks;

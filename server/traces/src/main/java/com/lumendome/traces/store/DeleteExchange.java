@@ -131,7 +131,7 @@ final class DeleteExchange {
     return otherGroups.isEmpty()
         || otherGroups.stream().anyMatch(this::isCopied)
         || ledger.knownGroups().names().stream()
-            .noneMatch(name -> Collections.disjoint(List.of(name.split(",")), group));
+            .noneMatch(name -> Collections.disjoint(KnownGroups.stores(name), group));
   }
 
   private boolean isCopied(List<String> stores) {

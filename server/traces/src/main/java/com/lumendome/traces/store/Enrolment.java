@@ -9,7 +9,6 @@ import com.lumendome.traces.disk.ProgressWitness;
 import com.lumendome.traces.disk.ProgressWitness.Mark;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Ties a store's disk to its group, and puts the group among the {@link KnownGroups}. A store
@@ -44,7 +43,8 @@ final class Enrolment {
     this.ledger = ledger;
     this.witness = witness;
     String before = ledger.group();
-    if (before != null && Stream.of(before.split(",")).filter(stores::contains).count() < 2) {
+    if (before != null
+        && KnownGroups.stores(before).stream().filter(stores::contains).count() < 2) {
       throw new BadInputException(
           ("the folder of %s holds the traces of the group %s, but the cluster file puts it in %s."
                   + " Replace one store of a group at a time, and wait until all three are ready")

@@ -10,6 +10,8 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ExpiryVote;
+import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,15 +72,17 @@ class PurgeTest {
     Tombstone delete = new ShowDelete(SHOW, 1).tombstone();
     try (RocksStorage storage = new RocksStorage(folder, 0)) {
       Ledger ledger = new Ledger(storage, 1, "");
-      ledger.add(gone);
-      storage.rewrite().join();
       if (takenByAnEarlierVersion) {
+        LooseDisk.add(storage, 1, gone);
         storage.write(
             List.of(
                 new Storage.Change(Layout.key(delete), Layout.value(new Position(1, 1), delete))));
         ledger.recordPurged(1);
         ledger.reload();
+      } else {
+        ledger.add(gone);
       }
+      storage.rewrite(List.of(Layout.SLOTS, Layout.CHUNKS)).join();
       ledger.copy(new Position(9, 1), later);
 
       purge(ledger, storage);
@@ -106,6 +110,71 @@ class PurgeTest {
     }
   }
 
+  /** The folder was written by version 0.5.0, which had not yet purged bob's delete. */
+  @Test
+  void aDiskOfFormat2OpensWholeAndGoesOnInSlots() throws Exception {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/disk-format-2"))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, folder.resolve(file.getFileName()));
+      }
+    }
+    List<Entry.Chunk> ann = List.of(Chunks.of("ann", 1), Chunks.of("ann", 2));
+    Digest zoe = Chunks.id(Chunks.of(Chunks.OTHER_SHOW, "zoë", 4, 0).inGeneration(1));
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      Ledger ledger = new Ledger(storage, 2, "");
+      assertThat(ledger.add(ann.getFirst())).isEqualTo(new Position(9, 1));
+      ledger.add(ann.getLast());
+      assertThat(filesWithHashOf(Chunks.of("bob", 3))).isNotEmpty();
+      purge(ledger, storage);
+
+      assertThat(filesWithHashOf(Chunks.of("bob", 3))).isEmpty();
+      assertThat(Chunks.ids(Ledger.chunksIn(storage)))
+          .hasSize(3)
+          .contains(zoe)
+          .containsSequence(Chunks.ids(ann));
+      assertThat(Chunks.ids(ledger.index().sample(new MapWindow(SHOW, 0), 48, 1 << 20)))
+          .isEqualTo(Chunks.ids(ann));
+      ledger.add(DELETE_ANN);
+      purge(ledger, storage);
+      assertThat(Chunks.ids(Ledger.chunksIn(storage))).containsExactly(zoe);
+      for (Entry.Chunk chunk : ann) {
+        assertThat(filesWithHashOf(chunk)).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"viewer", "show", "expiry"})
+  void aPurgeReadsAndRewritesNoMoreOnADiskThatIsTenTimesAsFull(String kind) {
+    assertThat(costOf(kind, 30)).isEqualTo(costOf(kind, 3));
+  }
+
+  /** The rows read, and the living rows under the rewritten prefixes. */
+  private static List<Long> costOf(String kind, int days) {
+    LingeringStorage disk = new LingeringStorage(new Random(1));
+    Ledger ledger = new Ledger(disk, 1, "");
+    for (int chunk = 0; chunk < 100 * days; chunk++) {
+      int viewer = chunk / 100 * 10 + chunk % 10;
+      Digest show = viewer == 0 ? Chunks.OTHER_SHOW : SHOW;
+      ledger.add(Chunks.of(show, "v" + viewer, chunk % 100 / 10, 0));
+    }
+    disk.rowsRead = 0;
+    switch (kind) {
+      case "viewer" -> ledger.add(new Tombstone(Tombstone.EVERY_SHOW, "v3"));
+      case "show" -> ledger.add(new ShowDelete(Chunks.OTHER_SHOW, 1).tombstone());
+      default ->
+          List.of("a", "b").forEach(it -> ledger.add(new ExpiryVote(it, 1, 150).tombstone()));
+    }
+    Purge purge = new Purge(ledger, disk);
+    for (long nowUs = 0; ledger.unpurgedDeletes() > 0; nowUs += 25_000) {
+      purge.tick(nowUs);
+      disk.endRewrite();
+    }
+    List<Long> cost = List.of(disk.rowsRead, disk.rowsRewritten);
+    assertThat(Ledger.chunksIn(disk)).hasSize(100 * days - (kind.equals("expiry") ? 150 : 10));
+    return cost;
+  }
+
   private static void purge(Ledger ledger, Storage storage) throws InterruptedException {
     assertThat(ledger.unpurgedDeletes()).isOne();
     Purge purge = new Purge(ledger, storage);
@@ -121,9 +190,17 @@ class PurgeTest {
   private List<String> filesWith(Entry.Chunk chunk) throws IOException {
     String samples = new String(Arrays.copyOfRange(chunk.bytes(), 32, 64), ISO_8859_1);
     String hash = new String(Digest.of(chunk.bytes()).toBytes(), ISO_8859_1);
+    return filesWith(List.of(samples, hash));
+  }
+
+  private List<String> filesWithHashOf(Entry.Chunk chunk) throws IOException {
+    return filesWith(List.of(new String(Digest.of(chunk.bytes()).toBytes(), ISO_8859_1)));
+  }
+
+  private List<String> filesWith(List<String> anyOf) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files
-          .filter(file -> text(file).contains(samples) || text(file).contains(hash))
+          .filter(file -> anyOf.stream().anyMatch(text(file)::contains))
           .map(file -> file.getFileName().toString())
           .toList();
     }

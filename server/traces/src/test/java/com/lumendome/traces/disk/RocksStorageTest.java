@@ -59,10 +59,10 @@ class RocksStorageTest {
   @Test
   void aLaterFormatIsRefusedByName() {
     try (RocksStorage storage = new RocksStorage(temp, 0)) {
-      storage.write(List.of(new Storage.Change(Layout.FORMAT_KEY, new byte[] {0, 0, 0, 3})));
+      storage.write(List.of(new Storage.Change(Layout.FORMAT_KEY, new byte[] {0, 0, 0, 4})));
       assertThatThrownBy(() -> new Ledger(storage, 1, ""))
           .isInstanceOf(BadInputException.class)
-          .hasMessageContaining("format 3");
+          .hasMessageContaining("format 4");
     }
   }
 
@@ -185,7 +185,7 @@ class RocksStorageTest {
   @ValueSource(strings = {"", ".log", "LOCK"})
   void filesThatAreRemovedUnderAStoreStopIt(String ending) throws IOException {
     try (RocksStorage storage = new RocksStorage(temp, 0)) {
-      storage.rewrite().join();
+      storage.rewrite(List.of()).join();
       assertThat(storage.hasRoom()).as("with a new log").isTrue();
       try (Stream<Path> files = Files.list(temp)) {
         files.filter(path -> path.toString().endsWith(ending)).forEach(Folders::delete);

@@ -9,7 +9,6 @@ import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
-import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
@@ -207,7 +206,7 @@ final class Group {
   /** The stores that would still have the chunk after a power cut. */
   List<String> syncedOn(Entry.Chunk chunk) {
     return disks.keySet().stream()
-        .filter(s -> disks.get(s).backup().get(Layout.key(chunk)) != null)
+        .filter(s -> new Ledger(disks.get(s).backup(), 0, "").holds(chunk))
         .toList();
   }
 

@@ -1,0 +1,70 @@
+package com.lumendome.traces.disk;
+
+import com.lumendome.media.Digest;
+import com.lumendome.traces.wire.Entry.Tombstone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads entries by their {@link Layout#key}s. A chunk lies in its viewing's slot or, if an earlier
+ * version wrote it, <em>loose</em> under its key, and never in both.
+ */
+record HeldEntries(Storage storage, Slots slots) {
+  /** Counting holds the store's thread for about a microsecond a chunk. */
+  static final int MOST_COUNTED_IN_SHOW = 100_000;
+
+  byte @Nullable [] get(byte[] key) {
+    Slot slot = Layout.startsWith(key, Layout.CHUNKS) ? slots.of(key) : null;
+    byte[] inSlot =
+        slot == null || slot.generation != Layout.generation(key)
+            ? null
+            : storage.get(slot.chunkRow(key));
+    return inSlot == null ? storage.get(key) : inSlot;
+  }
+
+  long countOfViewer(Tombstone tombstone) {
+    return prefixesUnder(tombstone).stream().mapToLong(it -> count(it, Long.MAX_VALUE)).sum();
+  }
+
+  long countOfShow(Digest show) {
+    return count(Layout.chunksOf(show), MOST_COUNTED_IN_SHOW);
+  }
+
+  /** What the keys of the chunks that a viewer's tombstone deletes begin with. */
+  List<byte[]> prefixesUnder(Tombstone tombstone) {
+    boolean everyShow = tombstone.show().equals(Tombstone.EVERY_SHOW);
+    return (everyShow ? shows() : List.of(tombstone.show()))
+        .stream().map(show -> Layout.chunksOf(show, tombstone.viewer())).toList();
+  }
+
+  /** Two seeks for each show. */
+  List<Digest> shows() {
+    return Stream.of(Layout.CHUNKS, Layout.DIRECTORY)
+        .flatMap(kind -> showsIn(kind).stream())
+        .distinct()
+        .sorted(Comparator.comparing(Digest::toBytes, Arrays::compareUnsigned))
+        .toList();
+  }
+
+  private List<Digest> showsIn(byte[] kind) {
+    List<Digest> shows = new ArrayList<>();
+    for (byte[] key = storage.firstKey(kind, kind); key != null; ) {
+      shows.add(Layout.show(key));
+      key = storage.firstKey(kind, Layout.afterAll(Layout.join(kind, shows.getLast().toBytes())));
+    }
+    return shows;
+  }
+
+  private long count(byte[] prefix, long most) {
+    long[] count = {0};
+    BiPredicate<byte[], byte[]> counter = (_, _) -> ++count[0] < most;
+    storage.scan(prefix, prefix, counter);
+    slots.scan(prefix, prefix, counter);
+    return Math.min(count[0], most);
+  }
+}
