@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
       NodeWork.class,
       TraceStores.class,
       PurgeCost.class,
+      ClaimTraffic.class,
       Nginx.class,
       Joins.class,
       TicketRush.class,

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ClaimList(boolean isAnswer, List<Claim> claims) {
   private static final short TAG = 'R' << 8 | 1;
-  private static final int HEADER_BYTES = 3;
-  private static final int CLAIM_BYTES = 24;
+  static final int HEADER_BYTES = 3;
+  static final int CLAIM_BYTES = 24;
 
   record Claim(long key, long counter, long nonce) {
     static Claim of(Seat seat, long nowUs) {

@@ -8,24 +8,31 @@ import org.jspecify.annotations.Nullable;
  * Claims that go from site to site.
  *
  * <pre>
- * 'R' | 2 (1) | when it set out, by its first sender's clock (8) | a {@link ClaimList}, not empty
+ * 'R' | 2 (1) | hash of its first sender's id (4) | that sender's clock (4) | a {@link ClaimList}, not empty
  * </pre>
  */
-record RelayedClaims(long sentAtUs, ClaimList list) {
+record RelayedClaims(int sender, int sentAtUs, ClaimList list) {
   private static final short TAG = 'R' << 8 | 2;
   private static final int HEADER_BYTES = 10;
 
-  /** The same for all copies of one message, since a claim's nonce is its connection's own. */
-  record Id(long sentAtUs, ClaimList.Claim first) {}
+  static RelayedClaims of(String site, long nowUs, ClaimList list) {
+    return new RelayedClaims(site.hashCode(), (int) nowUs, list);
+  }
 
-  Id id() {
-    return new Id(sentAtUs, list.claims().getFirst());
+  /** The same for all copies of one message, since a claim's nonce is its connection's own. */
+  static ByteBuffer idOf(byte[] message) {
+    int bytes = HEADER_BYTES + ClaimList.HEADER_BYTES + ClaimList.CLAIM_BYTES;
+    return ByteBuffer.wrap(Arrays.copyOf(message, bytes));
+  }
+
+  boolean isFrom(String site) {
+    return site.hashCode() == sender;
   }
 
   byte[] encode() {
     byte[] body = list.encode();
     ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    return out.putShort(TAG).putLong(sentAtUs).put(body).array();
+    return out.putShort(TAG).putInt(sender).putInt(sentAtUs).put(body).array();
   }
 
   /** Returns null if the message is something else, or not whole. */
@@ -35,6 +42,8 @@ record RelayedClaims(long sentAtUs, ClaimList list) {
       return null;
     }
     ClaimList list = ClaimList.decode(Arrays.copyOfRange(message, HEADER_BYTES, message.length));
-    return list == null || list.claims().isEmpty() ? null : new RelayedClaims(in.getLong(), list);
+    return list == null || list.claims().isEmpty()
+        ? null
+        : new RelayedClaims(in.getInt(), in.getInt(), list);
   }
 }

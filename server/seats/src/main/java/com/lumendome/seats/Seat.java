@@ -120,6 +120,10 @@ public final class Seat {
     return group.unreachable(nowUs) || firstGroup.unreachable(nowUs);
   }
 
+  boolean isWatched(long nowUs) {
+    return renewing && rank(nowUs) > 0;
+  }
+
   boolean renewing() {
     return renewing;
   }

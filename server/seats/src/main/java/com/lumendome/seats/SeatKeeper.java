@@ -124,6 +124,10 @@ public final class SeatKeeper implements PeerMachine {
     }
   }
 
+  String site() {
+    return site;
+  }
+
   @Nullable Seat seatOf(long key) {
     return groups.get(map.groupOf(key)).seatOf(key);
   }

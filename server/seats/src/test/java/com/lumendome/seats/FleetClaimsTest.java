@@ -3,8 +3,12 @@ package com.lumendome.seats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.machine.Peers;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +25,10 @@ class FleetClaimsTest {
   private final List<ClaimExchange> exchanges = new ArrayList<>();
   private final List<Runnable> underWay = new ArrayList<>();
   private BiPredicate<Integer, Integer> connected = (_, _) -> true;
+  private final Set<ByteBuffer> relayed = new HashSet<>();
+  private final Set<Long> toldKeys = new HashSet<>();
   private long sentBytes;
+  private long relayedBytes;
   private long nowUs;
 
   FleetClaimsTest() {
@@ -48,7 +55,7 @@ class FleetClaimsTest {
     run(3_000);
     ClaimList dead = new ClaimList(false, List.of(new ClaimList.Claim(older.key, 9, 0)));
     for (int round = 0; round < 10; round++) {
-      byte[] message = round < 5 ? dead.encode() : new RelayedClaims(nowUs, dead).encode();
+      byte[] message = round < 5 ? dead.encode() : RelayedClaims.of("9", nowUs, dead).encode();
       exchanges.getFirst().receive("1", message, nowUs);
       run(250);
       assertThat(older.isOutlasted()).isFalse();
@@ -74,6 +81,57 @@ class FleetClaimsTest {
     assertThat(seats).noneMatch(Seat::isOutlasted);
   }
 
+  @Test
+  void sitesThatStartTogetherTakeTurnsAtTheChain() {
+    IntStream.range(0, SITES * 20).forEach(i -> claim(i % SITES, "v" + i, 1));
+    run(2_000);
+    LongSummaryStatistics bytesASecond = new LongSummaryStatistics();
+    for (int ms = 0; ms < ALL_TURNS_MS; ms += 1_000) {
+      sentBytes = 0;
+      run(1_000);
+      bytesASecond.accept(sentBytes);
+    }
+    assertThat((double) bytesASecond.getMax()).isLessThan(2 * bytesASecond.getAverage());
+  }
+
+  @Test
+  void rivalsThatReachEachOtherLeaveTheChainAlone() {
+    run(2_000);
+    Seat older = claim(0, "ann", 1);
+    claim(20, "ann", 9);
+    run(ALL_TURNS_MS);
+    assertThat(relayed).as("one turn of each site").hasSize(2);
+    run(2_500);
+    assertThat(older.isOutlasted()).isTrue();
+  }
+
+  @Test
+  void aLargeSiteTellsNearbyOnesAPartEachTimeAndStillMeetsEveryRival() {
+    List<Seat> seats = IntStream.range(0, 10_000).mapToObj(i -> claim(0, "v" + i, 1)).toList();
+    connected = (_, _) -> false;
+    run(2_000);
+    connected = (from, to) -> from == 0 && to == 1;
+    run(1_000);
+    assertThat(sentBytes - relayedBytes).isBetween(24L * 10_000, 25L * 10_000);
+    assertThat(toldKeys).hasSize(10_000);
+
+    connected = (from, to) -> from + to == 1;
+    claim(1, "v7", 9);
+    run(2_000);
+    assertThat(seats).filteredOn(Seat::isOutlasted).containsExactly(seats.get(7));
+  }
+
+  private void note(byte[] message) {
+    sentBytes += message.length;
+    ClaimList list = ClaimList.decode(message);
+    if (list == null) {
+      relayed.add(RelayedClaims.idOf(message));
+      relayedBytes += message.length;
+    } else {
+      list.claims().forEach(claim -> toldKeys.add(claim.key()));
+    }
+  }
+
   private void assertOnlyTheOlderEnds(int far) {
     Seat older = claim(0, "ann", 1);
     Seat bystander = claim(0, "bob", 1);
@@ -96,7 +154,7 @@ class FleetClaimsTest {
         (node, message) -> {
           int to = node.equals("r1") ? -1 : Integer.parseInt(node);
           if (to >= 0 && connected.test(site, to)) {
-            sentBytes += message.length;
+            note(message);
             underWay.add(() -> exchanges.get(to).receive(id, message, nowUs));
           }
         };

@@ -32,6 +32,7 @@ final class Host implements Peers {
   private NodeClock clock;
   private @Nullable PeerMachine machine;
   private long messages;
+  private long messageBytes;
   private long frozenUntilUs = Long.MIN_VALUE;
 
   /** Counts deaths. What was meant for an earlier life is dropped. */
@@ -158,8 +159,8 @@ final class Host implements Peers {
   }
 
   /** From other nodes, since the scenario began. */
-  long messages() {
-    return messages;
+  Simulation.Received received() {
+    return new Simulation.Received(messages, messageBytes);
   }
 
   void countMessage() {
@@ -168,6 +169,7 @@ final class Host implements Peers {
 
   void receive(String from, byte[] message) {
     countMessage();
+    messageBytes += lane.nowUs() >= 0 ? message.length : 0;
     PeerMachine receiver = machine;
     if (receiver != null) {
       run(() -> receiver.receive(from, message, clockUs()));

@@ -57,6 +57,9 @@ public final class Simulation {
   /** One run, as the cheaters and the honest viewers had it. */
   public record Split(Report cheaters, Report honest) {}
 
+  /** What a node gets from the others. Fetches count as messages of no bytes. */
+  public record Received(long messages, long bytes) {}
+
   private record Played(RunFacts facts, Scores scores, List<GrantTimes> grantTimes) {}
 
   public Simulation(Scenario scenario, SimulationSettings settings, Assets assets) {
@@ -101,11 +104,11 @@ public final class Simulation {
   }
 
   /** How many messages and requests each node gets from the others. */
-  public Map<String, Long> countMessages() {
+  public Map<String, Received> countMessages() {
     World world = new World(scenario, settings, assets, null);
     play(world, invite(world, Collections.nCopies(lanes(), null)));
     return scenario.nodes().stream()
-        .collect(Collectors.toMap(id -> id, id -> world.host(id).messages()));
+        .collect(Collectors.toMap(id -> id, id -> world.host(id).received()));
   }
 
   /** Has every {@code nth} viewer cheat, and scores them apart from the rest. */

@@ -22,6 +22,7 @@ public final class Reach {
 
   private final Map<String, Entry> sites;
   private final Map<String, Map<String, Integer>> hostsByHome = new HashMap<>();
+  private final Map<String, List<String>> othersBySite = new HashMap<>();
 
   /** Takes the entries by site id. */
   public Reach(Map<String, Entry> sites) {
@@ -35,6 +36,10 @@ public final class Reach {
 
   /** Every other site, by id from this one round, so that no two sites begin with the same. */
   List<String> allBut(String site) {
+    return othersBySite.computeIfAbsent(site, this::findOthers);
+  }
+
+  private List<String> findOthers(String site) {
     return sites.keySet().stream()
         .filter(other -> !other.equals(site))
         .sorted(
