@@ -7,6 +7,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.MapWindow;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The trace stores in their groups of three, and which group takes what. Only writes depend on the
@@ -40,6 +41,15 @@ public record StoreGroups(List<List<String>> members) {
         .filter(group -> group.contains(store))
         .findFirst()
         .orElseThrow(() -> new BadInputException("there is no trace store named " + store));
+  }
+
+  /** The other groups, each starting with the store that has this one's place in it. */
+  public List<List<String>> counterpartsOf(String store) {
+    int place = groupOf(store).indexOf(store);
+    return IntStream.range(0, members.size())
+        .mapToObj(group -> pick((long) group * GROUP_SIZE + place))
+        .filter(group -> !group.contains(store))
+        .toList();
   }
 
   private List<String> pick(long hash) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class TraceRelay implements PeerMachine {
   private static final int USUAL_VIEWERS = 2_400;
 
-  /** Ten seconds of a full site's chunks, and 17 MB at most. Past it, uploads hear RETRY. */
+  /** Ten seconds of a usual site's chunks, and 17 MB at most. Past it, uploads hear RETRY. */
   static final int MAX_WAITING = 4_096;
 
   /** Two syncs and two round trips between regions, with room to spare. */
@@ -58,6 +58,7 @@ public final class TraceRelay implements PeerMachine {
   private final Set<String> stores;
   private final Peers peers;
   private final MapCache maps;
+  private final long maxWaiting;
   private final StoreChooser chooser = new StoreChooser();
 
   /** Keyed by content, so that an answer meant for an earlier run of this site is still true. */
@@ -77,12 +78,13 @@ public final class TraceRelay implements PeerMachine {
     this(groups, peers, 0);
   }
 
-  /** Keeps the crowd maps of so many viewers, or of a usual site in a failover if that is more. */
+  /** Has room for so many viewers, or for a usual site in a failover if that is more. */
   public TraceRelay(List<List<String>> groups, Peers peers, int viewers) {
     this.groups = new StoreGroups(groups);
     this.stores = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
     this.peers = peers;
     this.maps = new MapCache(this.groups, peers, Math.max(viewers, USUAL_VIEWERS));
+    this.maxWaiting = (long) MAX_WAITING * Math.max(viewers, USUAL_VIEWERS) / USUAL_VIEWERS;
   }
 
   /** Whether the node's messages belong to this relay. */
@@ -99,7 +101,7 @@ public final class TraceRelay implements PeerMachine {
       done.accept(UploadResult.REFUSED);
       return;
     }
-    if (waiting == MAX_WAITING) {
+    if (waiting == maxWaiting) {
       turnedAway++;
       done.accept(UploadResult.RETRY);
       return;

@@ -131,7 +131,9 @@ public final class EdgeServer {
             new WarmedShows(node.dataFolder().resolve("warmed.json")),
             () -> node.cluster().site(node.id()).machines().count());
     warmer.addTo(node.routes());
-    node.own(new SitePlacement(node.id(), access.log(), cache, warmer));
+    node.own(
+        new SitePlacement(
+            node.id(), () -> node.cluster().sites().size(), access.log(), cache, warmer));
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());

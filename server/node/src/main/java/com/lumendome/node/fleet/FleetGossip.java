@@ -52,6 +52,9 @@ public final class FleetGossip implements PeerMachine {
    */
   private static final long SHOWS_A_SECOND = 5_000;
 
+  /** A node that starts lacks every list, and those of a large fleet would fit in no message. */
+  private static final int MOST_SHOWS_AN_ANSWER = 125_000;
+
   /**
    * A site's last word.
    *
@@ -206,9 +209,10 @@ public final class FleetGossip implements PeerMachine {
   }
 
   private void writeAnswer(DataOutput out, Set<Integer> inHand, long nowUs) throws IOException {
+    int room = MOST_SHOWS_AN_ANSWER;
     for (Map.Entry<String, News> entry : news.entrySet()) {
       News it = entry.getValue();
-      if (isFresh(it, nowUs)) {
+      if (isFresh(it, nowUs) && (room > 0 || inHand.contains(it.shows.fingerprint()))) {
         out.writeUTF(entry.getKey());
         out.writeInt((int) Math.ceilDiv(Math.max(0, nowUs - it.atUs), 1_000));
         out.writeBoolean(it.load.open());
@@ -219,6 +223,7 @@ public final class FleetGossip implements PeerMachine {
         out.writeBoolean(lacks);
         if (lacks) {
           it.shows.write(out);
+          room -= it.shows.count();
         }
       }
     }

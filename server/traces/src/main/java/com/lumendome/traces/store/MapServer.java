@@ -13,9 +13,13 @@ import com.lumendome.traces.wire.TraceMessage.MapReply;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleReply;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,14 @@ final class MapServer {
 
   /** Sampling reads the disk on the store's thread, so uploads must not wait for much of it. */
   private static final int STARTS_A_TICK = 2;
+
+  /**
+   * Viewers sampled for this store's maps and other groups' together. It is what a store of a lone
+   * group samples at most, so more groups do not take more of the thread.
+   */
+  private static final int VIEWERS_A_TICK = STARTS_A_TICK * MapBuild.VIEWERS;
+
+  private static final int MOST_SAVED_UP = 10 * VIEWERS_A_TICK;
 
   private static final int MAX_RUNNING = 32;
   private static final int SAMPLE_BYTES = 900_000;
@@ -69,8 +81,11 @@ final class MapServer {
   private final LinkedHashMap<MapWindow, Cached> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Map<MapWindow, Job> jobs = new LinkedHashMap<>();
+  private final Set<MapWindow> running = new LinkedHashSet<>();
   private long dropped;
+  private int allowance = MOST_SAVED_UP;
 
+  /** Takes each other group with the store first that this one is to ask first. */
   MapServer(List<List<String>> otherGroups, Ledger ledger, Peers peers, Executor builder) {
     this.otherGroups = otherGroups;
     this.ledger = ledger;
@@ -99,6 +114,11 @@ final class MapServer {
 
   void receive(String store, SampleQuery query) {
     int viewers = Math.min(query.viewers(), MapBuild.VIEWERS);
+    if (viewers > allowance) {
+      dropped++;
+      return;
+    }
+    allowance -= viewers;
     List<Entry> sample = ledger.index().sample(query.window(), viewers, SAMPLE_BYTES);
     peers.send(store, TraceCodec.encode(new SampleReply(query.window(), sample)));
   }
@@ -111,12 +131,14 @@ final class MapServer {
   }
 
   void tick(long nowUs) {
-    int starts = 0;
-    for (MapWindow window : jobs.keySet().stream().limit(MAX_RUNNING).toList()) {
-      Job job = jobs.get(window);
-      if (job == null || (job.attempts == 0 && ++starts > STARTS_A_TICK)) {
-        return;
-      }
+    allowance = Math.min(MOST_SAVED_UP, allowance + VIEWERS_A_TICK);
+    // All stores are about as busy, so each stops asking before the others must refuse.
+    int starts = allowance < MOST_SAVED_UP / 2 ? 0 : STARTS_A_TICK;
+    for (; starts > 0 && running.size() < Math.min(MAX_RUNNING, jobs.size()); starts--) {
+      running.add(mostWanted());
+    }
+    for (MapWindow window : List.copyOf(running)) {
+      Job job = Objects.requireNonNull(jobs.get(window));
       if (job.build == null && gathered(window, job, nowUs)) {
         job.sample.removeIf(chunk -> ledger.deletes().eraserOf(chunk) != null);
         job.generation = generation(window);
@@ -124,9 +146,19 @@ final class MapServer {
       }
       if (job.build != null && job.build.isDone()) {
         jobs.remove(window);
+        running.remove(window);
         finish(window, job, job.build.join(), nowUs);
       }
     }
+  }
+
+  /** The window that most sites wait for, so that a showing does not queue behind lone viewers. */
+  private MapWindow mostWanted() {
+    return jobs.entrySet().stream()
+        .filter(job -> !running.contains(job.getKey()))
+        .max(Comparator.comparingInt(job -> job.getValue().queryBySite.size()))
+        .orElseThrow()
+        .getKey();
   }
 
   /** A map is only advice, so no trace that it is made from may stop the store. */
@@ -149,6 +181,7 @@ final class MapServer {
     int share =
         Math.min(MapBuild.VIEWERS, Math.ceilDiv(2 * MapBuild.VIEWERS, otherGroups.size() + 1));
     if (job.attempts == 0) {
+      allowance -= share;
       job.sample.addAll(ledger.index().sample(window, share, Integer.MAX_VALUE));
       otherGroups.forEach(group -> job.asked.put(group, ""));
     } else if (nowUs - job.askedUs < SAMPLE_US) {

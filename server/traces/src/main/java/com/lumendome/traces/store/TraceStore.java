@@ -112,7 +112,7 @@ public final class TraceStore implements PeerMachine {
     this.listedGroups = config.groups().stream().map(KnownGroups::name).toList();
     List<List<String>> otherGroups =
         config.groups().stream().filter(other -> !other.equals(group)).toList();
-    this.maps = new MapServer(otherGroups, ledger, peers, mapBuilder);
+    this.maps = new MapServer(groups.counterpartsOf(config.name()), ledger, peers, mapBuilder);
     this.exchange = new DeleteExchange(ledger, storage, peers, group, otherGroups);
     this.membership = new MembershipCheck(otherGroups, peers, config.incarnation());
     this.readiness = new Readiness(config, ledger, enrolment, exchange, left, right);

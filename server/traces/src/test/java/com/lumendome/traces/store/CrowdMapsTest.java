@@ -8,11 +8,17 @@ import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
+import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage.MapQuery;
+import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +142,39 @@ class CrowdMapsTest {
     assertThat(mapAfter(5, 2)).isNull();
     group.restart("c");
     assertThat(mapAfter(3, 2)).isNotNull();
+  }
+
+  @Test
+  void howeverManyWindowsAreWantedNoStoreSamplesMoreThanThatOfALoneGroup() {
+    List<List<String>> groups =
+        IntStream.range(0, 6).mapToObj(i -> List.of("a" + i, "b" + i, "c" + i)).toList();
+    group = new Group(groups, "", 1);
+    Map<String, Integer> asked = new HashMap<>();
+    group.lose =
+        (to, message) -> {
+          if (TraceCodec.decode(message) instanceof SampleQuery query) {
+            asked.merge(to, query.viewers(), Integer::sum);
+          }
+          return false;
+        };
+    for (int window = 0; window < 4_500; window++) {
+      group.relay.crowdMap(SHOW, window * MapWindow.SEGMENTS, group.nowUs);
+    }
+    group.run(2);
+    assertThat(asked.values()).hasSize(18).allMatch(viewers -> viewers < 2 * 80 * MapBuild.VIEWERS);
+  }
+
+  @Test
+  void aWindowThatSeveralSitesWantIsBuiltBeforeThoseOfLoneViewers() {
+    List<String> answered = new ArrayList<>();
+    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+    MapServer maps = new MapServer(List.of(), ledger, (to, _) -> answered.add(to), Runnable::run);
+    for (int window = 0; window <= 500; window++) {
+      maps.receive("s1", new MapQuery(new MapWindow(SHOW, window), 0, 0), 0);
+    }
+    maps.receive("s2", new MapQuery(new MapWindow(SHOW, 500), 0, 0), 0);
+    maps.tick(0);
+    assertThat(answered).contains("s2");
   }
 
   private void watch(String prefix, int viewers, int chunk, double yawDeg) {

@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,8 +36,13 @@ public final class SitePlacement implements AutoCloseable {
   /** It spans a night, when links are idle. */
   private static final Duration SHOWING_LEAD = Duration.ofHours(24);
 
-  /** The log then takes less than one change a second from 120 sites. */
   private static final Duration REPORT_EVERY = Duration.ofMinutes(3);
+
+  /**
+   * About so many edges report each time, and the others save up. Every report goes to every node,
+   * so the log's feed would otherwise grow with the square of the fleet.
+   */
+  private static final int REPORTING_EDGES = 16;
 
   private static final Duration CATALOGUE_EVERY = Duration.ofSeconds(30);
 
@@ -48,14 +55,15 @@ public final class SitePlacement implements AutoCloseable {
   private final ScheduledExecutorService timer = Background.timer("placement");
   private final ControlLog log;
   private final Cache cache;
+  private final Map<Digest, Long> unreportedSeconds = new HashMap<>();
 
-  public SitePlacement(String edge, ControlLog log, Cache cache, Warmer warmer) {
+  public SitePlacement(String edge, IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
     this.log = log;
     this.cache = cache;
     every(
         Duration.ofSeconds(1), () -> warmer.follow(orders(log, edge, System.currentTimeMillis())));
     every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
-    every(REPORT_EVERY, this::report);
+    every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }
 
   /** Those that hold now. */
@@ -112,15 +120,19 @@ public final class SitePlacement implements AutoCloseable {
   }
 
   /** A report that is lost only leaves the counts a little low. */
-  private void report() {
+  private void report(int edges) {
     cache
         .takeWatchedSeconds()
-        .thenAccept(
+        .thenAcceptAsync(
             seconds -> {
-              if (!seconds.isEmpty()) {
-                PlacementState.report(log, seconds, System.currentTimeMillis());
+              seconds.forEach((show, more) -> unreportedSeconds.merge(show, more, Long::sum));
+              if (!unreportedSeconds.isEmpty()
+                  && ThreadLocalRandom.current().nextInt(edges) < REPORTING_EDGES) {
+                PlacementState.report(log, unreportedSeconds, System.currentTimeMillis());
+                unreportedSeconds.clear();
               }
-            });
+            },
+            timer);
   }
 
   private void every(Duration period, Runnable task) {
