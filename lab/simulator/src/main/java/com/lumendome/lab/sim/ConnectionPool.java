@@ -21,6 +21,11 @@ final class ConnectionPool {
 
   private static final int LARGEST_WINDOW_BYTES = 2 << 20;
 
+  private static final int PACKET_BYTES = 1_448;
+
+  /** CUBIC's. */
+  private static final double KEPT_AFTER_LOSS = 0.7;
+
   /** An idle sender halves its window after each of these, plus the round trip. */
   private static final long TIMEOUT_US = 200_000;
 
@@ -28,6 +33,9 @@ final class ConnectionPool {
     private int requests;
     private boolean bulk;
     private int windowBytes = FIRST_WINDOW_BYTES;
+
+    /** Where slow start ends. A loss lowers it, and idling does not raise it again. */
+    private int thresholdBytes = LARGEST_WINDOW_BYTES;
 
     // The latest round of TCP: when its bytes arrive, and how many it has.
     private long roundAtUs;
@@ -42,7 +50,7 @@ final class ConnectionPool {
       if (atUs >= roundAtUs + rttUs) {
         long halvings = Math.min(Integer.SIZE - 1, (atUs - roundAtUs) / (TIMEOUT_US + rttUs));
         nextRound(atUs);
-        windowBytes = Math.max(FIRST_WINDOW_BYTES, windowBytes >> halvings);
+        windowBytes = Math.clamp(FIRST_WINDOW_BYTES, windowBytes >> halvings, windowBytes);
       }
       for (roundBytes += bytes; roundBytes > windowBytes; ) {
         long leftBytes = roundBytes - windowBytes;
@@ -52,9 +60,18 @@ final class ConnectionPool {
       return Math.max(atUs, roundAtUs);
     }
 
+    void lost() {
+      thresholdBytes = Math.max(2 * PACKET_BYTES, (int) (windowBytes * KEPT_AFTER_LOSS));
+      windowBytes = thresholdBytes;
+    }
+
     private void nextRound(long atUs) {
       long sentBytes = Math.min(roundBytes, windowBytes);
-      windowBytes = Math.clamp(2 * sentBytes, windowBytes, LARGEST_WINDOW_BYTES);
+      windowBytes =
+          Math.clamp(
+              2 * sentBytes,
+              windowBytes,
+              Math.clamp(windowBytes + PACKET_BYTES, thresholdBytes, LARGEST_WINDOW_BYTES));
       roundAtUs = atUs;
       roundBytes = 0;
     }

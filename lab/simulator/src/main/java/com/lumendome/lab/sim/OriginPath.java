@@ -156,6 +156,11 @@ final class OriginPath implements SourcePort {
       }
     }
 
+    @Override
+    public void lost() {
+      toSite(connections.getFirst()::lost);
+    }
+
     /** On the source's lane. */
     private void answer(Answer answer) {
       toSite(() -> arrive(answer));

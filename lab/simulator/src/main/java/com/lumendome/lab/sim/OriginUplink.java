@@ -12,15 +12,18 @@ import java.util.SplittableRandom;
  * real run's, and wait in their sockets while it is full. So every answer under way slows every
  * other, and one whose site has hung up takes no further turn.
  *
- * <p>A connection begins with ten packets however full the path is. So when more are under way than
- * the path holds of such windows, the excess share of turns and pings is lost whole, and only TCP's
- * timer repairs that.
+ * <p>Slow start doubles a window however full the path is. So when more are under way than the path
+ * holds of such windows, the excess share of turns and pings is lost whole, and only TCP's timer
+ * repairs that.
  */
 final class OriginUplink {
   private static final long QUEUE_US = Scenario.Site.USUAL_QUEUE_US;
 
   /** One connection's turn: ten packets, or on a wide link what it carries in a millisecond. */
   private static final int LEAST_TURN_BYTES = 14_480;
+
+  /** What a connection has under way in its third round trip. An index or a stripe has one. */
+  private static final int USUAL_WINDOW_BYTES = 4 * LEAST_TURN_BYTES;
 
   /** Linux adds at least this to the round trip, and doubles the sum with each loss in a row. */
   private static final long TIMEOUT_US = 200_000;
@@ -33,11 +36,14 @@ final class OriginUplink {
 
     /** A part of the answer, but not the last, is about to leave. */
     void progress();
+
+    /** Packets of the answer have been lost, which slows its connections for later answers too. */
+    void lost();
   }
 
   private record Transfer(Receiver to, long leftBytes, int losses, Runnable left) {
     long windowBytes() {
-      return Math.min(leftBytes, (long) to.connections() * LEAST_TURN_BYTES);
+      return Math.min(leftBytes, USUAL_WINDOW_BYTES + (to.connections() - 1L) * LEAST_TURN_BYTES);
     }
   }
 
@@ -91,6 +97,7 @@ final class OriginUplink {
     if (windowsBytes <= pathBytes || random.nextDouble((double) windowsBytes) < pathBytes) {
       return false;
     }
+    transfer.to().lost();
     host.runAt(
         host.lane().nowUs() + ((TIMEOUT_US + rttUs + QUEUE_US) << transfer.losses()),
         () ->

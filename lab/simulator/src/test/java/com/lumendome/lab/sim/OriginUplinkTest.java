@@ -23,7 +23,7 @@ class OriginUplinkTest {
           started -> new Idle(),
           List.of(),
           new SplittableRandom(1));
-  private final OriginUplink link = new OriginUplink(host, 8, 0, new SplittableRandom(1));
+  private final OriginUplink link = new OriginUplink(host, 8, 20_000, new SplittableRandom(1));
 
   OriginUplinkTest() {
     host.bootAt(-Host.BOOT_US);
@@ -54,9 +54,9 @@ class OriginUplinkTest {
     assertThat(link.sentBytes()).isBetween(1_250_000L, 1_400_000L);
   }
 
-  /** The path holds seven first windows. */
+  /** The path holds two of these answers. */
   @ParameterizedTest
-  @CsvSource({"6, false", "30, true"})
+  @CsvSource({"2, false", "30, true"})
   void moreAnswersThanThePathHoldsMakePingsWaitForTcpsTimer(int answers, boolean lost) {
     List<Site> sites =
         Stream.generate(() -> new Site(100_000, Long.MAX_VALUE)).limit(answers).toList();
@@ -88,6 +88,9 @@ class OriginUplinkTest {
 
     @Override
     public void progress() {}
+
+    @Override
+    public void lost() {}
   }
 
   private static final class Idle implements PeerMachine {

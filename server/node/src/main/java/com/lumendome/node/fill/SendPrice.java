@@ -15,8 +15,10 @@ final class SendPrice {
   /** Even a full site's crowd buys next to nothing at this, and a higher one takes long to fall. */
   private static final double MOST_PRICE = 1e5;
 
-  /** Of the link. The rest lets the queue drain. */
-  private static final double SOLD_SHARE = 0.95;
+  /**
+   * Of the link. The guess at the demand errs high, and a short queue keeps the link from idling.
+   */
+  private static final double SOLD_SHARE = 1.08;
 
   /** Of the link, so that the price stays finite while base layers fill it. */
   private static final double LEAST_SHARE = 0.02;
@@ -28,8 +30,11 @@ final class SendPrice {
   /** A price that has deterred everybody hides the demand, so that falls only over 1.7 s. */
   private static final double FADING_A_SLOT = 0.03;
 
-  /** Of the supply, at most, for working off the queue. */
-  private static final double MOST_DRAINING = 0.9;
+  /** Tiles are bought further ahead than this, so a shorter queue counts only if it stands. */
+  private static final double HARMLESS_QUEUE_S = 0.2;
+
+  /** The price is set to work a queue off in about this time. */
+  private static final double DRAINING_S = 0.5;
 
   private final double[] baseBytes = new double[SLOTS];
 
@@ -51,19 +56,23 @@ final class SendPrice {
     }
   }
 
-  /** Takes what waits now. What stands in the queue for a whole second must be worked off. */
+  /** Takes what waits now. */
   void waits(long bytes, long nowUs) {
     waitingBytes[turnTo(nowUs)] = bytes;
   }
 
   float price(double bytesPerSecond, long nowUs) {
-    turnTo(nowUs);
-    double draining =
-        MOST_DRAINING * Math.min(1, Arrays.stream(waitingBytes).min().orElse(0) / bytesPerSecond);
+    int latest = turnTo(nowUs);
+    double queueS =
+        Math.max(
+            Arrays.stream(waitingBytes).min().orElse(0) / bytesPerSecond,
+            waitingBytes[latest] / bytesPerSecond - HARMLESS_QUEUE_S);
     double supply =
         Math.max(
             LEAST_SHARE * bytesPerSecond,
-            SOLD_SHARE * (bytesPerSecond - Arrays.stream(baseBytes).sum()) * (1 - draining));
+            SOLD_SHARE
+                * (bytesPerSecond - Arrays.stream(baseBytes).sum())
+                * Math.exp(-queueS / DRAINING_S));
     double demand = Math.max(demandBytesPerSecond, Arrays.stream(demandBytes).sum());
     double price = Math.pow(demand / supply, 1 / ELASTICITY);
     return price > LEAST_PRICE ? (float) Math.min(price, MOST_PRICE) : 0;

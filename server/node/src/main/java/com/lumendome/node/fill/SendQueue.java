@@ -161,6 +161,7 @@ public final class SendQueue {
   }
 
   public SourceLoad load(long nowUs) {
+    price.waits(pressingBytes, nowUs);
     return new SourceLoad(
         (float) bytesPerSecond,
         price.price(bytesPerSecond, nowUs),

@@ -31,6 +31,10 @@ public record SourceLoad(float bytesPerSecond, float price, int backlogMs) {
     return bytesPerSecond > 0;
   }
 
+  public double backlogBytes() {
+    return bytesPerSecond * (backlogMs / 1e3);
+  }
+
   public byte[] encode() {
     return ByteBuffer.allocate(BYTES)
         .putFloat(bytesPerSecond)

@@ -104,7 +104,8 @@ class SendQueueTest {
       ask("base", BASE_AHEAD, 4_000, 0, 3);
       ask("tile", SHARP, 800, price, Math.min(60, 20 * Math.pow(price, -elasticity)));
     }
-    assertThat(startedBytes / 5e6).isBetween(0.9, 1.0);
+    // The last answer counts whole as soon as it starts.
+    assertThat(startedBytes / 5e6).isBetween(0.95, 1.01);
     assertThat(refused).isEmpty();
     pass(10_000);
     assertThat(queue.load(nowUs).price()).isZero();

@@ -28,6 +28,11 @@ class NarrowBucketTest {
     assertThat(showing.bucket.sentCopies / showing.fetchedSegments()).isLessThan(1.05 * GROUPS);
   }
 
+  @Test
+  void behindAWideBucketACrowdHasTheTopLevelFromItsFirstSegment() {
+    assertThat(new ColdFleet(1, 1, 500).play(4)).isEqualTo(Grid.TOP_LEVEL);
+  }
+
   /** At most levels 4, 3 and 3 can come in time. A tile that comes late counts as level 0. */
   @ParameterizedTest
   @CsvSource({"8, 2, 3", "8, 1, 2", "0, 0.5, 1.5"})

@@ -24,6 +24,9 @@ public final class FillPrice {
   /** The guess at the demand follows what was bought over about so long. */
   private static final double SMOOTHING_MS = 1_000;
 
+  /** At a high price a viewer buys nothing, and not the little that the elasticity says. */
+  private static final double LEAST_DEMAND = 0.25;
+
   /** With more than this in the queue, tiles would come late, so the price rises steeply. */
   private static final double USUAL_BACKLOG_S = 0.5;
 
@@ -48,6 +51,7 @@ public final class FillPrice {
   private double demand = 1;
 
   private float relative;
+
   private long sharpBytes;
   private long tickedAtMs;
   private volatile Quote quote = Quote.FREE;
@@ -89,7 +93,9 @@ public final class FillPrice {
     double forSharp =
         Math.max(LEAST_SHARE * viewerBytesPerSecond, SOLD_SHARE * supplyBytesPerSecond);
     double spent = Math.min(1, sharpBytes * 1e3 / (forSharp * SMOOTHING_MS));
-    demand = Math.max(1, demand * Math.exp(spent - weight));
+    demand =
+        Math.max(
+            hasDeterred((long) SMOOTHING_MS) ? LEAST_DEMAND : 1, demand * Math.exp(spent - weight));
 
     sharpBytes = 0;
     tickedAtMs = time.nowMs();
@@ -101,7 +107,8 @@ public final class FillPrice {
 
     // Smaller tiles cost more for a byte.
     double unit = USUAL_PRICE * USUAL_BYTES_PER_SECOND / viewerBytesPerSecond;
-    quote = new Quote(unit * relative, plenty ? 0 : unit * priceFor(supplied));
+    quote =
+        new Quote(unit * relative, plenty ? 0 : unit * priceFor(supplied / Math.min(1, demand)));
   }
 
   /** The price in the unit of {@link SourceLoad#price}. */

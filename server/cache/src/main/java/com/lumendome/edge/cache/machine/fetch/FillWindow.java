@@ -25,10 +25,13 @@ final class FillWindow {
   /** Two indexes. Neither they nor the cost of a request shrink with the byte scale. */
   private static final int SMALLEST_BYTES = 32 << 10;
 
-  /** For each windowful that meets a queue. It is mild, since one base layer can make a queue. */
+  /** About what a fetch takes. It is the same at all sites, so that distance gives none an edge. */
+  private static final double ROUND_MS = 200;
+
+  /** For each round that meets a queue. It is mild, since one base layer can make a queue. */
   private static final double NARROWING = 0.1;
 
-  /** For each windowful that meets none, in seconds of the site's demand. */
+  /** For each round that meets none, in seconds of the site's demand. */
   private static final double STEP_S = 0.01;
 
   /** Of the window. Any more, and sites that all lack much would keep a queue standing. */
@@ -70,6 +73,7 @@ final class FillWindow {
   private long usedAtMs;
   private long crowdedAtMs;
   private long halvedAtMs;
+  private long answeredAtMs;
   private long basesLateAtMs;
   private double peakBytes;
 
@@ -146,7 +150,8 @@ final class FillWindow {
    */
   void answered(boolean sharp, long answerBytes, long askedAtMs, Queue queue, boolean late) {
     boolean queued = queue == Queue.SEEN;
-    if (!sharp && queued && late && time.nowMs() - askedAtMs > Grid.SEGMENT_MS) {
+    boolean slowerThanPlay = time.nowMs() - askedAtMs > Grid.SEGMENT_MS;
+    if (!sharp && queued && late && slowerThanPlay) {
       // A base layer has taken longer to fetch than to play, so there is no room for anything else.
       narrow(sharp, 1);
     }
@@ -154,16 +159,19 @@ final class FillWindow {
     justCameBytes += sharp && time.nowMs() - askedAtMs < LEAST_FETCH_MS ? (double) answerBytes : 0;
     lateShare += ((late ? 1 : 0) - lateShare) / ANSWERS_REMEMBERED;
     boolean mostAreLate = late && lateShare > 0.5;
-    basesLateAtMs = !sharp && late && isCrowded() ? time.nowMs() : basesLateAtMs;
-    double windowfuls = Math.min(1, answerBytes / bytes);
+    basesLateAtMs =
+        !sharp && (late || slowerThanPlay) && isCrowded() ? time.nowMs() : basesLateAtMs;
+    // By time and not by bytes, or each base layer would count as a whole round of a small window.
+    double rounds = Math.min(1, (time.nowMs() - answeredAtMs) / ROUND_MS);
+    answeredAtMs = time.nowMs();
     if (mostAreLate && askedAtMs >= halvedAtMs) {
       // Lateness shows only a long queue, and only what was asked for since can show that it lasts.
       halvedAtMs = time.nowMs();
       narrow(sharp, 0.5);
     } else if (queued) {
-      narrow(sharp, NARROWING * windowfuls);
+      narrow(sharp, NARROWING * rounds);
     } else if (queue == Queue.NONE && !late && usedAtMs >= askedAtMs) {
-      widen(windowfuls);
+      widen(rounds, Math.min(1, answerBytes / bytes));
     }
   }
 
@@ -200,10 +208,10 @@ final class FillWindow {
   }
 
   /** A step that goes by demand, against a loss that goes by size, gives sites like prices. */
-  private void widen(double windowfuls) {
+  private void widen(double rounds, double windowfuls) {
     double boldness = Math.pow(Math.min(1, (time.nowMs() - crowdedAtMs) / CAUTION_MS), 2);
     double step = Math.min(MOST_STEP * bytes, STEP_S * demandBytesPerSecond);
-    double growth = Math.max(boldness * bytes, step);
-    bytes = Math.min((double) MOST_BYTES, bytes + growth * windowfuls);
+    double growth = Math.max(boldness * bytes * windowfuls, step * rounds);
+    bytes = Math.min((double) MOST_BYTES, bytes + growth);
   }
 }

@@ -7,6 +7,7 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
@@ -69,7 +70,9 @@ final class SourceRequests {
     int writeOffs = remote.writeOffs;
     unanswered += own;
     count(remote, fetch, own);
-    remote.owedBytes += fetch.bytes;
+    // A catalog's size is a mere guess, and would drive a newcomer's base layers to one origin.
+    int owedBytes = fetch.wanted instanceof Wanted.ShowFiles ? 0 : fetch.bytes;
+    remote.owedBytes += owedBytes;
     sources.ask(
         remote.name,
         fetch.wanted,
@@ -79,7 +82,7 @@ final class SourceRequests {
           remote.connections -= connections;
           unanswered -= own;
           count(remote, fetch, writeOffs == remote.writeOffs ? -own : 0);
-          remote.owedBytes -= fetch.bytes;
+          remote.owedBytes -= owedBytes;
           Answer answer = checked(fetch, given);
 
           if (isLostInTheCrowd(remote, answer, askedAtMs)) {
@@ -90,7 +93,7 @@ final class SourceRequests {
 
           if (!(answer instanceof Failed)) {
             fetchedBytes.addAndGet(answer.bytes());
-            remotes.pinger(remote).width.answered(answer.bytes(), askedAtMs);
+
             // An owner keeps the background waiting for its own viewers, which says nothing of the
             // origins.
             if (own > 0) {
@@ -98,6 +101,7 @@ final class SourceRequests {
             }
             if (!fetch.sharp) {
               remote.delay.baseCame(askedAtMs, time.nowMs());
+              remotes.pinger(remote).width.answered(answer.bytes(), askedAtMs);
             }
           }
 

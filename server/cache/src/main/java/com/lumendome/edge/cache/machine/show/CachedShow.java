@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The site's view of a show. A hit takes no lock; a miss is passed on once. */
 public final class CachedShow extends ResidentShow implements TileSource.Show {
-  /** Tiles are expected at each bid, and a player bids at least twice a second. */
-  private static final long LEAD_MS = 800;
+  /** A tile that has a price is chosen late, when the forecast is best. */
+  private static final long LEAD_MS = 500;
+
+  /** Others are expected at each bid, and a player bids at least twice a second. */
+  private static final long EXPECTED_EARLIER_US = 300_000;
 
   /** What a fetch takes on a connection that has been idle. */
   private static final int LEAD_ROUND_TRIPS = 5;
@@ -171,7 +174,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   @Override
   public long expectLeadUs() {
     boolean quick = !isHurried(0) && remotes.fetchMs() <= LEAST_LEAD_MS;
-    return quick && !fetcher.isCrowded() ? 0 : decisionLeadUs();
+    return quick && !fetcher.isCrowded() ? 0 : decisionLeadUs() + EXPECTED_EARLIER_US;
   }
 
   @Override

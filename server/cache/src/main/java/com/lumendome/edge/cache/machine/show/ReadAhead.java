@@ -41,6 +41,9 @@ public final class ReadAhead {
   /** From a segment's fetch until the crowd's last viewer has left it. */
   private static final long CROWD_PASSES_MS = (CROWD_SEGMENTS + 2L) * Grid.SEGMENT_MS;
 
+  /** If a level comes so fast, the next is prompt too, though it is over twice as large. */
+  private static final long QUICK_LEVEL_MS = 250;
+
   /** A showing's viewers pass a segment together. On demand, as many take several seconds. */
   private static final long CROWD_WINDOW_MS = 2_000;
 
@@ -179,6 +182,20 @@ public final class ReadAhead {
     }
   }
 
+  /** Behind a wide store, even the first segments of a cold show reach the top level in time. */
+  private void climbIfQuick(CachedSegment segment) {
+    Runnable climb =
+        () -> {
+          int next = segment.crowdLevel + 1;
+          if (next <= show.storeLevel.level(tools.time().nowMs()) && segment.running.isEmpty()) {
+            segment.crowdLevel = next;
+            loadWhole(segment);
+            climbIfQuick(segment);
+          }
+        };
+    tools.time().after(QUICK_LEVEL_MS + 2 * tools.remotes().roundTripMs(), climb);
+  }
+
   /**
    * A store fetches whole levels anyway. From origins with little to spare, the bytes are better
    * spent on the tiles that viewers wish for.
@@ -189,6 +206,7 @@ public final class ReadAhead {
       // It keeps its level while the crowd passes, or a rise would come for four segments at once.
       segment.crowdLevel = level;
       tools.time().after(CROWD_PASSES_MS, () -> segment.crowdLevel = Grid.TOP_LEVEL);
+      climbIfQuick(segment);
     }
     segment.forCrowd = true;
     Fetcher fetcher = tools.fetcher();

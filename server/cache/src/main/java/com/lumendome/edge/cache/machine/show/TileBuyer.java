@@ -6,6 +6,7 @@ import com.lumendome.edge.cache.machine.memory.CachedSegment;
 import com.lumendome.edge.cache.machine.memory.TileWishes;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.media.Grid;
 
 /**
@@ -13,7 +14,12 @@ import com.lumendome.media.Grid;
  * memory, on disk or on its way costs nothing. Any shard may use it.
  */
 final class TileBuyer {
+  // What a few tiles take from a busy source.
+  private static final long QUEUE_MS = 100;
+  private static final int FETCH_ROUND_TRIPS = 2;
+
   private final CachedShow show;
+  private final Remotes remotes;
   private final MissRelay relay;
   private final FillPrice price;
 
@@ -24,6 +30,7 @@ final class TileBuyer {
     this.relay = relay;
     price = tools.fetcher().price;
 
+    remotes = tools.remotes();
     time = tools.time();
   }
 
@@ -58,10 +65,15 @@ final class TileBuyer {
     }
     FillPrice.Quote quote = price.quote();
     double perByte = Math.max(quote.price(), quote.priceForOne() * wishes.viewers());
+
     int bought =
         TileWishes.bestUpTo(
             level,
-            wishes.worthHaving(tile, had, Math.min(topLevel(), segment.crowdLevel), perByte));
+            wishes.worthHaving(
+                tile,
+                had,
+                Math.min(topLevel(), segment.crowdLevel),
+                perByte / timelyShare(leadUs)));
     if (bought < level) {
       price.deterred();
       // A tile cannot be sharpened later but by a whole new one, so the choice is made late.
@@ -73,6 +85,13 @@ final class TileBuyer {
       relay.flagged(segment);
     }
     return bought;
+  }
+
+  /** Of the time for which a tile is wished, the part that is left when it has come. */
+  private double timelyShare(long leadUs) {
+    double endMs = leadUs / 1e3 + Grid.SEGMENT_MS;
+    double fetchMs = (double) (QUEUE_MS + FETCH_ROUND_TRIPS * remotes.roundTripMs());
+    return Math.clamp((endMs - fetchMs) / Math.clamp(endMs, 1, Grid.SEGMENT_MS), 1e-3, 1);
   }
 
   private int topLevel() {

@@ -19,7 +19,7 @@ public final class PathWidth {
   private static final long LEAST_MS = 3;
 
   /** A train may be late for want of CPU, so it is tried again, ever more rarely. */
-  private static final long FIRST_RETRY_MS = 1_000;
+  private static final long FIRST_RETRY_MS = 500;
 
   private static final long LONGEST_RETRY_MS = 240_000;
 
@@ -52,10 +52,9 @@ public final class PathWidth {
         : Double.POSITIVE_INFINITY;
   }
 
-  /** Samples may have been late for want of CPU, which a large answer that is quick shows. */
+  /** Samples may have been late for want of CPU, which a base layer that is quick shows. */
   public void answered(long answerBytes, long askedAtMs) {
-    if (answerBytes >= (long) TRAINS[1] * SourceLoad.SAMPLE_BYTES
-        && shownBytes(answerBytes, askedAtMs) > 2 * bytes) {
+    if (answerBytes >= SourceLoad.SAMPLE_BYTES && shownBytes(answerBytes, askedAtMs) > 2 * bytes) {
       narrowAtMs = 0;
     }
   }

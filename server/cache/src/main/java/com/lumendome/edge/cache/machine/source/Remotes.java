@@ -300,11 +300,16 @@ public final class Remotes {
     Comparator<Remote> byRank = Comparator.comparingDouble(remote -> remote.rank(key));
     List<Remote> ranked = stores.stream().sorted(byRank).collect(Collectors.toList());
     Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
-    Comparator<Remote> byDebt = Comparator.comparingLong(remote -> remote.owedBytes);
+    Comparator<Remote> byDebt =
+        Comparator.comparingDouble(
+            it -> Math.max((double) it.owedBytes, it.delay.load().backlogBytes()));
+    // Sites do not know each other's debts, so a show's segments take turns.
+    Comparator<Remote> inTurn =
+        Comparator.comparingInt(it -> Math.floorMod(key + origins.indexOf(it), origins.size()));
     return ranked.stream()
         .filter(suits)
         .findFirst()
-        .or(() -> origins.stream().filter(suits).min(byDebt.thenComparing(byRank)))
+        .or(() -> origins.stream().filter(suits).min(byDebt.thenComparing(inTurn)))
         .orElse(null);
   }
 

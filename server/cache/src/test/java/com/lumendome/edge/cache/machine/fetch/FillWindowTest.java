@@ -89,7 +89,7 @@ class FillWindowTest {
   /** One windowful each, for sites of equal demand. */
   private void carry(boolean queued, boolean late, FillWindow... windows) {
     long askedAtMs = time.nowMs();
-    nowUs += 100_000;
+    nowUs += 200_000;
     time.set(nowUs);
     for (FillWindow each : windows) {
       each.inFlight(0, each.bytes());
