@@ -38,4 +38,15 @@
       <version>0.7.3</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../../deploy</directory>
+        <includes>
+          <include>nginx-cache.conf</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

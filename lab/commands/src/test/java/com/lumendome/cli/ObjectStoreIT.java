@@ -47,13 +47,13 @@ class ObjectStoreIT {
     minio = new Minio(folder.resolve("minio"));
     STARTED.push(minio);
     int cachePort = LocalCluster.freePorts(1);
-    Path root = Path.of(System.getProperty("lumen.root"));
+
     int storePort = minio.bucket.endpoint().getPort();
     nginx =
         new LocalNginx(
             folder.resolve("nginx"),
             cachePort,
-            LocalNginx.cacheConfiguration(root, cachePort, storePort, "/lumen/shows/"));
+            LocalNginx.cacheConfiguration(cachePort, storePort, "/lumen/shows/"));
     STARTED.push(nginx);
     Path club = folder.resolve("club");
     int port = LocalCluster.freePorts(LocalCluster.ports(1));

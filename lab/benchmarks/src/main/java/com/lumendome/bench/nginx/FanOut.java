@@ -5,7 +5,6 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.net.StoreLink;
 import com.lumendome.lab.run.os.LocalNginx;
-import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
@@ -91,9 +90,6 @@ public final class FanOut implements Callable<Integer> {
   @Option(names = "--byte-scale", description = "Of the show.")
   private double byteScale = 0.05;
 
-  @Option(names = "--root", hidden = true)
-  private Path root = Path.of(System.getProperty("lumen.root", "."));
-
   @Spec private CommandSpec spec;
 
   private record Row(int sites, Tier tier, double storeRate, int seconds) {}
@@ -102,7 +98,7 @@ public final class FanOut implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (!OwnNamespace.entered()) {
       List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
-      return OwnNamespace.enter(Bench.class, Tool.concat(arguments, List.of("--root=" + root)));
+      return OwnNamespace.enter(Bench.class, arguments);
     }
     StoreLink link = new StoreLink(STORE_PORT);
     Path scratch = Files.createTempDirectory("lumen-fan-out");
@@ -261,7 +257,7 @@ public final class FanOut implements Callable<Integer> {
   }
 
   private String cache(Tier tier, int port) throws IOException {
-    return LocalNginx.cacheConfiguration(root, port, STORE_PORT, LocalBucket.PATH + "/")
+    return LocalNginx.cacheConfiguration(port, STORE_PORT, LocalBucket.PATH + "/")
         .replace("lock on", tier == Tier.CACHE ? "lock on" : "lock off");
   }
 

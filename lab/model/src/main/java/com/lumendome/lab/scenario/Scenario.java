@@ -230,6 +230,7 @@ public record Scenario(
    *
    * @param routed whether players ask the front door for their homes
    * @param bucketServers how many S3 servers hold the shows in a real run; with none, origins do
+   * @param bucketCache whether sites reach the first of them through nginx
    */
   public record Backend(
       int registrarGroups,
@@ -237,8 +238,11 @@ public record Scenario(
       Cache cache,
       OriginLink originLink,
       boolean routed,
-      int bucketServers) {
+      int bucketServers,
+      boolean bucketCache) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
+
+    public static final String BUCKET_CACHE = "bucket-cache";
 
     private static final int GROUP_SIZE = 3;
 
@@ -247,7 +251,7 @@ public record Scenario(
     }
 
     public Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
-      this(registrarGroups, traceGroups, cache, originLink, false, 0);
+      this(registrarGroups, traceGroups, cache, originLink, false, 0, false);
     }
 
     public List<String> origins() {
@@ -256,6 +260,13 @@ public record Scenario(
 
     public List<String> buckets() {
       return IntStream.rangeClosed(1, bucketServers).mapToObj(number -> "bucket" + number).toList();
+    }
+
+    /** The buckets, and then their cache. */
+    public List<String> stores() {
+      return Stream.concat(
+              buckets().stream(), bucketCache ? Stream.of(BUCKET_CACHE) : Stream.empty())
+          .toList();
     }
 
     /** The groups of registrars: {@code registrar1-3}, {@code registrar4-6} and so on. */
@@ -445,7 +456,7 @@ public record Scenario(
 
   /** Those, and then the bucket's servers. */
   public List<String> nodesAndBuckets() {
-    return Stream.concat(nodes().stream(), backend.buckets().stream()).toList();
+    return Stream.concat(nodes().stream(), backend.stores().stream()).toList();
   }
 
   /** The viewers whose shows are at their sites when the run starts. A showing begins cold. */

@@ -68,6 +68,7 @@ public final class ScenarioReader {
         "steering",
         "routed",
         "bucket_servers",
+        "bucket_cache",
         "headset",
         "shows",
         "sites",
@@ -95,7 +96,11 @@ public final class ScenarioReader {
             root.find("routed").map(YamlValue::flag).orElse(false),
             root.find("bucket_servers")
                 .map(count -> count.integer(0, MAX_BUCKET_SERVERS))
-                .orElse(0));
+                .orElse(0),
+            root.find("bucket_cache").map(YamlValue::flag).orElse(false));
+    if (backend.bucketCache() && backend.bucketServers() != 1) {
+      throw root.get("bucket_cache").error("a cache needs 'bucket_servers: 1'");
+    }
     List<SiteSpec> deployed = cluster == null ? List.of() : deployed(root, cluster, backend);
     Optional<Generator> made = generator(root, seed, durationUs, deployed);
     List<Show> shows =
@@ -258,7 +263,7 @@ public final class ScenarioReader {
           "detour_ms");
       YamlValue id = site.get("id");
       if (backend.nodes().contains(id.text())
-          || backend.buckets().contains(id.text())
+          || backend.stores().contains(id.text())
           || byId.put(id.as(Member::checkId), site) != null) {
         throw id.error("there is already a node '" + id.text() + "'");
       }

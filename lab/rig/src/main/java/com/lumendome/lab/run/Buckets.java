@@ -1,10 +1,14 @@
 package com.lumendome.lab.run;
 
+import static com.lumendome.lab.scenario.Scenario.Backend.BUCKET_CACHE;
+
 import com.lumendome.lab.run.bucket.BucketFiller;
 import com.lumendome.lab.run.bucket.MinioServer;
 import com.lumendome.lab.run.net.NodeLocation;
 import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
+import com.lumendome.lab.run.os.LocalNginx;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
@@ -12,6 +16,7 @@ import com.lumendome.node.config.StoreSpec;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.origin.ShowFolder;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -32,9 +37,15 @@ record Buckets(
         scenario.backend().buckets().stream()
             .map(id -> MinioServer.bucketAt(places.apply(id).cluster()))
             .toList();
-    return new StoreSpec(
-        buckets.stream().map(it -> it.endpoint().resolve("/" + it.name())).toList(),
-        buckets.stream().findFirst());
+    List<URI> urls =
+        scenario.backend().bucketCache()
+            ? List.of(URI.create("http://" + places.apply(BUCKET_CACHE).cluster()))
+            : buckets.stream().map(Buckets::url).toList();
+    return new StoreSpec(urls, buckets.stream().findFirst());
+  }
+
+  private static URI url(StoreSpec.Bucket bucket) {
+    return bucket.endpoint().resolve("/" + bucket.name());
   }
 
   /** Returns once these servers hold the shows. */
@@ -42,6 +53,10 @@ record Buckets(
       throws IOException {
     Map<String, NodeProcess> started = new LinkedHashMap<>();
     for (String id : ids) {
+      if (id.equals(BUCKET_CACHE)) {
+        started.put(id, startCache());
+        continue;
+      }
       MinioServer filled = filled(id, shows, listener);
       MinioServer server = server(id, folder.data(id));
       started.put(id, start(id, server));
@@ -69,6 +84,24 @@ record Buckets(
               new BucketFiller(server).fill(published);
               process.stop();
             }));
+  }
+
+  private NodeProcess startCache() throws IOException {
+    String http =
+        LocalNginx.cacheConfiguration(
+            network.place(BUCKET_CACHE).clusterListen().toString(),
+            url(
+                MinioServer.bucketAt(
+                    network.place(scenario.backend().buckets().getFirst()).cluster())));
+    // Workers would outlive a master that is killed.
+    List<String> command =
+        Tool.concat(
+            LocalNginx.command(folder.data(BUCKET_CACHE), http),
+            List.of("-g", "master_process off;"));
+    NodeProcess process =
+        new NodeProcess(BUCKET_CACHE, command, folder, network, null, children, alarm::raise);
+    process.start();
+    return process;
   }
 
   private MinioServer server(String id, Path home) {

@@ -3,6 +3,7 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.net.NodeLocation;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,9 @@ public record FleetPlacement(Placement sites, List<String> backendHosts, List<St
   record Layout(Machines machines, Map<String, NodeLocation> places) {}
 
   Layout of(Scenario scenario) {
+    if (scenario.backend().bucketCache()) {
+      throw new BadInputException("only 'lumen run' starts a 'bucket_cache'");
+    }
     Map<String, Long> audiences =
         scenario.viewers().stream()
             .collect(Collectors.groupingBy(Scenario.Viewer::site, Collectors.counting()));

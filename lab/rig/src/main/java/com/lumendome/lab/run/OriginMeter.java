@@ -6,6 +6,7 @@ import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.run.bucket.MinioServer;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.node.config.StoreSpec;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
 import java.net.URI;
@@ -25,7 +26,12 @@ final class OriginMeter {
 
   /** Starts to measure. */
   OriginMeter(Scenario scenario, Rig rig) throws IOException {
-    buckets = rig.has("bucket1") ? rig.cluster().settings().store().urls() : List.of();
+    StoreSpec store = rig.cluster().settings().store();
+    List<URI> servers =
+        scenario.backend().bucketCache()
+            ? store.s3().stream().map(StoreSpec.Bucket::endpoint).toList()
+            : store.urls();
+    buckets = rig.has("bucket1") ? servers : List.of();
     earlierBucketBytes = bucketBytes();
     List<String> origins = scenario.backend().origins();
     for (String origin : origins.stream().allMatch(rig::has) ? origins : List.<String>of()) {

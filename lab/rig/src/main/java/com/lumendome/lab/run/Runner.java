@@ -116,7 +116,7 @@ public final class Runner {
         layout.shapeFills(cluster, cluster.members(), network);
         Map<String, NodeProcess> buckets =
             new Buckets(scenario, folder, cluster, network, children, alarm)
-                .start(scenario.backend().buckets(), shows, listener);
+                .start(scenario.backend().stores(), shows, listener);
         Map<String, NodeProcess> nodes = new LinkedHashMap<>();
         for (String id : staged.nodes()) {
           List<String> command =
