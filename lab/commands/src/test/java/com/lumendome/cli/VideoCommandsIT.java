@@ -44,6 +44,17 @@ class VideoCommandsIT {
   }
 
   @Test
+  void severalSeedsOfOneFilmAreComparedSideBySide() throws Exception {
+    String video = "video=" + film(folder).getFileName();
+    Launched.lumen(folder, "generate", "--out=s", "--duration=5", "viewers=2", video).exitsWith(0);
+
+    String compare = "compare s/scenario.yaml --seeds=4 --threads=4 --policy=lumen --link-scales=1";
+    Launched.lumen(folder, (Object[]) compare.split(" ", -1)).exitsWith(0);
+
+    assertThat(Files.readAllLines(folder.resolve("compare.csv"))).hasSize(1 + 4);
+  }
+
+  @Test
   void aMissingFfmpegIsRefusedWithTheFileAndTheCause() throws Exception {
     Files.writeString(folder.resolve("film.mp4"), "never read");
     ProcessBuilder demo =

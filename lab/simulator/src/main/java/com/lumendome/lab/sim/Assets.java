@@ -36,8 +36,10 @@ public final class Assets {
     ShowKey key =
         new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale, segments);
     if (show.video() != null) {
-      // Under the map's lock, because the threads of one process cannot share the show cache.
-      return shows.computeIfAbsent(key, _ -> new PhantomShow(show, byteScale));
+      // One at a time, because the threads of one process cannot share the show cache.
+      synchronized (this) {
+        return kept(shows, key, () -> new PhantomShow(show, byteScale));
+      }
     }
     if (segments == null) {
       return kept(shows, key, () -> new PhantomShow(show, byteScale));
