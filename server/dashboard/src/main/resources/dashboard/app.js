@@ -1,13 +1,15 @@
-// Signs in, asks for the fleet twice a second, and hands it to the panels.
+// Signs in, asks for the fleet up to twice a second, and hands it to the panels.
 
 import { byId, setQuery } from './dom.js';
 import { showEvents } from './events.js';
+import { addSiteFill } from './fill.js';
 import { onSelect, showSites } from './fleet.js';
 import { showHeader } from './header.js';
 import { showNeighborhood } from './neighborhood.js';
 import { showSite } from './site.js';
 
 const PERIOD_MS = 500;
+const MOST_SITES_A_SECOND = 1200;
 const TIMEOUT_MS = 3000;
 let timer;
 let latestRequest = 0;
@@ -68,13 +70,14 @@ async function refresh() {
   const { fleet, status } = await fetchFleet();
   if (request !== latestRequest) return;
   if (status === 401) return askForKey(true);
-  timer = setTimeout(refresh, PERIOD_MS);
+  timer = setTimeout(refresh, Math.max(PERIOD_MS, (1000 * (fleet?.sites.length ?? 0)) / MOST_SITES_A_SECOND));
   byId('refused').hidden = true;
   byId('offline').hidden = Boolean(fleet) || byId('page').hidden;
   byId('unanswered').hidden = Boolean(fleet) || !byId('page').hidden;
   if (!fleet) return;
   byId('sign-in').hidden = true;
   byId('page').hidden = false;
+  addSiteFill(fleet.sites);
   for (const show of [showHeader, showSites, showSite, showNeighborhood, showEvents]) show(fleet);
 }
 
@@ -93,7 +96,11 @@ byId('sign-out').addEventListener('click', () => {
 onSelect(site => {
   setQuery({ site });
   refresh();
+  // Where the panels are stacked, the site's is off the screen.
+  if (byId('to-fleet').checkVisibility()) byId('site').scrollIntoView();
 });
+
+byId('to-fleet').addEventListener('click', () => byId('fleet').scrollIntoView());
 
 function start() {
   takeKey();

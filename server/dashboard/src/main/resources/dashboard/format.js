@@ -8,9 +8,6 @@ const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignif
 /** @type {[number, string][]} */
 const UNITS = [[1e12, 'Tbps'], [1e9, 'Gbps'], [1e6, 'Mbps'], [1e3, 'kbps']];
 
-/** As in the alert LumenViewersStall. */
-const STALLING_SHARE = 0.01;
-
 export const count = orDash(value => value.toLocaleString('en'));
 export const short = orDash(value => compact.format(value));
 export const percent = orDash(share => `${Math.round(share * 100)}%`);
@@ -24,6 +21,8 @@ export function rateUnit(bytesPerSecond) {
   return { name, of: bytes => count(Number(((bytes * 8) / bits).toPrecision(3))) };
 }
 
+export const rate = orDash(bytes => `${rateUnit(bytes).of(bytes)} ${rateUnit(bytes).name}`);
+
 export function rateOf(part, whole) {
   if (whole == null) return '–';
   const unit = rateUnit(whole);
@@ -34,7 +33,8 @@ export const bookedRate = now => now && now.base_rate + now.granted_rate;
 export const bookedShare = now => now && (now.link_rate > 0 ? bookedRate(now) / now.link_rate : 0);
 
 /** What is worth saying about a site, the most urgent first: each a colour's name, a label and a sentence. */
-export function notices({ health, note, warnings, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+export function notices({ health, note, warnings, stalls, trouble_at_ms: troubleAtMs, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+  if (health === 'silent' && troubleAtMs == null) return [{ tone: 'unasked', label: 'asking', sentence: 'The dashboard has yet to hear this site' }];
   const stalledS = minute.stalled_seconds + minute.uncertain_stalled_seconds;
   const label = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' }[health];
   const ways = [
@@ -54,7 +54,7 @@ export function notices({ health, note, warnings, last_minute: minute, takeover,
       sentence: `It has taken in ${count(takeover.viewers)} more ${takeover.viewers === 1 ? 'viewer' : 'viewers'} since ${takeover.from} went silent`,
     },
     ...warnings.map(text => ({ tone: 'warning', label: 'warns', sentence: `Warning: ${text}` })),
-    stalledS > STALLING_SHARE * minute.played_seconds && {
+    stalls && {
       tone: 'warning',
       label: 'stalls',
       sentence: `Its viewers stalled for ${minute.uncertain_stalled_seconds > 0 ? 'up to ' : ''}${seconds(stalledS)} in the last minute`,

@@ -14,6 +14,7 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
   const sum = figure => (known.length ? known.reduce((total, now) => total + figure(now), 0) : null);
   const clearings = known.map(now => now.clearing_ms).filter(value => value != null);
   const misses = sites.reduce((total, site) => total + site.base_misses, 0);
+  const wholeSites = [...Map.groupBy(sites, ({ place }) => place.site).values()];
   const totals = byId('totals');
   const experience = experienceOf(sites);
   const { qualityDb, stalls, mostStalledS, startupS } = experience;
@@ -22,13 +23,16 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
     stalls: mostStalledS > 0 ? `${stallCount(experience)}, ${stallTime(experience)}` : count(stalls),
     startup: seconds(startupS),
     viewers: count(known.length ? viewers : null),
-    sites: upOf(sites),
+    sites: `${wholeSites.filter(machines => machines.some(it => it.health === 'up')).length} / ${wholeSites.length}`,
+    machines: upOf(sites),
     booked: rateOf(sum(bookedRate), sum(now => now.link_rate)),
     clearing: ms(clearings.length ? Math.max(...clearings) : null),
     misses: count(misses),
   });
   field(totals, 'stalls').classList.toggle('bad', mostStalledS > 0);
-  field(totals, 'sites').classList.toggle('bad', anySilent(sites));
+  field(totals, 'sites').classList.toggle('bad', wholeSites.some(machines => machines.every(it => it.health === 'silent')));
+  field(totals, 'machines').classList.toggle('bad', anySilent(sites));
+  field(totals, 'machines').parentElement.hidden = wholeSites.length === sites.length;
   field(totals, 'misses').classList.toggle('bad', misses > 0);
   byId('scale').textContent = byteScale === 1 ? '' : `, scale ${byteScale}`;
 

@@ -2,8 +2,10 @@
 
 import { showCharts } from './charts.js';
 import { byId, field, fill, list } from './dom.js';
+import { fillSentence } from './fill.js';
 import { showBadges } from './fleet.js';
-import { badges, count, notices, state } from './format.js';
+import { badges, bookedRate, count, notices, rateOf, state } from './format.js';
+import { mark } from './mosaic.js';
 import { steeringNotices } from './steering.js';
 
 const COLUMNS = 12;
@@ -38,7 +40,7 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   const { tone } = state(site);
   byId('site').dataset.tone = tone;
   showBadges(field(byId('site'), 'state'), tone === 'up' ? [{ tone, label: 'up' }] : badges(site));
-  fill(byId('site'), { id, neighbors: surroundings(selected) });
+  fill(byId('site'), { id, neighbors: surroundings(selected), fill: fillSentence(site) });
   // Warnings may stand for long, so they go above the map and do not cover it.
   const isWarning = notice => notice.tone === 'warning';
   list(byId('banners'), 'banner', notices(site).filter(notice => !isWarning(notice)), (banner, notice) => {
@@ -48,6 +50,11 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   list(byId('steering'), 'banner', [...notices(site).filter(isWarning), ...steeringNotices(site)], (line, notice) => {
     line.textContent = notice.sentence;
     line.dataset.tone = notice.tone;
+  });
+  list(byId('machines'), 'machine', site.place.machines > 1 ? sites.filter(other => other.place.site === site.place.site) : [], (button, machine) => {
+    mark(button, machine, { selected, now_ms: nowMs });
+    const { now } = machine;
+    fill(button, { id: machine.id, load: now ? `${count(now.viewers)} viewers, ${rateOf(bookedRate(now), now.link_rate)}` : state(machine).label });
   });
   showMap(figures?.gaze ?? Array(TILES).fill(0), figures?.levels ?? Array(TILES).fill(0));
   showCharts(selected, site, nowMs);

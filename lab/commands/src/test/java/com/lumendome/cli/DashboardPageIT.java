@@ -53,9 +53,9 @@ class DashboardPageIT {
     browser.awaitText("#events li", "s77went silent, with 400 viewers");
     sites.viewers.put("s78", 2_200);
     browser.awaitText(BANNER, "400 more viewers since s77 went silent");
-    assertThat(browser.texts("#rows tr").subList(0, 2))
-        .containsExactly(
-            "s77 silent – – – – – – – 0", "s78 +400 – – 2,200 / 2,000 0 100% 0.22 4.4 ms 7");
+    assertThat(String.join("\n", browser.texts("#rows tr").subList(0, 2)))
+        .matches(
+            "s77 silent – – – – – – – – – 0\ns78 \\+400 – – 2,200 / 2,000 0 100% [0-9.]+ [MG] 90% 0.22 4.4 ms 7");
 
     browser.find("#rows [data-site=s3]").click();
     browser.awaitText("#site h2", "s3");
@@ -224,6 +224,47 @@ class DashboardPageIT {
     browser.driver.executeScript("scrollTo(0, 1100)");
     browser.screenshot("phone-stale");
     assertThat(browser.number("offline.getBoundingClientRect().top")).isZero();
+  }
+
+  @Test
+  void aLargeFleetShowsItsRegionsAndPutsAFreshCrashBeforeAnOldOne() throws IOException {
+    browser = new Browser();
+    sites =
+        new ScriptedSites(
+            folder,
+            240,
+            text ->
+                text.replaceAll(
+                        "(?m)^- id: s\\d*(\\d)$", "$0\n  region: coast-$1\n  fill_mbps: 1000")
+                    .replaceAll("\\bs(?=[0-9]+\\b)", "stockholm-kista-pop"));
+    sites.viewers.put("stockholm-kista-pop213", 2_000);
+    dashboard = Dashboard.start(sites.clusterFile);
+    browser.open(dashboard.link());
+    browser.awaitText("#totals [data-field=sites]", "240 / 240");
+    assertThat(browser.texts("#regions .cell")).hasSize(10);
+    for (String site : List.of("stockholm-kista-pop11", "stockholm-kista-pop207")) {
+      sites.crash(site);
+      browser.awaitText("#rows tr:first-child", site + " silent");
+    }
+    assertThat(browser.texts("#regions .cell")).startsWith("coast-723/24", "coast-123/24");
+    browser.screenshot("240-sites");
+    browser.find("#regions [data-region=coast-3]").click();
+    browser.await(() -> assertThat(browser.texts(NAMES)).hasSize(24));
+    assertThat(overflows("html, .cell, td button")).isFalse();
+    browser.screenshot("region");
+
+    browser.find("#search").clear();
+    browser.find("#search").sendKeys("COAST pop213\t");
+    browser.awaitText(":focus", "^Site$");
+    browser.awaitText("#rows", "^stockholm-kista-pop213 [^s]* 100% 9[0-9]% 90% [^s]* ms 0$");
+    browser.resize(390, 844);
+    browser.screenshot("phone-search");
+    browser.find(NAMES).click();
+    browser.awaitText("#site [data-field=fill]", "Fill link of 1 Gbps: 9.. Mbps in.* hits: 90%");
+    browser.awaitTrue("Math.abs(site.getBoundingClientRect().top) < 2");
+    browser.screenshot("phone-site");
+    assertThat(sites.polls.get() / sites.askedForReports.get()).as("in a round").isLessThan(200);
+    assertThat(browser.errors()).isEmpty();
   }
 
   private boolean overflows(String selector) {

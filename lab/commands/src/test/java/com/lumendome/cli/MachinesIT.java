@@ -67,6 +67,10 @@ class MachinesIT {
               () ->
                   assertThat(InProcess.lumen(file(), 3, "status"))
                       .contains("64% of the link of s1", "it does not hear s3"));
+
+      browser.open(URI.create(dashboard.replace("#", "?site=s1#")));
+      browser.awaitText("#machines", "^s1.* viewers, .*s3silent$");
+      browser.awaitText("#totals", "Sites up1 / 2 ?Edges up1 / 3");
     }
   }
 

@@ -8,6 +8,8 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Security;
 import com.lumendome.node.config.Settings;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.HeardSite;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.Identity;
 import com.lumendome.node.keys.KeyMaker;
@@ -27,6 +29,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A cluster of servers that only answer for their status, with what a test tells them to. */
@@ -53,9 +58,19 @@ final class ScriptedSites implements AutoCloseable {
   /** The stalled time of each site, in stalls that began before the dashboard started. */
   volatile double stalledS;
 
+  final AtomicInteger polls = new AtomicInteger();
+  final AtomicInteger askedForReports = new AtomicInteger();
+
+  private final long startMs = System.currentTimeMillis();
+  private final Map<String, Long> crashedAtMs = new ConcurrentHashMap<>();
   private final Map<String, HttpServer> servers = new HashMap<>();
 
   ScriptedSites(Path folder, int sites, String prefix) throws IOException {
+    this(folder, sites, text -> text.replaceAll("\\bs(?=[0-9]+\\b)", prefix));
+  }
+
+  /** {@code edit} is applied to the cluster file's text. */
+  ScriptedSites(Path folder, int sites, UnaryOperator<String> edit) throws IOException {
     clusterFile = folder.resolve("cluster.yaml");
     Security security = sites <= MOST_WITH_TLS ? Security.TLS : Security.PLAIN;
     LocalCluster.of(
@@ -63,20 +78,21 @@ final class ScriptedSites implements AutoCloseable {
             sites,
             LocalCluster.freePorts(LocalCluster.ports(sites)))
         .write(clusterFile);
-    Files.writeString(
-        clusterFile, Files.readString(clusterFile).replaceAll("\\bs(?=[0-9]+\\b)", prefix));
+    Files.writeString(clusterFile, edit.apply(Files.readString(clusterFile)));
     cluster = ClusterFile.read(clusterFile);
     KeyMaker.issueMissing(cluster);
     for (Member member : cluster.members()) {
       viewers.put(member.id(), 60 + 2_400 / (1 + servers.size() * 37 % 41));
       HttpServer server = listen(member);
       server.createContext(NodeStatus.PATH, exchange -> answer(member, exchange));
+      server.createContext(HeardSite.PATH, exchange -> send(reports(), exchange));
       server.start();
       servers.put(member.id(), server);
     }
   }
 
   void crash(String id) {
+    crashedAtMs.put(id, System.currentTimeMillis());
     servers.remove(id).stop(0);
   }
 
@@ -103,7 +119,30 @@ final class ScriptedSites implements AutoCloseable {
     String id = member.id();
     ObjectNode status = Json.MAPPER.createObjectNode().put("problem", problems.get(id));
     status.putPOJO("warnings", warnings.getOrDefault(id, List.of()));
-    byte[] body = Json.write(status.set("detail", detail(id)));
+    polls.incrementAndGet();
+    send(status.set("detail", detail(id)), exchange);
+  }
+
+  private List<HeardSite> reports() {
+    askedForReports.incrementAndGet();
+    long nowMs = System.currentTimeMillis();
+    return cluster.sites().stream()
+        .map(SiteSpec::id)
+        .map(
+            id ->
+                new HeardSite(
+                    id,
+                    nowMs
+                        - crashedAtMs.getOrDefault(id, nowMs)
+                        + ThreadLocalRandom.current().nextInt(1_000, 3_000),
+                    true,
+                    viewers.get(id)))
+        .filter(report -> report.ageMs() < 6_500)
+        .toList();
+  }
+
+  private static void send(Object answer, HttpExchange exchange) throws IOException {
+    byte[] body = Json.write(answer);
     try (exchange) {
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
@@ -124,9 +163,12 @@ final class ScriptedSites implements AutoCloseable {
     double link = 1.1625e9;
     double base = crowd * 150e3;
     double granted = Math.min(link - base, crowd * 2e6);
+    long sent = (long) ((base + granted) * (System.currentTimeMillis() - startMs) / 1e3);
     return Json.MAPPER
         .createObjectNode()
         .put("viewers", crowd)
+        .put("sent_bytes", sent)
+        .put("fetched_bytes", sent / 10)
         .put("capacity", 2_000)
         .put("draining", false)
         .put("link_rate", link)

@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.node.files.Gzip;
 import com.lumendome.node.http.Json;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -76,7 +77,8 @@ final class DashboardPages implements HttpHandler {
         new QueryStringDecoder(exchange.getRequestURI())
             .parameters()
             .getOrDefault("site", List.of(""));
-    send(exchange, 200, "application/json", Json.write(watcher.fleet().view(site.getFirst())));
+    byte[] json = Json.write(watcher.fleet().view(site.getFirst()));
+    send(exchange, 200, "application/json", choosesGzip(exchange) ? Gzip.pack(json) : json);
   }
 
   private void sendFile(HttpExchange exchange, String path) throws IOException {
@@ -96,12 +98,21 @@ final class DashboardPages implements HttpHandler {
     headers.set("vary", "accept-encoding");
     if (tag.equals(asked.getFirst("if-none-match"))) {
       exchange.sendResponseHeaders(304, -1);
-    } else if (TAKES_GZIP.matcher(String.valueOf(asked.getFirst("accept-encoding"))).find()) {
-      headers.set("content-encoding", "gzip");
-      send(exchange, 200, type, file.gzipped());
     } else {
-      send(exchange, 200, type, file.plain());
+      send(exchange, 200, type, choosesGzip(exchange) ? file.gzipped() : file.plain());
     }
+  }
+
+  /** If so, the answer's headers now say it. */
+  private static boolean choosesGzip(HttpExchange exchange) {
+    boolean taken =
+        TAKES_GZIP
+            .matcher(String.valueOf(exchange.getRequestHeaders().getFirst("accept-encoding")))
+            .find();
+    if (taken) {
+      exchange.getResponseHeaders().set("content-encoding", "gzip");
+    }
+    return taken;
   }
 
   private static void refuse(HttpExchange exchange, int status, String cause) throws IOException {

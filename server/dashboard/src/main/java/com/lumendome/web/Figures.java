@@ -31,6 +31,7 @@ record Figures(
     double price,
     @Nullable Double clearingMs,
     long baseMisses,
+    FillWatch.Totals bytes,
     int[] gaze,
     float[] levels) {
 
@@ -57,6 +58,7 @@ record Figures(
         detail.required("price").doubleValue(),
         viewers > 0 && clearing.isNumber() ? clearing.doubleValue() : null,
         detail.required("base_misses").longValue(),
+        FillWatch.Totals.of(detail),
         Json.MAPPER.treeToValue(gaze, int[].class),
         Json.MAPPER.treeToValue(levels, float[].class));
   }

@@ -9,11 +9,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the dashboard remembers of the cluster. It is handed readings and the time. Thread-safe. */
@@ -24,14 +27,22 @@ final class FleetState {
   /** A failover is shown for this long even if the site is back at once: its viewers are not. */
   private static final long FAILOVER_MS = 15_000;
 
+  /** A page that has not asked for this long is taken to be closed. */
+  private static final long SHOWN_MS = 3_000;
+
   /** The site that a page opens on gives way only to one that is this much busier. */
   private static final double BUSIER = 1.5;
 
   private final EventLog events = new EventLog();
   private final SteeringWatch steering = new SteeringWatch();
   private final Map<String, Loss> losses = new HashMap<>();
+
+  /** When a page last showed each edge in full. */
+  private final Map<String, Long> shownAtMs = new HashMap<>();
+
   private Map<String, WatchedNode> nodes = new HashMap<>();
   private ClusterFile cluster;
+  private Map<String, FleetView.Place> places = Map.of();
   private String busiest = "";
   private long nowMs;
 
@@ -49,6 +60,16 @@ final class FleetState {
   }
 
   synchronized void update(ClusterFile cluster, Function<String, Reading> readings, long nowMs) {
+    update(cluster, readings, _ -> true, nowMs);
+  }
+
+  synchronized void update(
+      ClusterFile cluster,
+      Function<String, Reading> readings,
+      Predicate<String> asked,
+      long nowMs) {
+    places =
+        places.isEmpty() || !cluster.equals(this.cluster) ? FleetView.Place.allOf(cluster) : places;
     this.cluster = cluster;
     this.nowMs = nowMs;
     Map<String, WatchedNode> present = new HashMap<>();
@@ -56,7 +77,8 @@ final class FleetState {
     for (Member member : cluster.members()) {
       String id = member.id();
       WatchedNode node = Objects.requireNonNullElseGet(nodes.get(id), () -> new WatchedNode(id));
-      if (node.update(readings.apply(id), nowMs, events)) {
+      Reading reading = readings.apply(id);
+      if ((asked.test(id) || !node.knows(reading)) && node.update(reading, nowMs, events)) {
         lost.add(id);
       }
       present.put(id, node);
@@ -76,6 +98,16 @@ final class FleetState {
     steering.update(answering, nowMs);
   }
 
+  /** The edges that pages show in full, and those that may be taking a lost neighbor's viewers. */
+  synchronized Set<String> watched() {
+    shownAtMs.values().removeIf(atMs -> atMs < nowMs - SHOWN_MS);
+    Set<String> ids = new HashSet<>(shownAtMs.keySet());
+    losses.values().stream()
+        .filter(loss -> nowMs - loss.atMs <= FAILOVER_MS)
+        .forEach(loss -> ids.addAll(loss.rescuesBefore.keySet()));
+    return ids;
+  }
+
   /** Shows the busiest site in full if none has the id. */
   synchronized FleetView view(String siteId) {
     SiteSpec chosen =
@@ -84,6 +116,7 @@ final class FleetState {
             .findFirst()
             .orElseGet(() -> cluster.site(busiest));
     WatchedNode node = node(chosen.id());
+    shownAtMs.put(chosen.id(), nowMs);
     Map<String, Takeover> takeovers = takeovers();
     return new FleetView(
         nowMs,
@@ -115,7 +148,7 @@ final class FleetState {
     for (String id : cluster.site(site).neighbors()) {
       node(id)
           .history
-          .answerAt(nowMs - NOTICE_MS)
+          .answerAt(Math.min(nowMs - NOTICE_MS, node(site).history.answeredMs()))
           .ifPresent(then -> before.put(id, then.rescues()));
     }
     return new Loss(nowMs, before, new HashMap<>());
@@ -176,10 +209,14 @@ final class FleetState {
     Figures figures = reading.figures();
     return new FleetView.Site(
         id,
+        Objects.requireNonNull(places.get(id)),
         reading.health(),
         reading.note(),
         reading.warnings(),
+        node(id).troubleAtMs(),
+        node(id).stalls(),
         figures == null ? null : FleetView.Now.of(figures),
+        node(id).fill.rates(),
         node(id).lastMinute.total(),
         node(id).baseMisses(),
         node(id).history.turn().rightDeg(),

@@ -1,8 +1,13 @@
 package com.lumendome.web;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteMachines;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.FleetMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,10 @@ record FleetView(
     Selected selected) {
 
   /**
+   * One edge.
+   *
+   * @param troubleAtMs when the latest of its troubles began
+   * @param stalls whether its viewers stall for over 1% of their time
    * @param baseMisses over all of the site's restarts that the dashboard has seen
    * @param turnDeg as in {@link Sample}, and so is {@code riseDeg}
    * @param takeover the viewers it has taken in since a neighbor went silent
@@ -30,16 +39,48 @@ record FleetView(
    */
   record Site(
       String id,
+      Place place,
       Health health,
       @Nullable String note,
       List<String> warnings,
+      @Nullable Long troubleAtMs,
+      boolean stalls,
       @Nullable Now now,
+      FillWatch.@Nullable Rates fill,
       ExperienceSums lastMinute,
       long baseMisses,
       int turnDeg,
       int riseDeg,
       @Nullable Takeover takeover,
       List<SteeringFigures.Viewers> away) {}
+
+  /**
+   * Where the map puts an edge.
+   *
+   * @param machines of its site, which share the fill link
+   * @param fillRate of that link each way, in bytes a second, if the site has one
+   */
+  record Place(String region, String site, int machines, @Nullable Double fillRate) {
+    static Map<String, Place> allOf(ClusterFile cluster) {
+      FleetMap map = FleetMap.of(cluster);
+      Map<String, Place> places = new HashMap<>();
+      for (SiteSpec edge : cluster.sites()) {
+        Double fillRate =
+            edge.place()
+                .fillMbps()
+                .map(mbps -> mbps * cluster.byteScaleAt(edge.id()) * 1e6 / 8)
+                .orElse(null);
+        places.put(
+            edge.id(),
+            new Place(
+                map.regionOf(edge.id()),
+                edge.machines().site(),
+                edge.machines().count(),
+                fillRate));
+      }
+      return places;
+    }
+  }
 
   /** {@link Figures} without the map. */
   record Now(

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import java.io.ByteArrayOutputStream;
+import com.lumendome.node.files.Gzip;
+import com.lumendome.node.http.Json;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPOutputStream;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +40,8 @@ final class PageFiles {
    */
   record PageFile(byte[] plain, byte[] gzipped, String version) {
     static PageFile of(byte[] plain) {
-      ByteArrayOutputStream gzipped = new ByteArrayOutputStream();
-      try (OutputStream out = new GZIPOutputStream(gzipped)) {
-        out.write(plain);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return new PageFile(
-          plain, gzipped.toByteArray(), Digest.of(plain).toString().substring(0, 12));
+
+      return new PageFile(plain, Gzip.pack(plain), Digest.of(plain).toString().substring(0, 12));
     }
   }
 

@@ -44,19 +44,30 @@ final class Probe {
     }
   }
 
+  /** Whether it is late with an answer, and does not count as silent yet. */
+  synchronized boolean isLate() {
+    return last != null && missed > 1 && missed <= MOST_MISSED;
+  }
+
   /** Ends a poll. */
   synchronized Reading poll() {
+    Reading reading = latest();
+    Reading aged =
+        reading.health() == Health.SILENT ? reading : reading.aged(missed * SiteHistory.PERIOD_MS);
+    missed = Math.min(missed, MOST_MISSED) + 1;
+    return aged;
+  }
+
+  /** For a round in which it was not asked. */
+  synchronized Reading latest() {
     if (last == null) {
       return failure == null
           ? Reading.PENDING
           : gone ? Reading.gone(failure) : Reading.silent(failure);
     }
-    Reading reading =
-        missed <= MOST_MISSED
-            ? last.aged(missed * SiteHistory.PERIOD_MS)
-            : Reading.silent(Objects.requireNonNullElse(failure, "no answer"));
-    missed = Math.min(missed, MOST_MISSED) + 1;
-    return reading;
+    return missed <= MOST_MISSED
+        ? last
+        : Reading.silent(Objects.requireNonNullElse(failure, "no answer"));
   }
 
   synchronized void answered(Reading reading) {

@@ -27,11 +27,21 @@ final class SiteHistory {
     }
     Herd.Turn turn = Herd.Turn.NONE;
     if (point != null && !samples.isEmpty()) {
-      Sample.Point before = at(nowMs - TURN_MS).point();
+      // Between the rare answers of a large fleet's site, a crowd may have turned slowly.
+      Sample earlier = at(nowMs - TURN_MS);
+      Sample.Point before = earlier.atMs() >= nowMs - 2 * TURN_MS ? earlier.point() : null;
       turn = before == null ? turn : Herd.between(before, point);
     }
     samples.add(new Sample(nowMs, point, turn.rightDeg(), turn.upDeg()));
     samples.removeIf(sample -> sample.atMs() < nowMs - SPAN_MS);
+  }
+
+  boolean isEmpty() {
+    return samples.isEmpty();
+  }
+
+  long answeredMs() {
+    return answeredMs;
   }
 
   List<Sample> samples() {

@@ -2,23 +2,28 @@ package com.lumendome.web;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls every node twice a second on one thread, and follows edits to the cluster file and keys.
+ * Polls the nodes in two rounds a second on one thread, and follows the cluster file, map and keys.
  */
 final class Watcher implements AutoCloseable {
   private static final Duration ANSWER_WAIT = Duration.ofMillis(150);
@@ -29,10 +34,16 @@ final class Watcher implements AutoCloseable {
   private final Path file;
   private final FleetState fleet;
   private final Thread thread = Thread.ofVirtual().name("dashboard").unstarted(this::run);
+  private final FleetNews news = new FleetNews();
   private volatile Setup setup;
 
   // Owned by the thread.
+  private final PollPlan plan = new PollPlan();
   private OperatorClient client;
+
+  /** Of the file and the map from which the cluster was last read. */
+  private List<Object> readFrom = List.of();
+
   private Map<String, Probe> probes = Map.of();
   private List<String> badEdit = List.of();
 
@@ -52,6 +63,7 @@ final class Watcher implements AutoCloseable {
     setup = Setup.of(withSites(cluster));
     fleet = new FleetState(setup.cluster);
     client = setup.client();
+    followMembers();
     thread.start();
   }
 
@@ -72,10 +84,14 @@ final class Watcher implements AutoCloseable {
     long startNs = System.nanoTime();
     try {
       while (true) {
-        Map<String, Probe> asked = askAll();
+        Set<String> asked = askSome();
         Thread.sleep(ANSWER_WAIT);
         long nowMs = (System.nanoTime() - startNs) / 1_000_000;
-        fleet.update(setup.cluster, id -> Objects.requireNonNull(asked.get(id)).poll(), nowMs);
+        fleet.update(
+            setup.cluster,
+            id -> asked.contains(id) ? probe(id).poll() : probe(id).latest(),
+            asked::contains,
+            nowMs);
         Thread.sleep(REST);
         followEdits();
       }
@@ -84,21 +100,50 @@ final class Watcher implements AutoCloseable {
     }
   }
 
-  private Map<String, Probe> askAll() {
-    Map<String, Probe> asked = new HashMap<>();
+  private Set<String> askSome() {
+    news.ask(setup.cluster, client);
+    Set<String> watched = fleet.watched();
+    Set<String> asked =
+        plan.next(
+            id -> watched.contains(id) || probe(id).isLate(),
+            news.reports(),
+            id -> probe(id).latest());
     for (Member node : setup.cluster.members()) {
-      Probe probe = Objects.requireNonNullElseGet(probes.get(node.id()), Probe::new);
-      probe.ask(node, client);
-      asked.put(node.id(), probe);
+      if (node.role() != Role.EDGE || asked.contains(node.id())) {
+        asked.add(node.id());
+        probe(node.id()).ask(node, client);
+      }
     }
-    probes = asked;
     return asked;
+  }
+
+  private Probe probe(String id) {
+    return Objects.requireNonNull(probes.get(id));
+  }
+
+  private void followMembers() {
+    probes =
+        setup.cluster.members().stream()
+            .collect(
+                Collectors.toMap(
+                    Member::id,
+                    node -> Objects.requireNonNullElseGet(probes.get(node.id()), Probe::new)));
+    plan.follow(setup.cluster.sites().stream().map(SiteSpec::id).toList());
+  }
+
+  private ClusterFile readIfChanged() {
+    MapEdition map = news.map();
+    List<Object> from = List.of(Folders.stamp(file), map);
+    ClusterFile cluster =
+        from.equals(readFrom) ? setup.cluster : withSites(ClusterFile.read(file).under(map, file));
+    readFrom = from;
+    return cluster;
   }
 
   /** A bad cluster file must not keep a replaced credential alive, nor bad keys a removed node. */
   private void followEdits() {
     List<String> causes = new ArrayList<>();
-    ClusterFile cluster = orElse(() -> withSites(ClusterFile.read(file)), setup.cluster, causes);
+    ClusterFile cluster = orElse(this::readIfChanged, setup.cluster, causes);
     Keys keys = new Keys(cluster.settings().keys());
     Setup edited =
         new Setup(
@@ -109,6 +154,7 @@ final class Watcher implements AutoCloseable {
       client.close();
       client = edited.client();
       setup = edited;
+      followMembers();
     }
     if (!causes.isEmpty() && !causes.equals(badEdit) && !thread.isInterrupted()) {
       LOG.warn("ignoring an edit: {}", String.join("; ", causes));

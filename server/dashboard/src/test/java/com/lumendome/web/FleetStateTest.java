@@ -272,6 +272,7 @@ class FleetStateTest {
             0,
             0.0,
             misses,
+            new FillWatch.Totals(0, 0, 0, 0),
             gaze,
             new float[72]),
         new Reading.Life(pid, 0),

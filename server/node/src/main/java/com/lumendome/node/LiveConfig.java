@@ -7,14 +7,13 @@ import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.RunningCluster;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NodeTls;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.Tickets;
 import com.lumendome.node.keys.ViewerTls;
 import com.lumendome.node.net.Membership;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -64,7 +63,7 @@ final class LiveConfig {
   LiveConfig(Path file, String id, Role role) {
     this.file = file;
     this.id = id;
-    fileStamp = stamp(file);
+    fileStamp = Folders.stamp(file);
     ClusterFile own = new LastGoodCopy(file).readAndKeep();
     maps = new MapInForce(file, own, id);
     edition = maps.save();
@@ -141,7 +140,7 @@ final class LiveConfig {
 
   /** Reads again whatever has changed. Called from one thread. */
   void refresh() {
-    Object fileNow = stamp(file);
+    Object fileNow = Folders.stamp(file);
     List<Object> keysNow = stamps(keyFiles);
     MapEdition before = edition;
     edition = maps.save();
@@ -207,15 +206,6 @@ final class LiveConfig {
   }
 
   private static List<Object> stamps(List<Path> files) {
-    return files.stream().map(LiveConfig::stamp).toList();
-  }
-
-  /** Follows links, so a file or a folder that is swapped by one counts as changed. */
-  private static Object stamp(Path path) {
-    try {
-      return Files.readAttributes(path, "unix:ctime,size,ino,dev");
-    } catch (IOException absent) {
-      return "absent";
-    }
+    return files.stream().map(Folders::stamp).toList();
   }
 }

@@ -229,12 +229,14 @@ public final class EdgeServer {
   }
 
   private EdgeStatus status() {
+    EdgeStatus.Fill fill =
+        new EdgeStatus.Fill(
+            cache.fetchedBytes(),
+            (long) node.metrics().counter("lumen.cache.fetched.background.bytes").count(),
+            cache.sentToSitesBytes());
     return await(
         node.loop()
-            .call(
-                nowUs ->
-                    driver.status(
-                        linkStatus(nowUs), meters, cache.fetchedBytes(), viewings.totals())));
+            .call(nowUs -> driver.status(linkStatus(nowUs), meters, fill, viewings.totals())));
   }
 
   private LinkStatus linkStatus(long nowUs) {

@@ -41,6 +41,7 @@ final class StallJudge {
   private final Map<StallCause, Double> chargedUs = new EnumMap<>(StallCause.class);
   private long chargedAtUs;
   private long heardUs;
+  private long playheadAtUs;
   private long siteLostUs;
   private StallCause verdict = StallCause.BEFORE;
 
@@ -56,11 +57,13 @@ final class StallJudge {
     this.show = show;
     chargedAtUs = nowUs;
     heardUs = nowUs;
+    playheadAtUs = nowUs;
     siteLostUs = site.lostUs(nowUs);
-    charge(StallCause.BEFORE, 1_000 * shortfallMs(hello.playhead()), nowUs);
+    charge(StallCause.BEFORE, 1_000 * shortfallMs(hello.playhead(), nowUs), nowUs);
   }
 
   void bid(Bid bid, long writtenBytes, long nowUs) {
+    playheadAtUs = nowUs;
     LinkReport link = bid.link();
     if (link.receivedBytes() >= awaitedBytes) {
       awaitedBytes = writtenBytes;
@@ -93,6 +96,7 @@ final class StallJudge {
   }
 
   private void look(Bid bid, boolean overdue, long nowUs) {
+    long shortfallMs = shortfallMs(bid.playhead(), nowUs);
     long sinceUs = nowUs - heardUs;
     long lostUs = site.lostUs(nowUs) - siteLostUs;
     heardUs = nowUs;
@@ -101,7 +105,7 @@ final class StallJudge {
       charge(StallCause.SITE, sinceUs, nowUs);
     } else if (bidding && sinceUs > SILENT_US && !bid.playhead().paused()) {
       charge(StallCause.LINK, sinceUs, nowUs);
-    } else if (shortfallMs(bid.playhead()) > 0) {
+    } else if (shortfallMs > 0) {
       BaseSupply supply = site.supply(show, bid.playhead().baseFrom());
       int rate = bid.link().bytesPerSecond();
       boolean slow = overdue || (rate > 0 && rate < LEAST_LINK * supply.usualBytes());
@@ -113,7 +117,7 @@ final class StallJudge {
           };
       charge(cause, sinceUs, nowUs);
     }
-    if (sinceUs > SILENT_US || shortfallMs(bid.playhead()) >= SHORT_MS - BID_MS) {
+    if (sinceUs > SILENT_US || shortfallMs >= SHORT_MS - BID_MS) {
       verdict = heaviest();
     }
   }
@@ -125,8 +129,10 @@ final class StallJudge {
     chargedUs.merge(cause, Math.min((double) timeUs, MEMORY_US), Double::sum);
   }
 
-  private static long shortfallMs(Playhead at) {
+  private long shortfallMs(Playhead at, long nowUs) {
     long leadMs = (long) at.waitMs() + at.baseFrom() * (long) Grid.SEGMENT_MS - at.positionMs();
-    return at.paused() ? 0 : Math.clamp(SHORT_MS - leadMs, 0, SHORT_MS);
+    return at.paused()
+        ? 0
+        : Math.clamp(SHORT_MS - leadMs + (nowUs - playheadAtUs) / 1_000, 0, SHORT_MS);
   }
 }

@@ -112,6 +112,27 @@ class StallCausesTest {
   }
 
   @Test
+  void aNewcomerWhoCannotBidForLackOfTheShowWaitsForTheOrigin() {
+    wait = BaseSupply.Wait.SOURCES;
+    Playhead start = new Playhead(0, 0, 2_000, 0);
+    tap =
+        first.tap(
+            "ann",
+            SHOW,
+            new Hello(
+                1,
+                1,
+                Hello.Need.NEWCOMER,
+                10,
+                start,
+                bid(start).link(),
+                Set.of(Ability.REPORT, Ability.WAIT)));
+    pass(4);
+    report(1, 2_000);
+    assertThat(whole().stalls()).extracting("cause").containsExactly("origin");
+  }
+
+  @Test
   void aLineIsBoundedAndStillAddsUp() {
     for (int stall = 0; stall < 500; stall++) {
       bidFor(1, STARVED);

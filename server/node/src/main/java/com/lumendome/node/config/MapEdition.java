@@ -3,17 +3,14 @@ package com.lumendome.node.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.Gzip;
 import com.lumendome.node.http.Json;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
 /**
  * One committed version of the cluster's map.
@@ -32,13 +29,10 @@ public record MapEdition(String cluster, long index, int version, String packed)
 
   /** The map of a cluster that was read from this file. */
   public static String pack(ClusterFile cluster, Path file) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(bytes)) {
-      out.write(ClusterWriter.yaml(ClusterWriter.mapOf(cluster, file)).getBytes(UTF_8));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return Base64.getEncoder().encodeToString(bytes.toByteArray());
+
+    return Base64.getEncoder()
+        .encodeToString(
+            Gzip.pack(ClusterWriter.yaml(ClusterWriter.mapOf(cluster, file)).getBytes(UTF_8)));
   }
 
   /** Whether a node that has {@code held} must take this, which its cluster has told it of. */

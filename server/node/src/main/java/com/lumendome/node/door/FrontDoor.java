@@ -10,6 +10,7 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.fleet.AddressRanges;
 import com.lumendome.node.fleet.FleetGossip;
 import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.node.fleet.HeardSite;
 import com.lumendome.node.fleet.Router;
 import com.lumendome.node.fleet.SiteChoice;
 import com.lumendome.node.fleet.ViewerPlace;
@@ -85,6 +86,8 @@ public final class FrontDoor {
     var _ =
         timer.scheduleWithFixedDelay(this::followRanges, periodMs, periodMs, TimeUnit.MILLISECONDS);
     node.routes().get(EXPLAIN_PATH, Access.TICKETS, request -> Response.json(explain(request)));
+    node.routes()
+        .get(HeardSite.PATH, Access.METRICS, _ -> Response.json(gossip.heard(MachineLoop.nowUs())));
   }
 
   public FleetGossip gossip() {

@@ -62,4 +62,13 @@ public final class Folders {
       throw new UncheckedIOException(e);
     }
   }
+
+  /** Differs once a file has changed, also if it or its folder was swapped by a link. */
+  public static Object stamp(Path path) {
+    try {
+      return Files.readAttributes(path, "unix:ctime,size,ino,dev");
+    } catch (IOException absent) {
+      return "absent";
+    }
+  }
 }

@@ -186,6 +186,19 @@ public final class FleetGossip implements PeerMachine {
     return self;
   }
 
+  /** Leaves out those that have fallen silent. */
+  public List<HeardSite> heard(long nowUs) {
+    List<HeardSite> heard = new ArrayList<>();
+    news.forEach(
+        (id, it) -> {
+          if (isFresh(it, nowUs)) {
+            heard.add(
+                new HeardSite(id, (nowUs - it.atUs) / 1_000, it.load.open(), it.load.viewers()));
+          }
+        });
+    return heard;
+  }
+
   private boolean isFresh(@Nullable News it, long nowUs) {
     return it != null && nowUs - it.atUs <= silentAfterUs;
   }

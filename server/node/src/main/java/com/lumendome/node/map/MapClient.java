@@ -26,6 +26,14 @@ public final class MapClient {
     return client.get(node, MapFeed.PATH, MapState.Editions.class);
   }
 
+  /** The map that is to replace {@code held}, or else that. Each turn asks another node. */
+  public static MapEdition latest(
+      OperatorClient client, ClusterFile cluster, int turn, MapEdition held) throws IOException {
+    return MapFeed.read(
+        client.call(MapFeed.sourceAt(turn, cluster), "GET", MapFeed.unless(held), new byte[0]),
+        held);
+  }
+
   /** What a node runs on, whether that is from the log or from its file. */
   public static MapEdition inForceAt(OperatorClient client, String node) throws IOException {
     return client.get(node, MapFeed.IN_FORCE, MapEdition.class);

@@ -53,18 +53,13 @@ public final class MapFeed {
     node.own(timer::shutdownNow);
     AtomicInteger turn = new AtomicInteger();
     timer.scheduleWithFixedDelay(
-        () -> {
-          List<Member> sources = sources(node.cluster());
-          String source = sources.get(Math.floorMod(turn.getAndIncrement(), sources.size())).id();
-          node.client()
-              .get(source, PATH + "?unless=" + tag(node.lastMapHeard()), ASK_MS)
-              .thenAccept(
-                  json -> {
-                    if (json.length > 0) {
-                      node.hear(Json.read(json, MapState.Editions.class).general());
-                    }
-                  });
-        },
+        () ->
+            node.client()
+                .get(
+                    sourceAt(turn.getAndIncrement(), node.cluster()),
+                    unless(node.lastMapHeard()),
+                    ASK_MS)
+                .thenAccept(json -> node.hear(read(json, node.lastMapHeard()))),
         ASK_MS,
         ASK_MS,
         TimeUnit.MILLISECONDS);
@@ -93,6 +88,22 @@ public final class MapFeed {
             cluster.registrarGroups().getFirst().stream(),
             cluster.origins().stream().limit(MOST_ORIGINS))
         .toList();
+  }
+
+  static String sourceAt(int turn, ClusterFile cluster) {
+    List<Member> sources = sources(cluster);
+    return sources.get(Math.floorMod(turn, sources.size())).id();
+  }
+
+  /** A question whose answer is empty if the cluster's map is that one. */
+  static String unless(MapEdition held) {
+    return PATH + "?unless=" + tag(held);
+  }
+
+  static MapEdition read(byte[] answer, MapEdition held) {
+    MapEdition told =
+        answer.length == 0 ? held : Json.read(answer, MapState.Editions.class).general();
+    return told.replaces(held) ? told : held;
   }
 
   private static String tag(MapEdition edition) {

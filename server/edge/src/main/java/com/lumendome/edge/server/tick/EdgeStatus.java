@@ -27,8 +27,12 @@ public record EdgeStatus(
     long overload,
     long sentBytes,
     long fetchedBytes,
+    Fill fill,
     Timings.@Nullable Summary clearingMs,
     double recentClearingMs,
     Timings.@Nullable Summary regrantInSiteMs,
     Timings.@Nullable Summary tickGapMs,
-    TcpControl.Status transport) {}
+    TcpControl.Status transport) {
+  /** {@code backgroundBytes} are those of the fetched for which nobody was waiting. */
+  public record Fill(long fetchedBytes, long backgroundBytes, long sentToSitesBytes) {}
+}

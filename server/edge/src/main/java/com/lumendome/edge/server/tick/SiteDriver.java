@@ -57,8 +57,8 @@ public final class SiteDriver implements PeerMachine {
 
   /** On the site's thread. */
   public EdgeStatus status(
-      LinkStatus link, ViewerMeters port, long fetchedBytes, ExperienceTotals experience) {
-    return figures.status(site.status(), link, experience, port, fetchedBytes, outbox.tcp.status());
+      LinkStatus link, ViewerMeters port, EdgeStatus.Fill fill, ExperienceTotals experience) {
+    return figures.status(site.status(), link, experience, port, fill, outbox.tcp.status());
   }
 
   /** The clock is read afresh, here and in a tick, so that the site never sees it step back. */

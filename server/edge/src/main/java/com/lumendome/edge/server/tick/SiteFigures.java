@@ -47,7 +47,7 @@ final class SiteFigures implements SiteLog {
       LinkStatus link,
       ExperienceTotals experience,
       ViewerMeters port,
-      long fetchedBytes,
+      EdgeStatus.Fill fill,
       TcpControl.Status transport) {
     return new EdgeStatus(
         site,
@@ -56,7 +56,8 @@ final class SiteFigures implements SiteLog {
         peakViewers,
         overloaded,
         (long) port.sentBytes.count(),
-        fetchedBytes,
+        fill.fetchedBytes(),
+        fill,
         clearings.summary(),
         clearings.recentMaxMs(),
         port.answers.summary(),

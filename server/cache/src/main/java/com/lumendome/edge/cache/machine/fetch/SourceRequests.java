@@ -35,6 +35,7 @@ final class SourceRequests {
   private final CacheTime time;
   private final FillWindow window;
   private final Counter rejected;
+  private final Counter backgroundBytes;
   private int unanswered;
 
   SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window) {
@@ -42,6 +43,7 @@ final class SourceRequests {
     this.time = time;
     this.window = window;
     sources = ports.sources();
+    backgroundBytes = ports.meters().counter("lumen.cache.fetched.background.bytes");
     rejected = ports.meters().counter("lumen.cache.rejected");
   }
 
@@ -94,6 +96,7 @@ final class SourceRequests {
           if (!(answer instanceof Failed)) {
             fetchedBytes.addAndGet(answer.bytes());
 
+            backgroundBytes.increment(background ? (double) answer.bytes() : 0);
             // An owner keeps the background waiting for its own viewers, which says nothing of the
             // origins.
             if (own > 0) {

@@ -1,0 +1,78 @@
+package com.lumendome.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.node.fleet.HeardSite;
+import com.lumendome.node.http.Json;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PollPlanTest {
+  private final List<String> ids = IntStream.range(0, 1_200).mapToObj(n -> "s" + n).toList();
+  private final Map<String, HeardSite> reports = new HashMap<>();
+  private final PollPlan plan = new PollPlan();
+  private final Reading answer =
+      new Reading(
+          Health.UP,
+          null,
+          new Figures(
+              100,
+              0,
+              0,
+              ExperienceSums.NONE,
+              SteeringFigures.of(Json.MAPPER.createObjectNode()),
+              2_000,
+              false,
+              1,
+              0,
+              0,
+              0,
+              null,
+              0,
+              new FillWatch.Totals(0, 0, 0, 0),
+              new int[72],
+              new float[72]),
+          null,
+          0);
+
+  @BeforeEach
+  void askEveryEdgeOnce() {
+    ids.forEach(id -> reports.put(id, new HeardSite(id, 1_000, true, 100)));
+    plan.follow(ids);
+    assertThat(rounds(20)).hasSameSizeAs(ids);
+  }
+
+  @Test
+  void newsIsAskedForLongBeforeItsTurn() {
+    reports.remove("s700");
+    reports.put("s701", new HeardSite("s701", 3_000, true, 100));
+    reports.put("s702", new HeardSite("s702", 1_000, false, 100));
+    reports.put("s703", new HeardSite("s703", 1_000, true, 200));
+    reports.put("s704", new HeardSite("s704", 1_000, true, 105));
+    assertThat(rounds(1)).contains("s700", "s701", "s702", "s703", "s1").doesNotContain("s704");
+  }
+
+  @Test
+  void whenEveryReportDiffersOrNoneComesAllStillGetTheirTurns() {
+    reports.replaceAll((id, _) -> new HeardSite(id, 1_000, true, 900));
+    assertThat(rounds(10)).hasSameSizeAs(ids);
+    reports.clear();
+    assertThat(rounds(20)).hasSameSizeAs(ids);
+  }
+
+  private Set<String> rounds(int count) {
+    Set<String> all = new HashSet<>();
+    for (int round = 0; round < count; round++) {
+      Set<String> asked = plan.next("s1"::equals, reports, _ -> answer);
+      assertThat(asked).hasSizeLessThanOrEqualTo(PollPlan.MOST);
+      all.addAll(asked);
+    }
+    return all;
+  }
+}
