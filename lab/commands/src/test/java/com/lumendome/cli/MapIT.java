@@ -75,7 +75,9 @@ class MapIT {
 
     setSites(colleague, "{<s1>, link_mbps: 5000}");
     assertThat(InProcess.lumen(colleague, 2, "map apply")).contains("the cluster has map 1");
-    assertThat(InProcess.lumen(colleague, 3, "status")).containsPattern("s2 +edge +ready");
+    assertThat(InProcess.lumen(colleague, 3, "status"))
+        .containsPattern("s2 +edge +ready")
+        .contains("going by the cluster's map 1");
     InProcess.lumen(colleague, 0, "map pull");
     assertThat(ClusterFile.read(colleague)).isEqualTo(ClusterFile.read(file));
 

@@ -3,18 +3,13 @@ package com.lumendome.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
-import java.io.ByteArrayOutputStream;
 import com.lumendome.node.files.Gzip;
-import com.lumendome.node.http.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.GZIPOutputStream;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -33,7 +33,14 @@ public final class ClusterArgument {
 
   /** For commands that cannot wait for a typo to be mended. They say so on {@code err}. */
   public ClusterFile readOrLastGood(PrintWriter err) {
-    return MapClient.current(readAloneOrLastGood(err), path);
+    ClusterFile own = readAloneOrLastGood(err);
+    ClusterFile current = MapClient.current(own, path);
+    if (current.mapVersion() > own.mapVersion()) {
+      err.printf(
+          "lumen: going by the cluster's map %d, since the file has map %d; see 'lumen map pull'%n",
+          current.mapVersion(), own.mapVersion());
+    }
+    return current;
   }
 
   private ClusterFile readAloneOrLastGood(PrintWriter err) {

@@ -70,10 +70,18 @@ public final class MapClient {
     if (self.isPresent() && (known.mapVersion() == 0 || !self.get().role().isOnTheMap())) {
       return kept;
     }
-    return withClient(() -> OperatorClient.asNode(known, id, SILENCE), known)
-        .map(editions -> editions.forNode(id))
-        .filter(edition -> edition.replaces(kept))
-        .orElse(kept);
+    MapEdition latest =
+        withClient(() -> OperatorClient.asNode(known, id, SILENCE), known)
+            .map(editions -> editions.forNode(id))
+            .filter(edition -> edition.replaces(kept))
+            .orElse(kept);
+    if (own.under(latest, file).find(id).isEmpty()) {
+      throw new BadInputException(
+          latest.version() > own.mapVersion()
+              ? "the cluster's map %d has no node '%s'".formatted(latest.version(), id)
+              : "the cluster file has no node '%s', and no node gave it a later map".formatted(id));
+    }
+    return latest;
   }
 
   private static Optional<MapState.Editions> withClient(
