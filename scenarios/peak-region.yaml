@@ -1,11 +1,11 @@
 # One region of peak.yaml, in which one site crashes.
 name: peak-region
 seed: 4401
-duration_s: 45
+duration_s: 35
 byte_scale: 0.05
 routed: true
 bucket_servers: 1
-cache: {memory_mb: 128, disk_mb: 2000000, warm: true}
+cache: {memory_mb: 96, disk_mb: 2000000, warm: true}
 generate:
   viewers: 5000
   sites: 15
@@ -14,22 +14,22 @@ generate:
   shows: 100
   show_seconds: 7200
   timing: scattered
-  premiere: {share: 0.5, at_s: 15}
+  premiere: {share: 0.5, at_s: 12}
   history: 0
-  join_over_s: 15
+  join_over_s: 12
   rtt_ms: [10, 60]
   detour_ms: 5
 faults:
-  - {at_s: 22, do: crash, target: s5}
-  - {at_s: 22, do: crash, target: registrar1}
-  - {at_s: 22, do: crash, target: traces2}
-  - {at_s: 22, do: crash, target: origin1}
-  - {at_s: 28, do: pause, target: s3, for_s: 1}
-  - {at_s: 28, do: pause, target: s7, for_s: 5}
-  - {at_s: 30, do: isolate, target: s10, for_s: 8, from: viewers, direction: out}
-  - {at_s: 30, do: isolate, target: s12, for_s: 8, from: all}
-  - {at_s: 30, do: isolate, target: s14, for_s: 8, from: cluster}
-  - {at_s: 34, do: restart, target: registrar1}
-  - {at_s: 34, do: restart, target: traces2}
-  - {at_s: 34, do: restart, target: origin1}
-  - {at_s: 34, do: restart, target: s5}
+  - {at_s: 17, do: crash, target: s5}
+  - {at_s: 17, do: crash, target: registrar1}
+  - {at_s: 17, do: crash, target: traces2}
+  - {at_s: 17, do: crash, target: origin1}
+  - {at_s: 21, do: pause, target: s3, for_s: 1}
+  - {at_s: 21, do: pause, target: s7, for_s: 5}
+  - {at_s: 22, do: isolate, target: s10, for_s: 6, from: viewers, direction: out}
+  - {at_s: 22, do: isolate, target: s12, for_s: 6, from: all}
+  - {at_s: 22, do: isolate, target: s14, for_s: 6, from: cluster}
+  - {at_s: 26, do: restart, target: registrar1}
+  - {at_s: 26, do: restart, target: traces2}
+  - {at_s: 26, do: restart, target: origin1}
+  - {at_s: 26, do: restart, target: s5}

@@ -4,13 +4,13 @@
 # Other sites then pause or are cut off.
 name: peak
 seed: 4401
-duration_s: 45
+duration_s: 35
 byte_scale: 0.05
 routed: true
 bucket_servers: 1
 registrar_groups: 2
 trace_groups: 2
-cache: {memory_mb: 128, disk_mb: 2000000, warm: true}
+cache: {memory_mb: 96, disk_mb: 2000000, warm: true}
 generate:
   viewers: 40000
   sites: 120
@@ -19,24 +19,24 @@ generate:
   shows: 100
   show_seconds: 7200
   timing: scattered
-  premiere: {share: 0.5, at_s: 15}
+  premiere: {share: 0.5, at_s: 12}
   history: 0
-  join_over_s: 15
+  join_over_s: 12
   rtt_ms: [10, 60]
   detour_ms: 5
 faults:
-  - {at_s: 22, do: crash, target: r3}
-  - {at_s: 22, do: crash, target: registrar1}
-  - {at_s: 22, do: crash, target: registrar5}
-  - {at_s: 22, do: crash, target: traces2}
-  - {at_s: 22, do: crash, target: traces6}
-  - {at_s: 22, do: crash, target: origin1}
-  - {at_s: 28, do: pause, target: s12, for_s: 1}
-  - {at_s: 28, do: pause, target: s50, for_s: 5}
-  - {at_s: 30, do: isolate, target: s20, for_s: 8, from: viewers, direction: out}
-  - {at_s: 30, do: isolate, target: s70, for_s: 8, from: all}
-  - {at_s: 30, do: isolate, target: s108, for_s: 8, from: cluster}
-  - {at_s: 34, do: restart, target: registrar1}
-  - {at_s: 34, do: restart, target: traces2}
-  - {at_s: 34, do: restart, target: origin1}
-  - {at_s: 34, do: restart, target: s38}
+  - {at_s: 17, do: crash, target: r3}
+  - {at_s: 17, do: crash, target: registrar1}
+  - {at_s: 17, do: crash, target: registrar5}
+  - {at_s: 17, do: crash, target: traces2}
+  - {at_s: 17, do: crash, target: traces6}
+  - {at_s: 17, do: crash, target: origin1}
+  - {at_s: 21, do: pause, target: s12, for_s: 1}
+  - {at_s: 21, do: pause, target: s50, for_s: 5}
+  - {at_s: 22, do: isolate, target: s20, for_s: 6, from: viewers, direction: out}
+  - {at_s: 22, do: isolate, target: s70, for_s: 6, from: all}
+  - {at_s: 22, do: isolate, target: s108, for_s: 6, from: cluster}
+  - {at_s: 26, do: restart, target: registrar1}
+  - {at_s: 26, do: restart, target: traces2}
+  - {at_s: 26, do: restart, target: origin1}
+  - {at_s: 26, do: restart, target: s38}

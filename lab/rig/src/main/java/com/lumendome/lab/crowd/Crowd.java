@@ -213,8 +213,8 @@ public final class Crowd {
               "-XX:+UseParallelGC",
               "-XX:ParallelGCThreads=2",
               "-Xmn" + heapMb / 8 + "m",
-              "-Xms" + heapMb / 2 + "m",
-              "-Xmx" + 2 * heapMb + "m"));
+              "-Xms" + heapMb / 3 + "m",
+              "-Xmx" + (heapMb / 2 + 512) + "m"));
     }
     return List.of(
         "-XX:+UseZGC",
