@@ -197,10 +197,7 @@ public final class Crowd {
     return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * 200));
   }
 
-  /**
-   * A pause would show as late tiles, so the collector is as a rule concurrent, and the heap is
-   * ready.
-   */
+  /** Unless it {@code mayPause}, which shows as late tiles, the collector is concurrent. */
   public static List<String> jvmOptions(Scenario scenario, Part part, boolean mayPause) {
     if (isLight(scenario)) {
       return List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn32m", QUICK_COMPILER_ONLY);

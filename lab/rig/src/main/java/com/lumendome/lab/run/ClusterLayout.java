@@ -7,6 +7,7 @@ import com.lumendome.lab.run.bucket.MinioServer;
 import com.lumendome.lab.run.net.FillShaper;
 import com.lumendome.lab.run.net.NodeLocation;
 import com.lumendome.lab.run.net.RunNetwork;
+import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
@@ -83,7 +84,9 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
     } else if (scenario.backend().origins().contains(id)) {
       command.add(1, SentLog.OPTION);
     }
-    return command;
+    // An edge that is short of CPU sells less. A crowd that is, dials more.
+    boolean yields = plan.slowdown() != 1 && scenario.isSite(id);
+    return Tool.concat(yields ? List.of("nice", "-n", "10") : List.of(), command);
   }
 
   /** Shapes the fill links of those of the nodes that have one. */
