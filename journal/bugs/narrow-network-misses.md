@@ -12,7 +12,19 @@
 
 **Cost.** A small rush on mobile links may be taken for a full network by chance, which costs sharp tiles for a few seconds. That was not measured.
 
-**Open.** If the same crowd joins over 5 s behind a queue of 200 ms, which overflows, 34 of 60 seeds miss a deadline. In the seed that was looked at, the network delivered 28 and 35 segments in two seconds in which 40 were played, and two of the last newcomers waited. Most others held 3 s.
-Seeing [standing queues](standing-queue-goes-unseen.md) sooner did not help: 37 seeds missed. The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
+## Behind a queue that overflows
 
-**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds. `soIsOneOfFiveSecondsBehindAQueueThatOverflows` is marked as a known bug.
+If the same crowd joined over 5 s behind a queue of 200 ms, 34 of 60 seeds missed a deadline. The last newcomers waited while most others held 3 s. The site sent by deadline, but TCP shared the network equally, and the newcomers' windows had met loss.
+
+**Fix.** Where base layers take over 60% of a full network and some viewer has under 1.5 s in hand, only viewers with under 2 s are served.
+
+| Simulated, 40 fresh seeds | Seeds that miss | Misses | Mean, dB |
+|---|---|---|---|
+| Before | 23 | 106 | 30.97 |
+| Sell no sharp tiles meanwhile | 23 | 106 | 30.96 |
+| Also hold back full buffers, for a viewer under 1.2 s | 1 | 1 | 30.94 |
+
+NARROWFINAL Seeing [standing queues](standing-queue-goes-unseen.md) sooner had not helped: 37 of 60 seeds missed.
+The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
+
+**Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds, and `soIsOneOfFiveSecondsBehindAQueueThatOverflows`.

@@ -7,7 +7,6 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,10 +74,10 @@ class NarrowNetworkTest {
     assertRushIsOnTime(seed, "queue_ms: 1000, join_over_s: 1");
   }
 
-  @Test
-  @KnownBug(journal = "narrow-network-misses", failsWith = "base_deadline: broken")
-  void soIsOneOfFiveSecondsBehindAQueueThatOverflows() throws IOException {
-    assertRushIsOnTime(4, "queue_ms: 200, join_over_s: 5");
+  @ParameterizedTest
+  @ValueSource(ints = {4, 210, 221})
+  void soIsOneOfFiveSecondsBehindAQueueThatOverflows(int seed) throws IOException {
+    assertRushIsOnTime(seed, "queue_ms: 200, join_over_s: 5");
   }
 
   private void assertRushIsOnTime(int seed, String keys) throws IOException {

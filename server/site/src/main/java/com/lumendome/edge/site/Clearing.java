@@ -33,6 +33,9 @@ final class Clearing implements Market {
   /** Each shard is taken to need this much of its base layer's rate besides what has been bid. */
   private static final double UNBID_SHARE = 0.05;
 
+  /** Of a network. Below this, an equal share refills a buffer in good time. */
+  private static final double TIGHT_BASE_SHARE = 0.6;
+
   private final LinkBudget budget;
   private final Allocator allocator;
   private final BaseSchedule base;
@@ -77,6 +80,10 @@ final class Clearing implements Market {
     // More at once than the CPU can write would only hold up everybody's beats.
     long dueBytes = (long) (LEAST_BASE_PACE * playedBytes);
     long keptBytes = Math.clamp(budget.left() - dueBytes, 0, withheldBytes);
+    if (networkStarvesSomebody()) {
+      withheldBytes = budget.left();
+      keptBytes = withheldBytes;
+    }
     boolean shortOfCpu = capacity.limit() == Capacity.Limit.CPU;
     if (sales.size() > 1) {
       sendDueInShards(shortOfCpu);
@@ -91,6 +98,16 @@ final class Clearing implements Market {
     }
     budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
     capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
+  }
+
+  /**
+   * TCP shares a full network equally, whatever the deadlines. So where base layers nearly fill it,
+   * a viewer that runs dry catches up only if the others live on their buffers meanwhile.
+   */
+  private boolean networkStarvesSomebody() {
+    return capacity.limit() == Capacity.Limit.NETWORK
+        && baseBytesPerSecond() > TIGHT_BASE_SHARE * capacity.bytesPerSecond()
+        && gather(shard -> shard.dueBase).stream().anyMatch(BaseSchedule::runsDry);
   }
 
   /**

@@ -26,6 +26,9 @@ public final class BaseSchedule {
   /** With so little in hand, a viewer's base layer is sent even if that holds up other bursts. */
   private static final long EMPTY_US = 2_000_000;
 
+  /** Half a segment less, so that a viewer that is only kept at that level does not count. */
+  private static final long DRY_US = 1_500_000;
+
   /**
    * A viewer this far below what is due has just come, or its link has faded. A whole segment may
    * then queue even on the slowest link, so that a link that is faster than its estimate is not
@@ -52,6 +55,10 @@ public final class BaseSchedule {
 
   public void failoverUnderWay(long nowUs) {
     feedsAllUntilUs = nowUs + RESUME_US;
+  }
+
+  public static boolean runsDry(MediaSession stream) {
+    return stream.baseSlackUs() < DRY_US;
   }
 
   /** Any shard may ask. */
