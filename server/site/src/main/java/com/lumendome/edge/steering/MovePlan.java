@@ -160,7 +160,7 @@ final class MovePlan {
     // Midway between the prices here with and without the viewer, which matters at a small site.
     double here = canUseMore(viewer) ? census.price().valueWith(-leavingBudgets - budget / 2) : 0;
     double ceiling =
-        atAnyPrice ? Double.MAX_VALUE : ceiling(best, margin * showFactor(best, viewer), here);
+        atAnyPrice ? Double.MAX_VALUE : ceiling(best, marginFor(best, viewer, margin), here);
     if (priceThere(best, budget) > ceiling) {
       return false;
     }
@@ -185,16 +185,16 @@ final class MovePlan {
   }
 
   private double factor(Option option, Steerable viewer, double margin) {
-    return margin * option.detourFactor() * showFactor(option, viewer);
+    return option.detourFactor() * marginFor(option, viewer, margin);
   }
 
-  private double showFactor(Option option, Steerable viewer) {
+  private double marginFor(Option option, Steerable viewer, double margin) {
     Details details = option.route().quote.details();
     boolean hasShow = details == null || details.shows().contains(Details.key(viewer.show()));
     if (viewer.wasRouted()) {
-      return Router.tolerance(priceHere(), hasShow);
+      return Math.max(margin, Router.tolerance(priceHere(), hasShow));
     }
-    return option.homeward() || hasShow ? 1 : NEW_SHOW_FACTOR;
+    return option.homeward() || hasShow ? margin : margin * NEW_SHOW_FACTOR;
   }
 
   private static boolean isOpen(Option option, Mover mover) {
