@@ -152,6 +152,7 @@ public final class PeerDesk {
           !need.hasDeadline()
               || need.rank() == OwnerRank.LAST_RESORT
               || outbox.isMostlyIdle()
+              || sparesNarrowOrigins()
               || isForCrowd()
               || disk.stored(request.show(), request.segment()).isWhole();
       // About half of what is open will be ahead of this answer.
@@ -203,10 +204,15 @@ public final class PeerDesk {
     /** Whether it may take more than the usual share of the link. */
     private boolean isNeeded() {
       boolean awaited = kind != FetchClass.BACKGROUND;
-      return (awaited && need.rank() == OwnerRank.LAST_RESORT)
+      return (awaited && need.rank() == OwnerRank.LAST_RESORT) || sparesNarrowOrigins()
           || (isForCrowd()
               && (outbox.hasSaved(openBytes)
                   || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));
+    }
+
+    /** Any two viewers of a segment share its base layer, and it has time for the way round. */
+    private boolean sparesNarrowOrigins() {
+      return kind == FetchClass.BASE_AHEAD && remotes.areNarrow();
     }
 
     /** Behind narrow origins, one viewer here is enough: the copy that is saved is then certain. */

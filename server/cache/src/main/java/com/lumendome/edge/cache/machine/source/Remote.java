@@ -68,7 +68,8 @@ public final class Remote {
 
   private int refusals;
   // A site that has no room for lone viewers may well have some for a crowd.
-  private final RefusalBackoff forLone = new RefusalBackoff();
+  private final RefusalBackoff forLoneBase = new RefusalBackoff();
+  private final RefusalBackoff forLoneTiles = new RefusalBackoff();
   private final RefusalBackoff forCrowdsBase = new RefusalBackoff();
   private final RefusalBackoff forCrowdsTiles = new RefusalBackoff();
   private long heardAtMs;
@@ -125,7 +126,10 @@ public final class Remote {
 
   /** Of a site's refusals of such fetches. */
   public RefusalBackoff refusals(boolean forCrowd, boolean sharp) {
-    return !forCrowd ? forLone : sharp ? forCrowdsTiles : forCrowdsBase;
+    if (!forCrowd) {
+ return sharp ? forLoneTiles : forLoneBase;
+}
+    return sharp ? forCrowdsTiles : forCrowdsBase;
   }
 
   /** Whether it has answered neither a fetch nor a ping. */
