@@ -95,8 +95,21 @@ final class SourceOrder {
     return remotes.owners.hasCrowd(fetch.wanted);
   }
 
+  /**
+   * Whether it asks a site again that has just declined. An owner mostly fails a warming because
+   * the origins are overloaded, and they would never recover if every site then went to them.
+   */
+  boolean staysWith(Remote site, Answer.Reason reason) {
+    return !leavesBusyOwner()
+        && (reason == Answer.Reason.CROWDED_OUT
+            || (reason == Answer.Reason.REFUSED
+                && !fetch.need.hasDeadline()
+                && remotes.areNarrow()
+                && !refusals(site).isLasting()));
+  }
+
   /** Whether it goes on from an owner that has no spare room. Warming waits, since it is large. */
-  boolean leavesBusyOwner() {
+  private boolean leavesBusyOwner() {
     return !fetch.sharp
         || (!fetch.need.hasDeadline() && fetch.waiters.isEmpty() && !remotes.areNarrow());
   }

@@ -442,8 +442,9 @@ public final class SourceRace {
       // Its segment has been played.
       end(verdict());
     } else if (from != null
-        && failed.reason() == Reason.CROWDED_OUT
-        && !(from.isSite() && order.leavesBusyOwner())) {
+        && (from.isSite()
+            ? order.staysWith(from, failed.reason())
+            : failed.reason() == Reason.CROWDED_OUT)) {
       crowdedOut(from, failed);
     } else if (awaited == from || owed.isEmpty()) {
       askNext();
@@ -459,7 +460,7 @@ public final class SourceRace {
       dueAtMs =
           time.nowMs() + PATIENCE_MS * (refusedAs == FetchClass.BACKGROUND ? AHEAD_PATIENCE : 1);
     } else if (owed.isEmpty()) {
-      end(failed);
+      end(new Failed(Reason.CROWDED_OUT, failed.cause()));
     }
   }
 

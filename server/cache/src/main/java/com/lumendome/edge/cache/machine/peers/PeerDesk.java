@@ -204,7 +204,8 @@ public final class PeerDesk {
     /** Whether it may take more than the usual share of the link. */
     private boolean isNeeded() {
       boolean awaited = kind != FetchClass.BACKGROUND;
-      return (awaited && need.rank() == OwnerRank.LAST_RESORT) || sparesNarrowOrigins()
+      return (awaited && need.rank() == OwnerRank.LAST_RESORT)
+          || sparesNarrowOrigins()
           || (isForCrowd()
               && (outbox.hasSaved(openBytes)
                   || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));

@@ -12,6 +12,11 @@ public final class RefusalBackoff {
     return nowMs < untilMs;
   }
 
+  /** Whether the site has gone on refusing for about a quarter of a minute. */
+  public boolean isLasting() {
+    return pauseMs == LONGEST_MS;
+  }
+
   /** The pause doubles if the site refuses again soon after the last one. */
   public void refused(long nowMs) {
     if (!holds(nowMs)) {

@@ -127,8 +127,8 @@ public final class Remote {
   /** Of a site's refusals of such fetches. */
   public RefusalBackoff refusals(boolean forCrowd, boolean sharp) {
     if (!forCrowd) {
- return sharp ? forLoneTiles : forLoneBase;
-}
+      return sharp ? forLoneTiles : forLoneBase;
+    }
     return sharp ? forCrowdsTiles : forCrowdsBase;
   }
 
