@@ -51,6 +51,7 @@ final class ColdSite implements AutoCloseable {
   private final Digest show;
   private final long tickBytes;
   private @Nullable Node node;
+  private volatile OwnerFailure failure = OwnerFailure.NONE;
   private long bookedMs;
   private int ticks;
 
@@ -89,7 +90,12 @@ final class ColdSite implements AutoCloseable {
     ClusterFile cluster = node.cluster();
     FeedingFleet fleet =
         FeedingFleet.of(id, FleetMap.of(cluster), edge -> cluster.site(edge).linkMbps(), byteScale);
-    FeedingWire wire = node.own(new FeedingWire(node, cache::serve));
+    FeedingWire wire =
+        node.own(
+            new FeedingWire(
+                node,
+                (request, urgency, reply) ->
+                    failure.of(cache::serve).serve(request, urgency, reply)));
     node.start();
     Map<String, Source> others = wire.sources(fleet.otherNodes());
     return () -> {
@@ -99,6 +105,14 @@ final class ColdSite implements AutoCloseable {
           .forEach(CompletableFuture::join);
       cache.useSites(fleet, others);
     };
+  }
+
+  void failOthers(OwnerFailure how) {
+    failure = how;
+    if (how == OwnerFailure.CRASHED && node != null) {
+      played.clear();
+      node.close();
+    }
   }
 
   /** Completes with why it has failed, if it has. */

@@ -69,6 +69,11 @@ public final class FanOut implements Callable<Integer> {
   @Option(names = "--warm", description = "Times the warming of every site, in place of a showing.")
   private boolean warm;
 
+  @Option(
+      names = "--failing",
+      description = "So many owners have crashed, hang, are slow or send wrong bytes, in turn.")
+  private int failing;
+
   @Option(names = "--caches", description = "Each is an nginx of its own.")
   private int caches = 1;
 
@@ -159,6 +164,9 @@ public final class FanOut implements Callable<Integer> {
         join(sites, folder);
       }
       Thread.sleep(SETTLE);
+      for (int i = 0; owners && i < Math.min(failing, sites.size() / 2); i++) {
+        sites.get(i).failOthers(OwnerFailure.inTurn(i));
+      }
       long sentBefore = link.sentBytes();
       if (warm) {
         double tookS = warm(sites);

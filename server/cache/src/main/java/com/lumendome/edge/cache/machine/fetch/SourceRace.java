@@ -47,7 +47,7 @@ public final class SourceRace {
   private static final long OWNER_SILENCE_MS = 150;
 
   /** Its stand-in fetches all anew, so other fetches wait so many times as long. */
-  private static final int OWNER_GRACE = 3;
+  private static final int OWNER_GRACE = 4;
 
   /** A crowd's tiles are asked for three seconds ahead, and others' later. */
   private static final long SHARP_TRIAL_AFTER_MS = 2_000;
@@ -131,7 +131,7 @@ public final class SourceRace {
     if (awaitsOwner()) {
       order.waitsForOwner(time.nowMs());
     }
-    if (source != null && time.nowMs() - askedAtMs >= Remotes.NEAR_MS) {
+    if (source != null && isTimeToPing(source)) {
       remotes.fetchWaitsFor(source);
     }
     if (source != null && !source.isDown() && isSilentOwner(source)) {
@@ -173,8 +173,20 @@ public final class SourceRace {
     return awaited != null && awaited.isSite() && awaitedRank != OwnerRank.LAST_RESORT;
   }
 
+  /** A crowd's site waits for twenty owners at once, and their pings would outnumber its calls. */
+  private boolean isTimeToPing(Remote source) {
+    long sinceMs = time.nowMs() - OWNER_SILENCE_MS;
+    return awaitsOwner() && !mayStall()
+        ? askedAtMs <= sinceMs && source.isSilentSince(sinceMs)
+        : time.nowMs() - askedAtMs >= Remotes.NEAR_MS;
+  }
+
+  private boolean mayStall() {
+    return !fetch.sharp && fetch.need.hasDeadline();
+  }
+
   private boolean isSilentOwner(Remote source) {
-    int grace = fetch.sharp || !fetch.need.hasDeadline() ? OWNER_GRACE : 1;
+    int grace = mayStall() ? 1 : OWNER_GRACE;
     long sinceMs = time.nowMs() - grace * (OWNER_SILENCE_MS + source.delay.roundTripMs());
     return awaitsOwner()
         && askedAtMs < sinceMs

@@ -66,7 +66,7 @@ public final class PeerDesk {
 
   public void serve(PeerRequest request, Urgency urgency, PeerReply reply) {
     if (urgency.forCrowd()) {
-      remotes.owners.askedForCrowd(request.show(), request.segment(), request.isForSharpTiles());
+      remotes.owners.wantedByCrowd(request.show(), request.segment(), request.isForSharpTiles());
     }
     new Call(request, urgency, reply).admit();
   }

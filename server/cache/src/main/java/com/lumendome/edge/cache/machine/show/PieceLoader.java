@@ -57,6 +57,10 @@ public final class PieceLoader {
         (stored.has(piece) ? onDisk : elsewhere).add(piece);
       }
     }
+    if (segment.forCrowd && !elsewhere.isEmpty()) {
+      // A crowd that waits in a lobby comes to no segment, and would be forgotten.
+      tools.remotes().owners.wantedByCrowd(segment.show.id, segment.number, true);
+    }
     int batchBytes = tools.remotes().areFar() ? FAR_BATCH_BYTES : BATCH_BYTES;
     fetchInBatches(segment, onDisk, batchBytes, need);
     long remoteBytes =

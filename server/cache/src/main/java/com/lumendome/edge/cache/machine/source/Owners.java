@@ -96,11 +96,11 @@ public final class Owners {
   /** Of this period, whoever is down. Each of a crowd's tiles asks for three. */
   private final Map<Lottery, OwningSite> winners = new HashMap<>();
 
-  /** When another site last asked for a segment's tiles for a crowd. */
-  private final Map<Long, Long> askedForCrowdAtMs = new HashMap<>();
+  /** When a crowd last wanted a segment's tiles. */
+  private final Map<Long, Long> tilesWantedAtMs = new HashMap<>();
 
   /** The same for its base layer. */
-  private final Map<Long, Long> baseAskedForCrowdAtMs = new HashMap<>();
+  private final Map<Long, Long> baseWantedAtMs = new HashMap<>();
 
   private final CacheTime time;
   private OwningSite own = new OwningSite("", "", 1, List.of(new OwningEdge("", 1, null)));
@@ -162,11 +162,11 @@ public final class Owners {
   }
 
   /**
-   * Another site has asked for this on behalf of a crowd. Every site owns some of a crowd's tiles,
-   * so all learn of it, and their few viewers then share its copy.
+   * A crowd wants this, here or at a site that has asked for it. Every site owns some of a crowd's
+   * tiles, so all learn of it, and their few viewers then share its copy.
    */
-  public void askedForCrowd(Digest show, int segment, boolean tiles) {
-    (tiles ? askedForCrowdAtMs : baseAskedForCrowdAtMs).put(key(show, segment), time.nowMs());
+  public void wantedByCrowd(Digest show, int segment, boolean tiles) {
+    (tiles ? tilesWantedAtMs : baseWantedAtMs).put(key(show, segment), time.nowMs());
   }
 
   /** Groups a segment's sharp pieces by whom this site would ask first. */
@@ -274,9 +274,9 @@ public final class Owners {
   /** Whether many viewers of any one site want the segment: its tiles, or its base layer. */
   public boolean hasCrowd(Digest show, int segment, boolean forTiles) {
     return viewers(show, segment, forTiles) >= CROWD
-        || (!forTiles && baseAskedForCrowdAtMs.containsKey(key(show, segment)))
+        || (!forTiles && baseWantedAtMs.containsKey(key(show, segment)))
         || IntStream.rangeClosed(0, forTiles ? CROWD_SEGMENTS : CROWD_BASE_SEGMENTS)
-            .anyMatch(behind -> askedForCrowdAtMs.containsKey(key(show, segment - behind)));
+            .anyMatch(behind -> tilesWantedAtMs.containsKey(key(show, segment - behind)));
   }
 
   /** About how many of this site do. */
@@ -301,7 +301,7 @@ public final class Owners {
     earlierArrivals = arrivals;
     arrivals = new HashMap<>();
     winners.clear();
-    for (Map<Long, Long> asked : List.of(askedForCrowdAtMs, baseAskedForCrowdAtMs)) {
+    for (Map<Long, Long> asked : List.of(tilesWantedAtMs, baseWantedAtMs)) {
       asked.values().removeIf(atMs -> time.nowMs() - atMs > CROWD_ELSEWHERE_MS);
     }
     time.after(CROWD_PERIOD_MS, this::beginPeriod);

@@ -1,0 +1,117 @@
+package com.lumendome.edge.cache.machine;
+
+import static com.lumendome.edge.cache.machine.CacheRig.ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
+import com.lumendome.edge.cache.machine.port.Pieces;
+import com.lumendome.edge.cache.machine.port.Waiter;
+import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.edge.cache.machine.show.ReadAhead;
+import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.node.fill.FetchClass;
+import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.fill.Urgency;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a site asks of its owner, and what of the store and the origins. */
+class ThroughOwnersTest {
+  private final CacheRig rig = new CacheRig(false);
+
+  @Test
+  void theSegmentsOwnerTakesACrowdsLevelFromAStoreInOneRange() {
+    rig.cache.useStores(List.of("store"), 0);
+
+    askedForCrowd(3, Pieces.piece(40, 1), OwnerRank.FLEET);
+    askedForCrowd(3, Pieces.piece(7, 1), OwnerRank.FLEET);
+
+    assertThat(tiles(rig.store.asked))
+        .singleElement()
+        .isEqualTo(Pieces.between(Pieces.piece(0, 1), Pieces.piece(71, 1)).numbers());
+  }
+
+  @Test
+  void aLoneViewerSharesTheCopyOfACrowdThatItsSiteHasHeardOf() {
+    letTheNeighborOwnAll();
+    rig.soon(() -> rig.open().tile(3, 8, 1));
+    assertThat(tiles(rig.neighbor.asked)).isEmpty();
+
+    askedForCrowd(3, Pieces.piece(8, 1), OwnerRank.REGION);
+    rig.soon(() -> rig.open().tile(3, 9, 1));
+
+    assertThat(tiles(rig.neighbor.asked)).hasSize(1);
+  }
+
+  @Test
+  void aCrowdThatWaitsInALobbyStaysACrowd() {
+    letTheNeighborOwnAll();
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(1e4f, 0, 0));
+    rig.pass(2_000);
+    IntStream.range(0, ReadAhead.CROWD).forEach(_ -> rig.open().playing(0));
+    rig.pass(20_000);
+    rig.neighbor.asked.clear();
+
+    rig.soon(() -> rig.open().tile(0, 9, 5));
+
+    assertThat(tiles(rig.neighbor.asked)).hasSize(1);
+  }
+
+  @Test
+  void aBaseLayerWaitsForAnOwnerOnlyWhileTheOriginsCouldStillBeInTime() {
+    letTheNeighborOwnAll();
+    rig.neighbor.readMs = () -> CacheRig.HUNG;
+    IntStream.range(0, ReadAhead.CROWD).forEach(_ -> rig.open().playing(0));
+
+    rig.open().hasBase(9, 5_000_000);
+    rig.pass(2_400);
+    assertThat(rig.fromOrigins()).doesNotContain(new Wanted.Head(ID, 9));
+
+    rig.pass(200);
+    assertThat(rig.open().base(9)).isNotNull();
+  }
+
+  @Test
+  void behindNarrowOriginsAWarmingLeavesOnlyAnOwnerThatKeepsFailing() {
+    letTheNeighborOwnAll();
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(1e9f, 1, 0));
+    rig.neighbor.answers =
+        wanted ->
+            wanted instanceof Wanted.Tiles
+                ? new Answer.Failed(Answer.Reason.REFUSED, "its origins are silent")
+                : CacheRig.truth(wanted);
+    rig.pass(2_000);
+
+    rig.cache.warm(ID, 3, Waiter.nobody());
+    rig.pass(14_000);
+    assertThat(tiles(rig.fromOrigins())).isEmpty();
+
+    rig.pass(10_000);
+    assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  private void letTheNeighborOwnAll() {
+    FleetEdge neighbor = new FleetEdge("s2", "s2", "r", 1e12);
+    rig.cache.useSites(
+        new FeedingFleet(new FleetEdge("s1", "s1", "r", 1e3), true, List.of(neighbor)));
+  }
+
+  private void askedForCrowd(int segment, int piece, OwnerRank as) {
+    rig.cache.serve(
+        new PeerRequest.ForPieces(ID, segment, new Pieces(piece), 100),
+        new Urgency(FetchClass.BACKGROUND, 0, 0, as.number, true),
+        _ -> {});
+    rig.pass(100);
+  }
+
+  private static List<int[]> tiles(List<Wanted> asked) {
+    return asked.stream()
+        .filter(Wanted.Tiles.class::isInstance)
+        .map(it -> ((Wanted.Tiles) it).which().numbers())
+        .toList();
+  }
+}
