@@ -144,11 +144,10 @@ public final class FanOut implements Callable<Integer> {
         servers.add(new LocalNginx(folder.resolve("store"), STORE_PORT, store(shows)));
       }
       boolean owners = row.tier() == Tier.OWNERS;
-      if (!owners) {
-        servers.add(new LocalNginx(folder.resolve("origin"), ORIGIN_PORT, origin()));
-      }
-      URI origin = URI.create(url(owners ? STORE_PORT : ORIGIN_PORT) + LocalBucket.PATH);
-      List<URI> stores = new ArrayList<>(owners ? List.of(origin) : List.of());
+      servers.add(new LocalNginx(folder.resolve("origin"), ORIGIN_PORT, origin()));
+      URI origin = URI.create(url(ORIGIN_PORT) + LocalBucket.PATH);
+      URI bucket = URI.create(url(STORE_PORT) + LocalBucket.PATH);
+      List<URI> stores = new ArrayList<>(owners ? List.of(bucket) : List.of());
       while (row.tier() != Tier.NONE && !owners && stores.size() < caches) {
         int port = FIRST_CACHE_PORT + stores.size();
         servers.add(new LocalNginx(folder.resolve("cache" + port), port, cache(row.tier(), port)));

@@ -95,6 +95,7 @@ class ThroughOwnersTest {
   }
 
   private void letTheNeighborOwnAll() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
     FleetEdge neighbor = new FleetEdge("s2", "s2", "r", 1e12);
     rig.cache.useSites(
         new FeedingFleet(new FleetEdge("s1", "s1", "r", 1e3), true, List.of(neighbor)));

@@ -132,7 +132,7 @@ public final class SourceRace {
       order.waitsForOwner(time.nowMs());
     }
     if (source != null && isTimeToPing(source)) {
-      remotes.fetchWaitsFor(source);
+      remotes.fetchWaitsFor(source, fetch.need.hasDeadline() || fetch.waiters.isEmpty());
     }
     if (source != null && !source.isDown() && isSilentOwner(source)) {
       source.fellSilent();
@@ -176,7 +176,7 @@ public final class SourceRace {
   /** A crowd's site waits for twenty owners at once, and their pings would outnumber its calls. */
   private boolean isTimeToPing(Remote source) {
     long sinceMs = time.nowMs() - OWNER_SILENCE_MS;
-    return awaitsOwner() && !mayStall()
+    return (awaitsOwner() && !mayStall())
         ? askedAtMs <= sinceMs && source.isSilentSince(sinceMs)
         : time.nowMs() - askedAtMs >= Remotes.NEAR_MS;
   }

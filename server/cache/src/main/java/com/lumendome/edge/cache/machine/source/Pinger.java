@@ -49,6 +49,7 @@ public final class Pinger {
   private int openConnections;
   private long sentAtMs;
   private long warmAtMs;
+  private long awaitedAtMs;
 
   Pinger(Remote remote, SourcePort sources, CacheTime time, BooleanSupplier cutOff) {
     this.cutOff = cutOff;
@@ -85,13 +86,17 @@ public final class Pinger {
     if (remote.isSite() && !remote.isDown()) {
       return SITE_EVERY_MS;
     }
-    if (!remote.isSite() && remote.delay.mayBeQueued(time.nowMs())) {
+    // A queue that is certain, and that others have made, needs no watching.
+    boolean matters =
+        !remote.delay.isQueued(time.nowMs()) || time.nowMs() - awaitedAtMs < IDLE_EVERY_MS;
+    if (!remote.isSite() && matters && remote.delay.mayBeQueued(time.nowMs())) {
       return BUSY_EVERY_MS;
     }
     return remote.delay.load().hasQueue() && !remote.isSite() ? LOAD_EVERY_MS : IDLE_EVERY_MS;
   }
 
   public void fetchWaits() {
+    awaitedAtMs = time.nowMs();
     pingAfter(BUSY_EVERY_MS);
   }
 

@@ -232,10 +232,10 @@ public final class Remotes {
         holder, _ -> new Pinger(holder, ports.sources(), time, this::isCutOff));
   }
 
-  /** An owner may be waiting for the holders, so their paths are watched too. */
-  public void fetchWaitsFor(Remote source) {
+  /** An owner may be waiting for the holders, so for viewers their paths are watched too. */
+  public void fetchWaitsFor(Remote source, boolean forViewers) {
     pinger(source).fetchWaits();
-    ownerAwaited |= source.isSite();
+    ownerAwaited |= source.isSite() && forViewers;
   }
 
   /** What the sources that are up still owe. The others must not hold the window shut. */
