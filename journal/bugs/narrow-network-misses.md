@@ -16,15 +16,18 @@
 
 If the same crowd joined over 5 s behind a queue of 200 ms, 34 of 60 seeds missed a deadline. The last newcomers waited while most others held 3 s. The site sent by deadline, but TCP shared the network equally, and the newcomers' windows had met loss.
 
-**Fix.** Where base layers take over 60% of a full network and some viewer has under 1.5 s in hand, only viewers with under 2 s are served.
+**Fix.** Where base layers take over 60% of a full network and some viewer behind a queue has under 1.9 s in hand, only viewers with under 2 s are served.
 
 | Simulated, 40 fresh seeds | Seeds that miss | Misses | Mean, dB |
 |---|---|---|---|
 | Before | 23 | 106 | 30.97 |
 | Sell no sharp tiles meanwhile | 23 | 106 | 30.96 |
 | Also hold back full buffers, for a viewer under 1.2 s | 1 | 1 | 30.94 |
+| The same under 1.5 s, in 60 other seeds | 2 | 2 | 30.79 |
+| **Under 1.9 s, and only behind a queue,** in 30 of the 40 | 0 | 0 | 30.91 |
 
-NARROWFINAL Seeing [standing queues](standing-queue-goes-unseen.md) sooner had not helped: 37 of 60 seeds missed.
+Without the test for a queue, 8% of random loss kept the rule on, which cost 2.4 dB. With it, that crowd's picture is as before.
+ Seeing [standing queues](standing-queue-goes-unseen.md) sooner had not helped: 37 of 60 seeds missed.
 The misses on separate machines and [behind a narrow bucket](../narrow-bucket.md) were not played again.
 
 **Test.** `NarrowNetworkTest.aRushWhoseBaseLayersJustFitIsOnTime`, on those four seeds, and `soIsOneOfFiveSecondsBehindAQueueThatOverflows`.

@@ -107,7 +107,7 @@ final class Clearing implements Market {
   private boolean networkStarvesSomebody() {
     return capacity.limit() == Capacity.Limit.NETWORK
         && baseBytesPerSecond() > TIGHT_BASE_SHARE * capacity.bytesPerSecond()
-        && gather(shard -> shard.dueBase).stream().anyMatch(BaseSchedule::runsDry);
+        && gather(shard -> shard.dueBase).stream().anyMatch(BaseSchedule::runsDryInAQueue);
   }
 
   /**

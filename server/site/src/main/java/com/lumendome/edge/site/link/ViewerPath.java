@@ -175,6 +175,11 @@ public final class ViewerPath {
         && (stalled || (paced() ? sentBytes - deliveredBytes > BACKLOG_BYTES : overdue));
   }
 
+  /** Whether TCP's round trips show a queue on the way. */
+  public boolean queues() {
+    return tcp != null && tcp.queues();
+  }
+
   boolean paced() {
     return tcp != null && Double.isFinite(tcp.pacingBytesPerSecond());
   }

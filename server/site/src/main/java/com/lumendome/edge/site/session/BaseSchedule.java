@@ -26,8 +26,8 @@ public final class BaseSchedule {
   /** With so little in hand, a viewer's base layer is sent even if that holds up other bursts. */
   private static final long EMPTY_US = 2_000_000;
 
-  /** Half a segment less, so that a viewer that is only kept at that level does not count. */
-  private static final long DRY_US = 1_500_000;
+  /** A little less, so that a viewer that is only kept at that level does not count. */
+  private static final long DRY_US = 1_900_000;
 
   /**
    * A viewer this far below what is due has just come, or its link has faded. A whole segment may
@@ -57,8 +57,9 @@ public final class BaseSchedule {
     feedsAllUntilUs = nowUs + RESUME_US;
   }
 
-  public static boolean runsDry(MediaSession stream) {
-    return stream.baseSlackUs() < DRY_US;
+  /** Without a queue on its path, it would gain nothing if the others got less. */
+  public static boolean runsDryInAQueue(MediaSession stream) {
+    return stream.baseSlackUs() < DRY_US && stream.session.path.queues();
   }
 
   /** Any shard may ask. */
