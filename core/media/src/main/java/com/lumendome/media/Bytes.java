@@ -15,6 +15,9 @@ public record Bytes(ByteBuffer buffer) implements Payload {
   @Override
   public Bytes slice(int offset, int length) {
     int from = buffer.position() + Objects.checkFromIndexSize(offset, length, length());
+    if (length == length()) {
+      return this;
+    }
     ByteBuffer part = buffer.duplicate();
     ((Buffer) part).position(from).limit(from + length); // Android has only Buffer's methods.
     return new Bytes(part.slice());

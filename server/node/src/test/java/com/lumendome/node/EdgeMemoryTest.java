@@ -34,12 +34,12 @@ class EdgeMemoryTest {
 
   @Test
   void theHeapFollowsTheAudienceAndItsIndexes() {
-    EdgeMemory memory = EdgeMemory.within(3_072, cluster, "s1");
+    EdgeMemory memory = EdgeMemory.within(4_096, cluster, "s1");
 
     assertThat(memory.heapTargetMb(3, 4 << 20)).isEqualTo(138);
     assertThat(memory.heapTargetMb(200, 66 << 20)).isEqualTo(594);
     assertThat(memory.heapTargetMb(2_000, 0)).isEqualTo(896);
-    assertThat(memory.heapTargetMb(2_000, 77 << 20)).isEqualTo(memory.heapMb());
+    assertThat(memory.heapTargetMb(2_000, 77 << 20)).isEqualTo(memory.heapMb()).isEqualTo(1_664);
   }
 
   @Test

@@ -24,7 +24,7 @@ import com.lumendome.origin.ShowStorage.OpenRange;
 import com.lumendome.origin.ShowStorage.Span;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -245,7 +245,7 @@ public final class OriginServer {
 
   private Response readRanges(Request request, String show, List<Span> spans, int length) {
     ByteRange range = ByteRange.of(request, length);
-    ByteBuf bytes = ByteBufAllocator.DEFAULT.directBuffer(length);
+    ByteBuf bytes = PooledByteBufAllocator.DEFAULT.directBuffer(length);
     try {
       read(show, spans.getFirst().path(), () -> fill(spans, bytes.nioBuffer(0, length).slice()));
       return counted(spans, Response.ranged(range, bytes));

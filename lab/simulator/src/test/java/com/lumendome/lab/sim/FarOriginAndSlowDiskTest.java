@@ -73,6 +73,23 @@ class FarOriginAndSlowDiskTest {
   }
 
   @Test
+  void withNoOriginADiskOfTooLittleSpeedStillGivesSharpTiles() throws IOException {
+    Report report =
+        play(
+            WARM
+                + """
+                faults:
+                - {at_s: 0, do: crash, target: origin1}
+                - {at_s: 0, do: crash, target: origin2}
+                - {at_s: 5, do: slow_disk, target: s1, iops: 20, for_s: 0.9}
+                - {at_s: 6, do: slow_disk, target: s1, iops: 750, for_s: 60}
+                """);
+
+    assertThat(report.quality().stallS()).isZero();
+    assertThat(report.quality().view().meanDb()).isGreaterThan(33);
+  }
+
+  @Test
   void aThinLinkIsAsSharpFromDiskAsFromOrigins() throws IOException {
     String thin =
         """

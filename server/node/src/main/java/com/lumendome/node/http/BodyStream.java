@@ -2,6 +2,7 @@ package com.lumendome.node.http;
 
 import com.lumendome.node.fill.SendQueue;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -57,7 +58,7 @@ public final class BodyStream extends OutputStream {
 
   /** Has the bytes put straight into the buffer that goes to the socket. */
   public void send(int length, Filler filler) throws IOException {
-    ByteBuf piece = channel.alloc().directBuffer(length);
+    ByteBuf piece = PooledByteBufAllocator.DEFAULT.directBuffer(length);
     try {
       filler.fill(piece.nioBuffer(0, length));
       send(piece.writerIndex(length).retain());

@@ -14,8 +14,8 @@ import java.util.function.IntFunction;
  * Any thread may use it.
  */
 final class Bundler {
-  /** So many requests take about a fortieth of a core. */
-  static final int REQUESTS_A_SECOND = 500;
+  /** So many requests take about a fiftieth of a core. */
+  static final int REQUESTS_A_SECOND = 200;
 
   private static final long SECOND_US = 1_000_000;
 

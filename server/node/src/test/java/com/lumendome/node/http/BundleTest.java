@@ -118,7 +118,7 @@ class BundleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 1", "1100, 2", "5200, 10", "50000, 32"})
+  @CsvSource({"380, 1", "420, 2", "2100, 10", "50000, 32"})
   void bundlesGrowWithTheRateOfFetches(int fetchesASecond, int size) {
     List<Integer> sizes = new ArrayList<>();
     List<Runnable> flushes = new ArrayList<>();

@@ -125,6 +125,7 @@ public final class CacheMachine implements TileSource {
     memory.tick();
     reads.tick();
     remotes.tick();
+    disk.setOnlySource(remotes.isCutOff());
     disk.tick();
     fetcher.tick(baseBytesPerSecond);
     backfill.tick();

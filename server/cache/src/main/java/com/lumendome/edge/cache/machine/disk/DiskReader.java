@@ -28,6 +28,7 @@ final class DiskReader {
   private record Batch(long atMs, AtomicInteger open) {}
 
   final String name;
+  volatile boolean onlySource;
   private final DiskPace pace = new DiskPace();
   private final Queue<Batch> batches = new ArrayDeque<>();
   private final AtomicInteger burstReads = new AtomicInteger();

@@ -59,6 +59,15 @@ public final class DiskTier {
    */
   private static final double TURNOVER_S = 300;
 
+  /**
+   * The most that viewers' fetches write to each disk. A cold site that wrote all of 10 Gbps would
+   * spend a core on it, and wear a disk out in months.
+   */
+  static final double OFFERED_BYTES_PER_SECOND = 128e6;
+
+  /** Of that, what may come at once. All but the base layer in play must leave half of it. */
+  private static final double OFFERED_BURST_S = 4;
+
   /** A warming that is still wanted renews its room far more often. */
   private static final long RESERVED_MS = 60_000;
 
@@ -104,6 +113,7 @@ public final class DiskTier {
   private final CacheTime time;
   private final boolean used;
   private final TokenBucket sharpBytes;
+  private final TokenBucket offeredS;
 
   // Other threads read these.
   private final AtomicLong bytes = new AtomicLong();
@@ -119,6 +129,7 @@ public final class DiskTier {
     time = tools.time();
     used = limits.diskBytes() > 0;
     int count = ports.size();
+    offeredS = new TokenBucket(1, OFFERED_BURST_S, nowUs());
     for (DiskPort port : ports) {
       String name = count == 1 ? "the disk cache" : "cache disk " + (disks.size() + 1);
       DiskContents contents = new DiskContents(port, limits, count, time);
@@ -165,16 +176,17 @@ public final class DiskTier {
     }
   }
 
+  /** While no other source works, a slow disk's tiles are sold as fast as it reads them. */
+  public void setOnlySource(boolean only) {
+    disks.forEach(disk -> disk.reader.onlySource = only);
+  }
+
   /** Whether a disk is well, and every such disk has written nearly all that it was given. */
   public boolean takesBackfill() {
     List<Disk> well = disks.stream().filter(it -> it.isWell() && !it.reader.isSlow()).toList();
     return used
         && !well.isEmpty()
-        && well.stream()
-            .allMatch(
-                it ->
-                    it.contents.isSurveyed()
-                        && it.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES / 2);
+        && well.stream().allMatch(it -> it.contents.isSurveyed() && fullShare(it) < 0.5);
   }
 
   /** The segments whose index and base layer are there. */
@@ -310,13 +322,15 @@ public final class DiskTier {
     SegmentKey key = SegmentKey.of(where);
     Disk disk = toWrite(key);
     double stretchBytes = catalog.manifest().bitrates().segmentBytes() * ExtentName.SEGMENTS;
+    double fullShare = fullShare(disk);
     boolean taken =
         where.which().sharp()
-            ? disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES / 2
+            ? fullShare < 0.5
                 && disk.ledger().admits(key, stretchBytes)
                 && sharpBytes.take((double) Pieces.bytes(pieces), nowUs())
-            : disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES;
+            : fullShare < 1;
     if (taken) {
+      offeredS.spend(Pieces.bytes(pieces) / OFFERED_BYTES_PER_SECOND / disks.size());
       write(catalog, where, pieces, Purpose.PLAYED, waiter);
     } else {
       disk.writer.skip();
@@ -381,6 +395,14 @@ public final class DiskTier {
       disk.writer.write(catalog);
     }
     disk.writer.write(where, pieces, purpose, waiter);
+  }
+
+  /** How much is taken of a disk's queue, or of what may be offered at once. */
+  private double fullShare(Disk disk) {
+    offeredS.refill(nowUs());
+    return Math.max(
+        (double) disk.writer.queuedBytes() / MAX_QUEUED_WRITE_BYTES,
+        1 - offeredS.left() / OFFERED_BURST_S);
   }
 
   /** A stretch is on two disks only if the first failed for a while. */

@@ -33,8 +33,9 @@ public final class StoredSegment {
     return reader.name;
   }
 
+  /** Whether another source should be asked instead. */
   public boolean isSlow() {
-    return reader.isSlow();
+    return reader.isSlow() && !reader.onlySource;
   }
 
   /**

@@ -67,8 +67,8 @@ public final class Memory {
   /** Three seconds of one viewer's tiles at the top level, and its base layer read ahead. */
   private static final long BYTES_A_VIEWER = 16 << 20;
 
-  /** Of the limit, what may be read ahead. More would be evicted before it is played. */
-  private static final double AHEAD_SHARE = 0.75;
+  /** Of the limit, what may be read ahead. Sharp tiles come three times as fast, and evict it. */
+  private static final double AHEAD_SHARE = 0.25;
 
   private final long limitBytes;
   private final long heapBytes;

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches ahead of one show's playheads: the base layer far ahead of anyone, and just ahead of a
@@ -92,7 +93,7 @@ public final class ReadAhead {
   /** A far deadline is not kept, since the viewer may leave. If it stays, the site asks again. */
   void loadBase(int segment, long dueAtMs) {
     boolean near = dueAtMs - tools.time().nowMs() <= FetchClass.AHEAD_MS;
-    loadBase(segment, near ? Need.by(dueAtMs) : Need.SOME_TIME, Waiter.nobody());
+    loadBase(segment, near ? Need.by(dueAtMs) : Need.SOME_TIME, null);
   }
 
   /** What memory has no room for goes straight to the disk, or else is not read ahead. */
@@ -138,15 +139,19 @@ public final class ReadAhead {
     secured.set(segment);
   }
 
-  private void loadBase(int segment, Need need, Waiter<List<Payload>> waiter) {
+  private void loadBase(int segment, Need need, @Nullable Waiter<List<Payload>> asker) {
+    Waiter<List<Payload>> waiter = asker == null ? Waiter.nobody() : asker;
     loader.segment(
         segment,
         need,
         waiter.after(
             cached -> {
+              cached.wantAt(Math.min(need.dueAtMs(), tools.time().nowMs() + FetchClass.AHEAD_MS));
               if (cached.has(Pieces.BASE) || cached.isReadable(Pieces.BASE)) {
-                cached.wantAt(Math.min(need.dueAtMs(), tools.time().nowMs() + FetchClass.AHEAD_MS));
                 waiter.done().accept(List.of());
+              } else if (asker
+                  == null) { // A waiter would keep the answer's buffer from being reused.
+                loader.pieces.request(cached, Pieces.BASE_LAYER, need);
               } else {
                 loader.pieces.load(cached, Pieces.BASE_LAYER, need, waiter);
               }

@@ -13,6 +13,7 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,26 @@ class DiskTierTest {
   private final List<Drive> drives = new ArrayList<>(List.of(new Drive()));
   private CacheTime time = new CacheTime(0);
   private long nowMs;
+
+  @Test
+  void viewersWriteNoFasterThanADiskCanBearAndTheBaseLayerLast() {
+    DiskTier tier = start(1L << 40);
+    Catalog show = show("cold", 1);
+    BiPredicate<Pieces, Integer> takes =
+        (which, megabytes) -> {
+          Payload megabyte = new Bytes(ByteBuffer.allocate(1_000_000));
+          List<Payload> pieces = Collections.nCopies(megabytes, megabyte);
+          pass(tier, 25);
+          return tier.offer(show, where(show, 0, which), pieces, Waiter.nobody());
+        };
+
+    long tiles = IntStream.range(0, 400).filter(_ -> takes.test(new Pieces(1), 20)).count();
+
+    assertThat(tiles * 20e6 / DiskTier.OFFERED_BYTES_PER_SECOND).isBetween(11.5, 12.5);
+    assertThat(takes.test(Pieces.BASE_LAYER, 20)).isTrue();
+    assertThat(takes.test(Pieces.BASE_LAYER, 20)).isTrue();
+    assertThat(tier.takesBackfill()).isFalse();
+  }
 
   @Test
   void aScanDisplacesNothingPopular() {
