@@ -1,6 +1,9 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.disk.LoneViewer;
 import com.lumendome.bench.load.ProductJar;
+import com.lumendome.bench.nginx.LocalBucket;
+import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
@@ -9,6 +12,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
@@ -22,12 +26,17 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Fetches single tiles and whole packs from a real origin, over TLS, and checks every tile. */
+/**
+ * Fetches single tiles, lone viewers' views and whole packs from a real origin, over TLS, and
+ * checks every tile.
+ */
 @Command(name = "origin", description = "Finds how fast one origin serves tiles and packs.")
 final class OriginLoad implements Callable<Integer> {
   private static final int SEGMENTS = 20;
@@ -38,6 +47,9 @@ final class OriginLoad implements Callable<Integer> {
 
   @Option(names = "--at-once", description = "Requests under way.")
   int atOnce = 32;
+
+  @Option(names = "--minio", description = "The show is in a MinIO bucket, and not in a folder.")
+  boolean minio;
 
   private final List<SegmentIndex> indexes = new ArrayList<>();
 
@@ -51,21 +63,21 @@ final class OriginLoad implements Callable<Integer> {
     for (int segment = 0; segment < SEGMENTS; segment++) {
       indexes.add(new FolderStorage(cluster.settings().shows()).folder(show).readIndex(segment));
     }
+    LocalBucket bucket = minio ? moveToBucket(cluster, file, show) : null;
     Process origin =
         new ProcessBuilder(ProductJar.nodeCommand(cluster, file, "origin1"))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     // In an origin's role, the client has a network thread for each core.
-    try (Node client = new Node(file, "origin2", Role.ORIGIN);
+    try (bucket;
+        Node client = new Node(file, "origin2", Role.ORIGIN);
         OperatorClient operator = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       while (origin.isAlive() && !operator.isReady("origin1")) {
         Thread.sleep(200);
       }
-      for (int tiles : new int[] {1, Grid.TILES}) {
-        measure(client, show, tiles, origin);
-        System.out.println(
-            (tiles == 1 ? "tiles: " : "packs: ") + measure(client, show, tiles, origin));
-      }
+      report("tiles", () -> fetch(client, show, 1), origin);
+      report("views", () -> fetchView(client, show), origin);
+      report("packs", () -> fetch(client, show, Grid.TILES), origin);
     } finally {
       origin.destroyForcibly();
       Folders.delete(folder);
@@ -73,7 +85,65 @@ final class OriginLoad implements Callable<Integer> {
     return 0;
   }
 
-  private String measure(Node client, Digest show, int tiles, Process origin) {
+  /** MinIO's key goes into the cluster's own keys folder. */
+  private static LocalBucket moveToBucket(ClusterFile cluster, Path file, Digest show)
+      throws IOException {
+    int port = LocalCluster.freePorts(1);
+    LocalBucket bucket = new LocalBucket(file.resolveSibling(""), port);
+    bucket.fill(cluster.settings().shows().resolve(show.toString()));
+    String line = "s3: {endpoint: 'http://127.0.0.1:%d', region: us-east-1, bucket: shows}";
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("(?m)^shows: .*", "") + "\n" + line.formatted(port));
+    return bucket;
+  }
+
+  private void report(String what, IntSupplier fetch, Process origin) {
+    measure(fetch, origin);
+    System.out.println(what + ": " + measure(fetch, origin));
+  }
+
+  private int fetchView(Node client, Digest show) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int segment = random.nextInt(SEGMENTS);
+    SegmentIndex index = indexes.get(segment);
+    List<Integer> pieces =
+        LoneViewer.bursts(random.nextInt(3), random.nextInt(Grid.COLUMNS)).stream()
+            .flatMapToInt(burst -> IntStream.of(burst.numbers()))
+            .sorted()
+            .boxed()
+            .toList();
+    String path =
+        pieces.stream()
+            .map(
+                it ->
+                    Pieces.level(it)
+                        + ":"
+                        + Pieces.offset(index, it)
+                        + ":"
+                        + Pieces.size(index, it))
+            .collect(
+                Collectors.joining(",", "/v1/shows/" + show + "/" + segment + "/ranges?of=", ""));
+    ByteBuffer body =
+        client
+            .client()
+            .fetch("origin1", path, Urgency.unstated(true), PATIENCE_MS, ByteBuffer::allocate)
+            .join();
+    int at = 0;
+    for (int piece : pieces) {
+      check(body.slice(at, Pieces.size(index, piece)), Pieces.digest(index, piece), path);
+      at += Pieces.size(index, piece);
+    }
+    return at;
+  }
+
+  private static void check(ByteBuffer tile, Digest digest, String path) {
+    if (!Digest.of(tile).equals(digest)) {
+      throw new IllegalStateException("a wrong tile in " + path);
+    }
+  }
+
+  private String measure(IntSupplier fetch, Process origin) {
     LongAdder bytes = new LongAdder();
     Duration cpuBefore = origin.info().totalCpuDuration().orElseThrow();
     long startNs = System.nanoTime();
@@ -86,7 +156,7 @@ final class OriginLoad implements Callable<Integer> {
                     _ -> {
                       long count = 0;
                       for (; System.nanoTime() - startNs < seconds * 1_000_000_000L; count++) {
-                        bytes.add(fetch(client, show, tiles));
+                        bytes.add(fetch.getAsInt());
                       }
                       return count;
                     }))
@@ -110,9 +180,7 @@ final class OriginLoad implements Callable<Integer> {
     for (int tile = first; tile < first + tiles; tile++) {
       ByteBuffer bytes =
           ByteBuffer.wrap(body, index.offset(tile, level) - start, index.size(tile, level));
-      if (!Digest.of(bytes).equals(index.tileDigest(tile, level))) {
-        throw new IllegalStateException("a wrong tile in " + path);
-      }
+      check(bytes, index.tileDigest(tile, level), path);
     }
     return length;
   }

@@ -53,7 +53,7 @@ class ReleaseIT {
           .untilAsserted(
               () ->
                   assertThat(edge.process().info().arguments().orElse(new String[0]))
-                      .contains("-XX:+UseShenandoahGC", "-Xmx1664m"));
+                      .contains("-XX:+UseG1GC", "-Xmx1664m"));
     }
   }
 

@@ -11,13 +11,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The Java that nodes are started with. Builds of one version differ in their collectors. */
+/** The Java that nodes are started with.  */
 record Jdk(Path java) {
   /** Set by the launcher, whose {@code java} may be a script in front of the real one. */
   private static final String JAVA_PROPERTY = "lumen.java";
 
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC\\b");
-  private static final Map<List<String>, Boolean> STARTS = new ConcurrentHashMap<>();
+  
 
   static Jdk ofThisProcess() {
     String own = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -30,20 +30,5 @@ record Jdk(Path java) {
         .anyMatch(name -> COLLECTOR.matcher(System.getenv().getOrDefault(name, "")).find());
   }
 
-  boolean accepts(List<String> options) {
-    List<String> command = new ArrayList<>(List.of(java.toString(), "-Xmx32m"));
-    command.addAll(options);
-    command.add("-version");
-    return STARTS.computeIfAbsent(command, Jdk::succeeds);
-  }
-
-  private static boolean succeeds(List<String> command) {
-    ProcessBuilder quiet =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.DISCARD);
-    try {
-      return quiet.start().onExit().join().exitValue() == 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
+  
 }

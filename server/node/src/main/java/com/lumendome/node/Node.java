@@ -184,7 +184,11 @@ public final class Node implements AutoCloseable {
     bulkPeers.hangUp();
   }
 
-  public NodeClient client() {
+  public Network network() {
+ return network;
+ }
+
+ public NodeClient client() {
     return client;
   }
 

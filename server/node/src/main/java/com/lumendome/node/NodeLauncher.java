@@ -39,19 +39,21 @@ public final class NodeLauncher {
 
   private static final List<String> SERIAL = List.of("-XX:+UseSerialGC");
 
-  /** Has the shortest pauses. See journal/edge-jvm.md. */
-  private static final List<String> SHENANDOAH =
+  /**
+   * Its pauses last about a tick, and it takes a tenth less CPU than Shenandoah. The buffers of
+   * fetches must be small against a region. See journal/from-origins.md.
+   */
+  private static final List<String> EDGE_G1 =
       List.of(
-          "-XX:+UseShenandoahGC",
-          "-XX:ShenandoahGCMode=generational",
-          // Two of its threads would otherwise wake every millisecond.
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:ShenandoahControlIntervalMin=20",
-          "-XX:ShenandoahControlIntervalMax=50",
-          // A cold site goes from idle to 500 MB/s at once, and would run dry in a late cycle.
-          "-XX:ShenandoahMinFreeThreshold=35");
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:G1HeapRegionSize=4m",
+          // The edge grows the heap as viewers come, and the collector only if it must.
+          "-XX:GCTimeRatio=2",
+          "-XX:MinHeapFreeRatio=20",
+          "-XX:MaxHeapFreeRatio=100",
+          "-XX:+ExplicitGCInvokesConcurrent");
 
-  /** For a JDK that was built without Shenandoah, as Oracle's is. */
   private static final List<String> G1 = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
 
   private static final List<String> SMALL =
@@ -63,8 +65,7 @@ public final class NodeLauncher {
    */
   private static final List<String> LARGE =
       List.of(
-          "-XX:+UseTransparentHugePages",
-          "-Xms24m",
+          "-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders", "-Xms24m",
           "-XX:TrimNativeHeapInterval=5000",
           "-XX:MaxInlineLevel=5",
           "-XX:FreqInlineSize=100",
@@ -173,7 +174,7 @@ public final class NodeLauncher {
       // In a large sale, the serial collector stops an origin for 80 ms. See
       // journal/ticket-rush.md.
       List<String> plain = member.role() == Role.ORIGIN ? G1 : SERIAL;
-      options.addAll(large ? shortPauses(Jdk.ofThisProcess()) : plain);
+      options.addAll(large ? EDGE_G1 : plain);
       if (large) {
         int wanted = Math.ceilDiv(cluster.site(member.id()).viewers(), VIEWERS_A_COLLECTOR);
         // Most of the cores are left to serve viewers.
@@ -193,9 +194,7 @@ public final class NodeLauncher {
     return options;
   }
 
-  static List<String> shortPauses(Jdk jdk) {
-    return jdk.accepts(SHENANDOAH) ? SHENANDOAH : G1;
-  }
+  
 
   public static boolean isSmallEdge(ClusterFile cluster, String id) {
     return cluster.linkMbpsAt(id) <= SMALL_LINK_MBPS
@@ -206,10 +205,7 @@ public final class NodeLauncher {
     long shareMb = EdgeMemory.shareMb(EdgeMemory.availableMb(), cluster, nodes, id);
     EdgeMemory memory = EdgeMemory.within(shareMb, cluster, id);
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
-    if (!isSmallEdge(cluster, id)) {
-      // The edge raises it as viewers come.
-      options.add("-XX:SoftMaxHeapSize=" + memory.heapTargetMb(0, 0) + "m");
-    }
+    
     options.add("-Xmx" + memory.heapMb() + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);

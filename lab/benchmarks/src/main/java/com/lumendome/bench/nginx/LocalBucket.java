@@ -10,13 +10,13 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** A MinIO in the benchmark's own network, whose one bucket is open to all and holds the shows. */
-final class LocalBucket implements AutoCloseable {
+public final class LocalBucket implements AutoCloseable {
   static final String PATH = "/shows";
 
   private final MinioServer server;
   private final Process process;
 
-  LocalBucket(Path folder, int port) throws IOException {
+  public LocalBucket(Path folder, int port) throws IOException {
     Address address = Address.loopback(port);
     server =
         new MinioServer(MinioServer.bucketAt(address), folder, new Keys(folder.resolve("keys")));
@@ -24,7 +24,7 @@ final class LocalBucket implements AutoCloseable {
     process = server.start(address);
   }
 
-  void fill(Path show) throws IOException {
+  public void fill(Path show) throws IOException {
     server.createBucket();
     server.allowAnybody("s3:*");
     new BucketFiller(server).fill(List.of(new ShowFolder(show)));

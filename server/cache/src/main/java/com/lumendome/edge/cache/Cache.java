@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.node.ThreadPriority;
+
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
@@ -70,6 +72,11 @@ public final class Cache implements TileSource, AutoCloseable {
             new CachePorts(sources, List.copyOf(disks), slabs, thread::gather, health, meters),
             MachineLoop.nowUs());
     thread.start(machine);
+  }
+
+  /** Gives the cache's thread a nice value. */
+  public void setPriority(int nice) {
+    thread.execute(() -> ThreadPriority.set(nice));
   }
 
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */

@@ -1,5 +1,7 @@
 package com.lumendome.node.net;
 
+import com.lumendome.node.ThreadPriority;
+
 import com.lumendome.node.Background;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.Member;
@@ -61,6 +63,13 @@ public final class Network implements AutoCloseable {
   public void schedule(Runnable task, long delayMs) {
     if (!group.isShuttingDown()) {
       group.schedule(Background.guarded(task), delayMs, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Gives its threads a nice value. */
+  public void setPriority(int nice) {
+    if (!group.isShuttingDown()) {
+      group.forEach(loop -> loop.execute(() -> ThreadPriority.set(nice)));
     }
   }
 
