@@ -1,23 +1,15 @@
 package com.lumendome.node;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The Java that nodes are started with.  */
+/** The Java that nodes are started with. */
 record Jdk(Path java) {
   /** Set by the launcher, whose {@code java} may be a script in front of the real one. */
   private static final String JAVA_PROPERTY = "lumen.java";
 
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC\\b");
-  
 
   static Jdk ofThisProcess() {
     String own = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -29,6 +21,4 @@ record Jdk(Path java) {
     return Stream.of("LUMEN_JAVA_OPTS", "JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS")
         .anyMatch(name -> COLLECTOR.matcher(System.getenv().getOrDefault(name, "")).find());
   }
-
-  
 }

@@ -185,10 +185,10 @@ public final class Node implements AutoCloseable {
   }
 
   public Network network() {
- return network;
- }
+    return network;
+  }
 
- public NodeClient client() {
+  public NodeClient client() {
     return client;
   }
 

@@ -48,6 +48,9 @@ public final class NodeLauncher {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:G1HeapRegionSize=4m",
+          // One pause on a busy machine would shrink the young generation to one region.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=25",
           // The edge grows the heap as viewers come, and the collector only if it must.
           "-XX:GCTimeRatio=2",
           "-XX:MinHeapFreeRatio=20",
@@ -65,7 +68,9 @@ public final class NodeLauncher {
    */
   private static final List<String> LARGE =
       List.of(
-          "-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders", "-Xms24m",
+          "-XX:+UseTransparentHugePages",
+          "-XX:+UseCompactObjectHeaders",
+          "-Xms24m",
           "-XX:TrimNativeHeapInterval=5000",
           "-XX:MaxInlineLevel=5",
           "-XX:FreqInlineSize=100",
@@ -78,10 +83,8 @@ public final class NodeLauncher {
   /** On fewer, that work takes the viewers' CPU for a minute. See journal/redirect-storm.md. */
   private static final int EVERY_BRANCH_CORES = 4;
 
-  /**
-   * They keep a collector's thread a sixth busy. More threads spin while they wait for each other.
-   */
-  private static final int VIEWERS_A_COLLECTOR = 5_000;
+  /** A pause then lasts about 15 ms. More threads spin while they wait for each other. */
+  private static final int VIEWERS_A_COLLECTOR = 500;
 
   private NodeLauncher() {}
 
@@ -177,8 +180,7 @@ public final class NodeLauncher {
       options.addAll(large ? EDGE_G1 : plain);
       if (large) {
         int wanted = Math.ceilDiv(cluster.site(member.id()).viewers(), VIEWERS_A_COLLECTOR);
-        // Most of the cores are left to serve viewers.
-        options.add("-XX:ConcGCThreads=" + Math.max(1, Math.min(wanted, cores / 4)));
+        options.add("-XX:ParallelGCThreads=" + Math.clamp(wanted, 1, cores));
       }
     }
     options.addAll(
@@ -194,8 +196,6 @@ public final class NodeLauncher {
     return options;
   }
 
-  
-
   public static boolean isSmallEdge(ClusterFile cluster, String id) {
     return cluster.linkMbpsAt(id) <= SMALL_LINK_MBPS
         && cluster.site(id).cacheMemoryMb() <= SMALL_CACHE_MB;
@@ -205,7 +205,7 @@ public final class NodeLauncher {
     long shareMb = EdgeMemory.shareMb(EdgeMemory.availableMb(), cluster, nodes, id);
     EdgeMemory memory = EdgeMemory.within(shareMb, cluster, id);
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
-    
+
     options.add("-Xmx" + memory.heapMb() + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);

@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.node.ThreadPriority;
-
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
@@ -21,6 +19,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.MachineLoop;
+import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;

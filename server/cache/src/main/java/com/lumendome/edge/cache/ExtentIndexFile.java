@@ -39,7 +39,7 @@ record ExtentIndexFile(Path path) {
   private static final int ENTRY_BYTES = Digest.BYTES + 1 + 4 + 8 + 4 + 8;
 
   /** Twice what the most extents take. */
-  private static final int MOST_BYTES = 32 << 20;
+  private static final int MOST_BYTES = 64 << 20;
 
   private static final List<ExtentName.Kind> KINDS = List.of(ExtentName.Kind.values());
 

@@ -10,8 +10,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Grows the heap with the audience. The collector would fill a whole heap with garbage even for
- * three viewers, and grow a small one too late for a crowd. It never shrinks: a site that
- * has been full once will be full again.
+ * three viewers, and grow a small one too late for a crowd. It never shrinks: a site that has been
+ * full once will be full again.
  */
 final class HeapTarget implements AutoCloseable {
   private static final String FREE_PERCENT = "MinHeapFreeRatio";
@@ -30,8 +30,8 @@ final class HeapTarget implements AutoCloseable {
   HeapTarget(IntSupplier wantedMb) {
     this.wantedMb = wantedMb;
     if (Boolean.parseBoolean(jvm.getVMOption("ExplicitGCInvokesConcurrent").getValue())) {
-timer.scheduleWithFixedDelay(this::follow, 0, EVERY_MS, TimeUnit.MILLISECONDS);
-}
+      timer.scheduleWithFixedDelay(this::follow, 0, EVERY_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   /** G1 takes no size while it runs, but after it has marked the heap it keeps a share free. */

@@ -1,8 +1,7 @@
 package com.lumendome.node.net;
 
-import com.lumendome.node.ThreadPriority;
-
 import com.lumendome.node.Background;
+import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.Member;
 import io.netty.bootstrap.Bootstrap;

@@ -47,8 +47,8 @@ public final class DiskTier {
    */
   static final long MAX_QUEUED_WRITE_BYTES = 64 << 20;
 
-  /** Bounds the heap. It is both layers of 580 two-hour shows, or 75 TB if they are whole. */
-  static final int MOST_EXTENTS = 1 << 18;
+  /** Bounds the heap. It is both layers of 1,160 two-hour shows, or 150 TB if they are whole. */
+  static final int MOST_EXTENTS = 1 << 19;
 
   /** More than a site's viewers have within their read-ahead. */
   static final int MOST_SEGMENTS_IN_USE = 1 << 16;
