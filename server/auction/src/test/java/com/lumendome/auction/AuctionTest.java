@@ -34,6 +34,18 @@ class AuctionTest {
   }
 
   @Test
+  void aColdSiteOrdersNoFasterThanItsLinkCouldSend() {
+    fill();
+    site.run(4_000);
+    site.viewers.forEach(viewer -> viewer.lacksTiles = true);
+    site.viewers.forEach(viewer -> viewer.sharesByBid = _ -> view(48, 12, 1));
+
+    site.run(50);
+
+    assertThat(site.viewers).filteredOn(viewer -> viewer.misses > 0).hasSizeBetween(1, CROWD / 2);
+  }
+
+  @Test
   void aFullSiteSellsItsWholeLinkAndAlmostAllOfItOnTime() {
     fill();
     site.run(10_000);

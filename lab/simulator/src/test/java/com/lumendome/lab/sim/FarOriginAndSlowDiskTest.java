@@ -40,6 +40,24 @@ class FarOriginAndSlowDiskTest {
   }
 
   @Test
+  void loneViewersWithLittleMemoryCostAboutAsManyBytesAsTheyAreSent() throws IOException {
+    Report report =
+        playAll(
+            """
+            name: test
+            seed: 5
+            duration_s: 12
+            origin_rtt_ms: 8
+            cache: {memory_mb: 100, disk_mb: 0}
+            generate: {viewers: 100, show_seconds: 3600, timing: scattered, history: 0}
+            """);
+
+    var site = report.sites().get("s1");
+    assertThat(site.sentGbps()).isGreaterThan(0.45);
+    assertThat(site.fillGbps()).isLessThan(1.2 * site.sentGbps());
+  }
+
+  @Test
   void narrowOriginsCostLevelsAndNeverTheBaseLayer() throws IOException {
     Report report = play("origin_mbps: 200");
     Report narrower = play("origin_mbps: 100");

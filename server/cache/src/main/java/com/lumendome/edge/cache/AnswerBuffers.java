@@ -8,13 +8,15 @@ import java.util.Map;
 import java.util.WeakHashMap;
 
 /**
- * Heap buffers for what sources send, in sizes that double. At a gigabyte a second, new ones would
- * keep the collector running. One that is never given back is ordinary garbage, so only who knows
- * that it is the last user gives one back. Any thread may call it.
+ * Heap buffers for what sources send, in four sizes to each doubling. At a gigabyte a second, new
+ * ones would keep the collector running. One that is never given back is ordinary garbage, so only
+ * who knows that it is the last user gives one back. Any thread may call it.
  */
 final class AnswerBuffers {
-  /** What a full site fetches in two ticks, in buffers that are half as large again. */
-  private static final long MOST_FREE_BYTES = 96 << 20;
+  /** No more are ever made than are in use at once, which the fetches' window bounds. */
+  private static final long MOST_FREE_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+  private static final int LEAST_STEP_BYTES = 1_024;
 
   private final Map<Integer, Deque<byte[]>> freeByLength = new HashMap<>();
 
@@ -25,7 +27,8 @@ final class AnswerBuffers {
   private long freeBytes;
 
   synchronized ByteBuffer take(int length) {
-    int capacity = ReadBuffers.capacityFor(length);
+    int step = Math.max(LEAST_STEP_BYTES, Integer.highestOneBit(length) / 4);
+    int capacity = Math.ceilDiv(length, step) * step;
     byte[] array = free(capacity).poll();
     if (array == null) {
       array = new byte[capacity];

@@ -39,12 +39,8 @@ final class ReadBuffers {
     }
   }
 
-  static int capacityFor(int length) {
-    return 2 * Integer.highestOneBit(Math.max(length, LEAST_BYTES) - 1);
-  }
-
   Lent take(int length) {
-    int power = Integer.numberOfTrailingZeros(capacityFor(length));
+    int power = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(length, LEAST_BYTES) - 1);
     Deque<ByteBuffer> free = freeBySize.get(power);
     ByteBuffer bytes;
     synchronized (free) {

@@ -45,6 +45,10 @@ public final class FillPrice {
   }
 
   private final double viewerBytesPerSecond;
+
+  /** Without a bound, a second with next to no supply would keep the price up for ten. */
+  private final double mostDemand;
+
   private final CacheTime time;
 
   /** As so many viewers who share no tile. */
@@ -59,6 +63,7 @@ public final class FillPrice {
 
   FillPrice(CacheLimits limits, CacheTime time) {
     this.time = time;
+    mostDemand = FREE_VIEWERS + 2.0 * limits.viewers();
     viewerBytesPerSecond = limits.viewerBytesPerSecond();
     tickedAtMs = time.nowMs();
   }
@@ -94,8 +99,10 @@ public final class FillPrice {
         Math.max(LEAST_SHARE * viewerBytesPerSecond, SOLD_SHARE * supplyBytesPerSecond);
     double spent = Math.min(1, sharpBytes * 1e3 / (forSharp * SMOOTHING_MS));
     demand =
-        Math.max(
-            hasDeterred((long) SMOOTHING_MS) ? LEAST_DEMAND : 1, demand * Math.exp(spent - weight));
+        Math.clamp(
+            demand * Math.exp(spent - weight),
+            hasDeterred((long) SMOOTHING_MS) ? LEAST_DEMAND : 1,
+            mostDemand);
 
     sharpBytes = 0;
     tickedAtMs = time.nowMs();
