@@ -21,7 +21,7 @@ each distinct stretch, and linked. The edge has no saved index then, and finds t
 
 - A tile passes for another if both have the same place in the same stretch of the pool. That takes an error of a multiple of 32 segments, or of the show, and then happens one time in six. No stretch follows itself. A fault that recurs is caught; a single one may not be.
 - The page cache holds the whole pool, so a run measures CPU and not the disk, unless `pool_seconds` is larger than memory.
-- Linked extents share their bytes, so damage to one is damage to all. A bucket has no links, and is refused.
+- Linked extents share their bytes, so damage to one is damage to all. A real MinIO [can be linked too](peak.md).
 
 ## Scores
 

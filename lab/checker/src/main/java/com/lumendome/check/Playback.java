@@ -84,7 +84,9 @@ final class Playback {
     still = Spans.of(nowUs, dueUs);
   }
 
+  /** A player reckons the start from its sites' clocks, so it may begin that much out of step. */
   void showing(long startUs) {
+    dueUs += showingUs.isEmpty() && onScreen < 0 ? IN_STEP_US - FRAME_SLACK_US : 0;
     showingUs = OptionalLong.of(startUs);
   }
 

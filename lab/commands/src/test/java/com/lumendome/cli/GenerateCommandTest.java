@@ -48,6 +48,15 @@ class GenerateCommandTest {
   }
 
   @Test
+  void aPremiereAndAFillLinkSurviveExpanding() {
+    assertThat(generate("viewers=4", "history=0", "premiere=0.5,15", "fill_mbps=100", "--expand"))
+        .isZero();
+    Scenario scenario = ScenarioReader.read(folder.resolve("scenario.yaml"));
+    assertThat(scenario.show("premiere").showingAtUs()).contains(15_000_000L);
+    assertThat(scenario.site("s1").place().fillMbps()).contains(100.0);
+  }
+
+  @Test
   void aBadKeyIsNamedAndLeavesNoFile() {
     assertThat(generate("viewers=many")).isEqualTo(ExitStatus.BAD_INPUT);
     assertThat(said.toString()).startsWith("lumen: viewers must be a number");

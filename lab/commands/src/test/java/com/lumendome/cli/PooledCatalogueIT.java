@@ -32,7 +32,7 @@ class PooledCatalogueIT {
         bucket_servers: 1
         cache: {pool_seconds: 64}
         generate:
-          {viewers: 6, shows: 2, show_seconds: 7200, timing: scattered, join_over_s: 1, history: 0,
+          {viewers: 6, shows: 2, show_seconds: 600, timing: scattered, join_over_s: 1, history: 0,
            site_link_mbps: [100], fill_mbps: 5000, premiere: {share: 0.5, at_s: 5}}
         faults: [{at_s: 5, do: crash, target: origin1}, {at_s: 5, do: crash, target: origin2}]
         """);

@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
       "  fill_mbps=(sites fetch and feed each other over the viewers' link)",
       "  real_size_sites=0 (exempt from the byte scale) real_size_link_mbps=(as the others)",
       "  link_mbps=25,200 rtt_ms=20 (a range, or one value)",
+      "  premiere=SHARE,SECONDS (so many of the viewers attend a showing then)",
       "  slow_share=0 (of the viewers) slow_link_mbps=3,10",
       "  loss_pct=0 (a range) link_trace=FILE,FILE queue_ms=100 network_share=1 detour_ms=0",
       "  wifi=false dropout_every_s=10 dropout_ms=100,600",
@@ -55,7 +56,6 @@ final class GenerateCommand implements Callable<Integer> {
           "site_link_mbps",
           "largest_links_mbps",
           "slow_link_mbps",
-          "fill_mbps",
           "real_size_link_mbps",
           "link_mbps",
           "rtt_ms",
@@ -129,6 +129,13 @@ final class GenerateCommand implements Callable<Integer> {
   private static String yaml(String key, String value) {
     if (LISTS.contains(key)) {
       return Stream.of(value.split(",", -1)).map(item -> scalar(key, item)).toList().toString();
+    }
+    if (key.equals("premiere")) {
+      String[] parts = value.split(",", -1);
+      if (parts.length != 2) {
+        throw new BadInputException("premiere is SHARE,SECONDS, such as 0.5,15");
+      }
+      return "{share: %s, at_s: %s}".formatted(scalar(key, parts[0]), scalar(key, parts[1]));
     }
     return scalar(key, value);
   }

@@ -55,7 +55,7 @@ public final class SimulatedViewer {
   private static final long LULL_BUFFER_US = 3_000_000;
 
   /** A player reckons a showing's start by itself, and has not stalled if it is this late. */
-  private static final long SHOWING_SLACK_US = 50_000;
+  private static final long SHOWING_SLACK_US = 100_000;
 
   private static final long TURN_SPAN_US = 1_500_000;
   private static final double TURN_DEG = 60;

@@ -241,7 +241,9 @@ final class MachineRunner {
       List<String> command = layout.command(cluster, id, true);
       nodes.put(id, new NodeProcess(id, command, folder, network, null, children, alarm::raise));
     }
-    listener.step("Starting " + String.join(", ", nodes.keySet()));
+    if (!nodes.isEmpty()) {
+      listener.step("Starting " + String.join(", ", nodes.keySet()));
+    }
     nodes.values().forEach(NodeProcess::start);
     return nodes;
   }

@@ -1,0 +1,82 @@
+# Playing the peak
+
+**Problem.** The peak had only been played with a few short shows, unrouted, behind nginx. `scenarios/peak.yaml` has a premiere, 100 two-hour shows, the front door and a real bucket.
+All figures here are single runs on a shared machine. A *core* of a slowed run is what it would take at full speed: the cores in use, times the slowdown.
+
+## 100 two-hour shows in a bucket
+
+They are five million objects, and 650 GB even at a twentieth of their size. Only the last two rows were built.
+
+| Option | Outcome |
+|---|---|
+| Upload only what some viewer reaches | Still about 400,000 objects, and sites that place base layers would ask for the rest |
+| A server of our own that speaks S3 | It would not cost what a bucket does |
+| Upload the [pool](large-catalogues.md) once, and link its repeats in MinIO's folder | MinIO keeps no key inside an object, so it serves a link as any other. Filling took 70 s on two cores, in every run |
+| **The same, kept in the cache of shows** | 19 s on 14 cores, once. Each run starts a fresh MinIO whose bucket is a link to that |
+
+MinIO does not list the linked segments, so such a bucket cannot test `publish` or `unpublish`.
+
+## A showing in a scenario
+
+A showing cannot be moved, and its tickets name it. But a run's start is chosen only once the crowds are ready. So crowds hear the start early, by 3 s and a millisecond for each ticket,
+and then all schedule the same private showing and buy their tickets. A public one would have been fetched beforehand.
+
+The checker first reported a viewer that caught up after a stall as out of order. The record now says when the showing starts, and a viewer may gain time until it is 100 ms ahead of it. The stall still counts.
+
+A routed viewer of a real run had no known place, so it raced up to 16 sites, while a simulated one asked once. Its ticket is now sold to an address that `address_ranges` puts at its site.
+
+## The catalogue is warm
+
+Five sites had 1,600 viewers, half of them alone in the catalogue, at about 25 Mbps each before the byte scale.
+
+| The catalogue | Edges, cores | MinIO, cores | `worst5_db` |
+|---|---|---|---|
+| Cold; the machine was full | 14 | 6 | 29.55 |
+| On the sites' disks | 7 to 10 | 0.5 | 40.05 |
+| Cold, simulated, where CPU is free | | | 42.88 |
+
+A cold peak would need over 600 cores, and the edge's profile was flat. So each site holds the shows of its own viewers, as placement would have it, and the bucket supplies the premiere and the shows of those who fail over.
+Warming 120 disks would take about three million links, so edges that never evict share one folder for each show.
+
+All of the second row's gap came from two segments of the premiere, whose top levels the sites did not read ahead. The simulator had not shown that.
+
+## Why a slowed fleet lost 10 dB, or collapsed
+
+Of two runs of `fleet.yaml` with `--slowdown 9` on version 0.5.0, one scored 10 dB below the simulator on a machine that was 90% busy. The other sent 2% of its bytes, until a crowd ran out of files.
+
+**The first guess was the kernel's clock,** which `faketime` cannot slow. A site read its sockets' round trips and queueing times nine times too long, and their rates nine times too low, and a link between nodes timed out after 55 ms in place of 500.
+`KernelClock` now converts them. But on a half-idle machine, sites with and without it, in one run, differed by only 0.13 dB.
+
+**The crowds were starved.** Each process had a session of its own, and Linux, with `sched_autogroup_enabled`, divides busy cores equally among sessions. Edges work in bursts, so a crowd of thousands got little more than the smallest edge,
+even while cores were sometimes idle. A player whose thread is late asks for no sharp tiles. Version 0.5.0 shows it with 2,400 viewers on 12 sites, on two cores slowed seven times:
+
+| Processes | Machine busy | The crowd ran late, ms | Base layer in view | `mean_db` | Stalled, s |
+|---|---|---|---|---|---|
+| A session each | 85 to 90% | 1,066 | 86% | 30.96 | 367 |
+| The same, while a build took part of the cores | | 1,031 | 89% | 29.53 | 2,316 |
+| **One session, and edges at `nice` 10** | 95 to 100% | 509 | 46% | 35.51 | 124 |
+
+In the first row no edge said that it was short of CPU, and in the second the fleet sent 5% of its links' rate. In the third the edges say so, and sell less: that machine is simply too small.
+An origin is starved in the same way, which fits the sites' reports of silent origins in the collapsed run, but that part was not reproduced.
+
+A crowd now also fails a dial when its files are nearly used up, and the summary says so. Before, it could not open its own record, and the run was lost.
+
+| Also tried, for the cost of a slowed run | Outcome |
+|---|---|
+| The optimising compiler in small edges | 1.97 cores an edge, against 1.54 to 1.85. It does not repay itself in 20 s |
+| Huge pages and compact headers there | 1.48. Kept |
+| The clock library without its lock | It blocked signals at each reading, which was 4% of an edge. Kept |
+| A concurrent collector in crowds, with a third of the heap | It took a quarter of the crowd |
+| The parallel collector, whose pauses a slowed viewer hardly sees | 9%. Kept, with no rehearsal |
+
+## The cuts of the peak
+
+| Scenario | Real cores; slowdown | Cores needed | Promises | `worst5_db` | Premiere within 100 ms |
+|---|---|---|---|---|---|
+| `peak-region`, of 45 s | 14; 3 | over 42 | held | 30.62 | all |
+| `peak-quarter` | 14; 8 | 98 | held | 40.06 | all |
+| `peak-quarter`, simulated | | | held | 40.29 | all |
+
+The region was short of CPU once five of its 15 sites had faults. The quarter took 6 minutes and 24 GB. Its mean stayed within 0.4 dB of the simulation in every second. The largest gap was at the site whose packets to its viewers were dropped: 33.6 dB against 36.7.
+
+**The question that is left** is for separate machines: does the peak keep its picture, and its limits on clearings and regrants, when work takes its true time and the bytes cross a real network?
