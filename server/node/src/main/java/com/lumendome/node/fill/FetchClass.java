@@ -18,7 +18,7 @@ public enum FetchClass {
 
   /** Of a base layer that is played after so long. */
   public static FetchClass ofBase(long slackMs) {
-    return slackMs <= DUE_MS ? BASE_DUE : slackMs <= AHEAD_MS ? BASE_AHEAD : BACKGROUND;
+    return slackMs <= DUE_MS ? BASE_DUE : BASE_AHEAD;
   }
 
   /** Whether it may be kept waiting, so that no base layer must share its connection. */

@@ -19,6 +19,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
+import com.lumendome.node.fill.FetchClass;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -63,6 +64,7 @@ final class CacheRig implements SourcePort, HealthPort {
     long delayMs = 1;
 
     LongSupplier readMs = () -> 0;
+    long pingExtraMs;
     int pings;
     int mostPings;
 
@@ -102,6 +104,8 @@ final class CacheRig implements SourcePort, HealthPort {
 
   final Map<String, Far> sources =
       new HashMap<>(Map.of("o1", origin1, "o2", origin2, "s2", neighbor, "store", store));
+
+  final Map<Wanted, FetchClass> firstAskedAs = new HashMap<>();
 
   /** Asked for and not yet answered. */
   final List<Wanted> underWay = new ArrayList<>();
@@ -199,6 +203,7 @@ final class CacheRig implements SourcePort, HealthPort {
     Far source = Objects.requireNonNull(sources.get(name));
     source.asked.add(wanted);
     underWay.add(wanted);
+    firstAskedAs.putIfAbsent(wanted, urgency.kind());
     source.stripes.put(wanted, stripes);
     boolean silent = source.dead || source.hangsOn.test(wanted);
     Answer answer = silent ? SILENCE : source.answers.apply(wanted);
@@ -219,7 +224,7 @@ final class CacheRig implements SourcePort, HealthPort {
     boolean answers = !source.dead;
     source.mostPings = Math.max(source.mostPings, ++source.pings);
     after(
-        answers ? source.delayMs : STALL_MS,
+        answers ? source.delayMs + source.pingExtraMs : STALL_MS,
         () -> {
           source.pings--;
           reply.accept(answers ? new Answer.Pong(source.load) : SILENCE);

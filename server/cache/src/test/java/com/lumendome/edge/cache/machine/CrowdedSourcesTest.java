@@ -8,6 +8,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource.Show;
+import com.lumendome.node.fill.FetchClass;
 import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
@@ -52,6 +53,37 @@ class CrowdedSourcesTest {
     rig.pass(2_000);
 
     assertThat(requestsForASlowBaseLayer()).isOne();
+  }
+
+  @Test
+  void aSlowFirstRoundTripDoesNotMakeANarrowPathSeemWide() {
+    rig.bothOrigins(origin -> origin.sampleMs = 30);
+    rig.bothOrigins(origin -> origin.pingExtraMs = 400);
+    rig.pass(2_500);
+    rig.bothOrigins(origin -> origin.pingExtraMs = 0);
+    rig.pass(8_000);
+    rig.bothOrigins(origin -> origin.readMs = () -> 900);
+
+    rig.cache.prepare(CacheRig.ID, 50);
+    rig.pass(800);
+
+    assertThat(rig.fromOrigins()).containsOnlyOnce(new Wanted.ShowFiles(CacheRig.ID));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, false", "1100, true"})
+  void baseLayersThatComeSlowerThanTheyPlayAreFetchedFurtherAhead(long readMs, boolean further) {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
+    Show show = rig.open();
+    rig.pass(1_000);
+    rig.bothOrigins(origin -> origin.delayMs = 100);
+    rig.bothOrigins(origin -> origin.readMs = () -> readMs);
+    rig.soon(() -> show.base(40));
+
+    show.playing(40);
+    rig.pass(10_000);
+
+    assertThat(rig.firstAskedAs.get(HEAD) == FetchClass.BASE_AHEAD).isEqualTo(further);
   }
 
   /** Thousands of them once overflowed the stack. */

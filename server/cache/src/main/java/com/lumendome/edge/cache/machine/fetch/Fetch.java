@@ -60,10 +60,10 @@ public final class Fetch<T> {
   }
 
   public FetchClass classAt(long nowMs) {
-    if (sharp) {
-      return need.hasDeadline() ? FetchClass.SHARP : FetchClass.BACKGROUND;
+    if (!need.hasDeadline()) {
+      return FetchClass.BACKGROUND;
     }
-    return FetchClass.ofBase(need.dueAtMs() - nowMs);
+    return sharp ? FetchClass.SHARP : FetchClass.ofBase(need.dueAtMs() - nowMs);
   }
 
   Urgency urgency(long nowMs, OwnerRank rank, boolean hasCrowd) {

@@ -36,6 +36,8 @@ public final class Fetcher {
   /** Base layers for so long may always be in flight, or for as long as a fetch takes. */
   private static final long LEAST_PACE_MS = 500;
 
+  private static final long ERRATIC_MS = 30_000;
+
   /** In seconds of one viewer's share: 2 MB at real size. */
   private static final double IDLE_WINDOW_S = 3.2;
 
@@ -119,6 +121,12 @@ public final class Fetcher {
   /** Whether base layers have lately waited for each other. Any thread may ask. */
   public boolean isBacklogged() {
     return backlogged;
+  }
+
+  /** Whether a base layer may take seconds, as on a full path whose losses only timers repair. */
+  public boolean areBasesErratic() {
+    return window.wereBasesLateSince(time.nowMs() - ERRATIC_MS)
+        && Double.isInfinite(remotes.statedBytesPerSecond());
   }
 
   /** Whether the sources work, and have time for more than the viewers need. */

@@ -121,9 +121,12 @@ final class FillWindow {
     return time.nowMs() - crowdedAtMs < CROWDED_MS;
   }
 
-  /** Whether that has made base layers late, which shows a queue that pings do not pass. */
-  boolean wereBasesLate() {
-    return time.nowMs() - basesLateAtMs < CROWDED_MS;
+  /**
+   * Whether a crowd has made a base layer slower than it plays since then, which pings may not
+   * show.
+   */
+  boolean wereBasesLateSince(long atMs) {
+    return basesLateAtMs >= atMs;
   }
 
   /** Whether sharp tiles take about as little as they can. */
@@ -159,8 +162,7 @@ final class FillWindow {
     justCameBytes += sharp && time.nowMs() - askedAtMs < LEAST_FETCH_MS ? (double) answerBytes : 0;
     lateShare += ((late ? 1 : 0) - lateShare) / ANSWERS_REMEMBERED;
     boolean mostAreLate = late && lateShare > 0.5;
-    basesLateAtMs =
-        !sharp && (late || slowerThanPlay) && isCrowded() ? time.nowMs() : basesLateAtMs;
+    basesLateAtMs = !sharp && slowerThanPlay && isCrowded() ? time.nowMs() : basesLateAtMs;
     // By time and not by bytes, or each base layer would count as a whole round of a small window.
     double rounds = Math.min(1, (time.nowMs() - answeredAtMs) / ROUND_MS);
     answeredAtMs = time.nowMs();

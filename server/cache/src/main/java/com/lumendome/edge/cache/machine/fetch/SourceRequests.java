@@ -55,7 +55,7 @@ final class SourceRequests {
   /** Whether base layers have lately waited for each other, so that a second request would harm. */
   boolean isBacklogged() {
     return remotes.backlog.wasLongSince(time.nowMs() - FillWindow.CROWDED_MS)
-        || window.wereBasesLate();
+        || window.wereBasesLateSince(time.nowMs() - FillWindow.CROWDED_MS);
   }
 
   int unanswered() {

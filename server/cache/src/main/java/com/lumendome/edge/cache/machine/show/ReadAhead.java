@@ -27,6 +27,9 @@ public final class ReadAhead {
   /** A viewer who misses one base layer wants this many more within the next round trips. */
   static final int BASES_AFTER_A_MISS = 3;
 
+  /** Enough for a fetch that loses packet after packet, is given up, and fares as badly again. */
+  private static final int ERRATIC_BASE_SEGMENTS = 10;
+
   /** A whole segment weighs as much as what this many viewers of a full site are sent of it. */
   public static final int CROWD = 32;
 
@@ -75,7 +78,17 @@ public final class ReadAhead {
     if (!tools.fetcher().isShort()) {
       readBase(segment);
     }
+    if (tools.fetcher().areBasesErratic() && !arrivals.containsKey(segment)) {
+      readBeforeSharpTiles(segment);
+    }
     readForCrowd(segment);
+  }
+
+  private void readBeforeSharpTiles(int from) {
+    for (int next = from + 1; next <= from + ERRATIC_BASE_SEGMENTS && show.has(next); next++) {
+      long dueAtMs = tools.time().nowMs() + (next - from + 1L) * Grid.SEGMENT_MS;
+      loadBase(next, Need.by(dueAtMs), Waiter.nobody());
+    }
   }
 
   void missedBase(int segment, long dueAtMs) {

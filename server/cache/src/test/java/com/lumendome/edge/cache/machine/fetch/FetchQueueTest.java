@@ -26,7 +26,7 @@ class FetchQueueTest {
   @Test
   void fetchesLeaveByClassAndThenByDeadline() {
     Fetch<?> warming = add(SHARP, Need.SOME_TIME);
-    Fetch<?> farBase = add(BASE, Need.by(NOW_MS + FetchClass.AHEAD_MS + 1));
+    Fetch<?> farBase = add(BASE, Need.SOME_TIME);
     Fetch<?> nextTile = add(SHARP, Need.by(NOW_MS + 500));
     Fetch<?> tileOnScreen = add(SHARP, Need.by(NOW_MS - 500));
     Fetch<?> aheadBase = add(BASE, Need.by(NOW_MS + FetchClass.AHEAD_MS));
@@ -37,12 +37,11 @@ class FetchQueueTest {
   }
 
   @Test
-  void aBaseLayerPassesSharpTilesAsItsDeadlineDrawsNear() {
-    Fetch<?> base = add(BASE, Need.by(NOW_MS + FetchClass.AHEAD_MS + 1));
-    Fetch<?> tile = add(SHARP, Need.NOW);
+  void aBaseLayerThatHasADeadlinePassesSharpTilesHoweverFarThatIs() {
+    add(SHARP, Need.NOW);
+    Fetch<?> base = add(BASE, Need.by(NOW_MS + 2 * FetchClass.AHEAD_MS));
 
-    assertThat(queue.first(NOW_MS)).isSameAs(tile);
-    assertThat(queue.first(NOW_MS + 1)).isSameAs(base);
+    assertThat(queue.first(NOW_MS)).isSameAs(base);
   }
 
   @Test
