@@ -56,6 +56,18 @@ class NarrowBucketTest {
     assertThat(lateBasesOfAFleet(0.25)).as("late base layers").isZero();
   }
 
+  /** No ping shows this bucket's queue. It sends 1.5 times the four groups' base layers. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void sitesThatAllAskedAnOriginTooCatchUpWithTheirBaseLayers(int crowds) {
+    ColdFleet showing = new ColdFleet(crowds, 0.05);
+    showing.play(20);
+    int lateAtFirst = showing.lateBases;
+    showing.play(20);
+
+    assertThat(showing.lateBases).isEqualTo(lateAtFirst);
+  }
+
   private static int lateBasesOfAFleet(double rate) {
     ColdFleet showing = new ColdFleet(120, 120, rate);
     showing.play(12);

@@ -255,7 +255,9 @@ public final class SourceRace {
 
   /** Less what the distance explains. Warming fills the sources on purpose, so it is left out. */
   private void noteWait(boolean came) {
-    if (fetch.storeLevel != null && fetch.isOptional() && awaited != null) {
+    if (fetch.storeLevel != null
+        && (fetch.sharp ? fetch.isOptional() : fetch.need.hasDeadline())
+        && awaited != null) {
       long pathMs = SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
       if (remotes.leadsToStore(awaited)) {
         fetch.storeLevel.waited(fetch, time.nowMs() - askedAtMs - pathMs, came, time.nowMs());

@@ -87,10 +87,15 @@ final class SourceRequests {
           remote.owedBytes -= owedBytes;
           Answer answer = checked(fetch, given);
 
-          if (isLostInTheCrowd(remote, answer, askedAtMs)) {
-            window.answered(fetch.sharp, 0, askedAtMs, FillWindow.Queue.SEEN, true);
-          } else {
+          boolean timedOut =
+              answer instanceof Failed failed && failed.reason() == Reason.UNREACHABLE;
+          // A source is not at fault for a path that is so full that it loses packets.
+          boolean lost = timedOut && !remote.isSite() && remote.delay.wasQueuedSince(askedAtMs);
+          if (!lost) {
             remote.answered(fetch.wanted, answer, askedAtMs);
+          }
+          if (lost || (timedOut && sharesASlowBucket(remote, askedAtMs))) {
+            window.answered(fetch.sharp, 0, askedAtMs, FillWindow.Queue.SEEN, true);
           }
 
           if (!(answer instanceof Failed)) {
@@ -112,12 +117,11 @@ final class SourceRequests {
         });
   }
 
-  /** The source answers pings, so it is not at fault: its path is so full that it loses packets. */
-  private static boolean isLostInTheCrowd(Remote remote, Answer answer, long askedAtMs) {
-    return answer instanceof Failed failed
-        && failed.reason() == Reason.UNREACHABLE
-        && !remote.isSite()
-        && remote.delay.wasQueuedSince(askedAtMs);
+  /** An origin is asked only after a store. If it is there and no faster, the bucket is full. */
+  private boolean sharesASlowBucket(Remote remote, long askedAtMs) {
+    return remote.kind == Remote.Kind.ORIGIN
+        && remotes.hasStores()
+        && !remote.isSilentSince(askedAtMs);
   }
 
   private FillWindow.Queue queueMet(Remote remote, Fetch<?> fetch, long askedAtMs) {

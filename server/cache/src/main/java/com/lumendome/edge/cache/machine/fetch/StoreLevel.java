@@ -25,44 +25,56 @@ public final class StoreLevel {
 
   private static final int WAITS_REMEMBERED = 5;
 
-  /** It is {@code level} at this time, and rises from then on. */
-  private record Trend(int level, long sinceMs) {}
-
-  private volatile Trend trend;
+  private volatile int level;
+  private volatile long sinceMs;
   private boolean starting = true;
   private double lateShare;
   private long fellAtMs;
 
-  public StoreLevel(boolean hasStores, long nowMs) {
-    trend = new Trend(hasStores ? 1 : Grid.TOP_LEVEL, nowMs);
+  public StoreLevel(boolean hasStores) {
+    level = hasStores ? 1 : Grid.TOP_LEVEL;
   }
 
   /** For tiles that are first asked for at this time. Any thread may ask. */
   public int level(long atMs) {
-    Trend known = trend;
-    long rises = Math.max(0, atMs - known.sinceMs()) / RISE_EVERY_MS;
-    return (int) Math.min(Grid.TOP_LEVEL, known.level() + rises);
+    // With no sharp tile under way, nothing would show that the bucket has room again.
+    return atMs - sinceMs < RISE_EVERY_MS ? level : Math.max(1, level);
   }
 
-  /** Counts a sharp fetch that has come, or that still waits for a source that is alive. */
+  /** Counts a fetch that has come, or that still waits for a source that is alive. */
   void waited(Fetch<?> fetch, long waitedMs, boolean came, long nowMs) {
+    level = level(nowMs);
     boolean prompt = waitedMs <= PROMPT_MS;
+    if (!fetch.sharp) {
+      if (waitedMs > Grid.SEGMENT_MS) {
+        fall(Grid.BASE_LEVEL, nowMs);
+      }
+      return;
+    }
     if (prompt && !came) {
       return;
     }
     boolean late = fetch.forCrowd ? waitedMs > CROWD_LATE_MS : !prompt;
     lateShare += ((late ? 1 : 0) - lateShare) / WAITS_REMEMBERED;
     boolean mostAreLate = late && lateShare > 0.5;
-    int level = level(nowMs);
     starting &= prompt;
-    if (starting && fetch.topLevel() >= level) {
-      trend = new Trend(level + 1, nowMs);
-    } else if (mostAreLate && fetch.topLevel() <= level && nowMs - fellAtMs >= FALL_EVERY_MS) {
-      fellAtMs = nowMs;
-      trend = new Trend(Math.max(1, level - 1), nowMs);
+    if (mostAreLate && fetch.topLevel() <= level) {
+      fall(1, nowMs);
     } else if (mostAreLate || (!prompt && fetch.topLevel() >= level)) {
       // A level more would take twice as long.
-      trend = new Trend(level, nowMs);
+      sinceMs = nowMs;
+    } else if (fetch.topLevel() >= level && (starting || nowMs - sinceMs >= RISE_EVERY_MS)) {
+      level = Math.min(Grid.TOP_LEVEL, level(nowMs) + 1);
+      sinceMs = nowMs;
     }
+  }
+
+  private void fall(int lowest, long nowMs) {
+    if (nowMs - fellAtMs >= FALL_EVERY_MS) {
+      fellAtMs = nowMs;
+      level = Math.max(lowest, level(nowMs) - 1);
+    }
+    starting = false;
+    sinceMs = nowMs;
   }
 }

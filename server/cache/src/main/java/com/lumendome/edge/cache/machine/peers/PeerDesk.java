@@ -173,7 +173,10 @@ public final class PeerDesk {
 
     private void load(CachedSegment segment, Pieces which, Function<List<Payload>, Answer> answer) {
       PieceLoader pieces = shows.loader(request.show()).pieces;
-      if (need.rank() == OwnerRank.FLEET && remotes.hasStores() && which.sharp() && isForCrowd()) {
+      if (need.rank() == OwnerRank.FLEET
+          && remotes.hasWideStores()
+          && which.sharp()
+          && isForCrowd()) {
         // The other tiles' owners are about to ask, and a store takes a request for each range.
         pieces.request(segment, which.wholeLevels(), need);
       }

@@ -215,7 +215,7 @@ public final class ReadAhead {
   }
 
   /**
-   * A store fetches whole levels anyway. From origins with little to spare, the bytes are better
+   * A store fetches whole levels anyway. From sources with little to spare, the bytes are better
    * spent on the tiles that viewers wish for.
    */
   private void loadWhole(CachedSegment segment) {
@@ -228,7 +228,7 @@ public final class ReadAhead {
     }
     segment.forCrowd = true;
     Fetcher fetcher = tools.fetcher();
-    if (tools.remotes().hasStores()
+    if (tools.remotes().hasWideStores()
         || (!fetcher.isCrowded() && Pieces.ALL.bytes(segment.index) <= fetcher.bytesPerSecond())) {
       loader.pieces.request(
           segment, Pieces.upTo(Math.min(level, segment.crowdLevel)), Need.SOME_TIME);

@@ -124,6 +124,7 @@ public final class ShowLoader {
     } else {
       Fetch<CachedSegment> fetch = new Fetch<>(new Wanted.Head(id, number), headBytes(), need);
       fetch.waiters.add(waiter);
+      fetch.storeLevel = show == null ? null : show.storeLevel;
       fetch.right = answer -> show == null || fits(show, number, answer);
       fetch.ended = answer -> headEnded(fetch, number, answer);
       heads.put(number, fetch);

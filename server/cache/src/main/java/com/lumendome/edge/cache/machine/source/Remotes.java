@@ -64,6 +64,9 @@ public final class Remotes {
   /** Sites take turns, so that a tick's work does not grow with the fleet. */
   private static final int SITES_A_TICK = 16;
 
+  /** A store whose link viewers fill shows a queue more often than this. */
+  private static final long NARROW_STORE_MS = 10_000;
+
   public final Owners owners;
   public final BaseBacklog backlog;
 
@@ -284,6 +287,12 @@ public final class Remotes {
             .filter(it -> !it.isDown())
             .mapToLong(it -> pinger(it).width.bytes())
             .sum();
+  }
+
+  /** Whether to fetch a crowd's levels whole, which saves requests to stores and costs bytes. */
+  public boolean hasWideStores() {
+    long sinceMs = time.nowMs() - NARROW_STORE_MS;
+    return hasStores() && stores.stream().noneMatch(it -> it.delay.wasQueuedSince(sinceMs));
   }
 
   public boolean hasStores() {
