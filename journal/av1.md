@@ -1,6 +1,6 @@
 # AV1, and x264's cheap gain
 
-**Problem.** On real footage, a better codec has more to give than any predictor. The goal was 0.5.0's `worst5_db` on 1.6 times less link. It is **missed** by 0.3 dB: AV1 matches it on about 1.5 times less.
+**Problem.** On real footage, a better codec has more to give than any predictor. The goal was 0.5.0's `worst5_db` on 1.6 times less link. Preset 8 missed it by 0.3 dB, and [preset 6](#settings-from-other-footage) meets it by 0.09.
 
 ## The encoders
 
@@ -21,7 +21,7 @@ luma PSNR, here at about 36 dB for the moving picture and 39.5 dB for the still.
 | preset 8 | 6.64 | 1.98 | 1.50 |
 | preset 6 | 11.50 | 2.08 | 1.57 |
 
-x264 now has the partitions and `subme=4`, the two that cost little. The latter gives up to 0.9 dB less at the same rate factor, so the ladder's finest factors went down by 1. Publishing 4 s of the mosaic on four cores of a shared machine went from 35 and 33 s to 42 and 47, which is more than the rows above suggest. AV1 has preset 8, where the curve bends.
+x264 now has the partitions and `subme=4`, the two that cost little. The latter gives up to 0.9 dB less at the same rate factor, so the ladder's finest factors went down by 1. Publishing 4 s of the mosaic on four cores of a shared machine went from 35 and 33 s to 42 and 47, which is more than the rows above suggest. AV1 first had preset 8, where the curve bends.
 
 The ladder still counts in x264's rate factor, which `SvtAv1` maps to its own by a straight line. SVT-AV1 needs pictures of 64 pixels, so a small film is enlarged to 768. With a key frame every frame it wrote only the first as one, so a film of one frame a second is refused.
 
@@ -43,6 +43,37 @@ These are simulations of 100 viewers of the footage, with spread playheads, as m
 The first version kept H.264's budget for the base layer, and matched 0.5.0 only on about 1.35 times less link: on a narrow link, a base layer that is better than it need be takes 40% of all.
 The budget of 90,000 is H.264's divided by the expected gain of 1.7, and no other was tried. It costs 0.36 dB of `worst5_db` on a full link, and adds 0.66 to the mean.
 This footage was the only real one at hand, so it both prompted that change and judged it, and the mosaic is made of it. Other footage may well give less.
+
+## Settings from other footage
+
+So that the 360 footage would only judge, the next settings were chosen on two flat clips from Debian's packages: imageio's `cockatoo.mp4` (hand-held) and OpenCV's `vtest.avi` (a fixed camera over a street). Each gave three tiles of 320 x 320 and 60 frames.
+A gain is against 0.5.0's x264, at about 40 and 36 dB. Times are core-seconds for the first clip, once, on a shared machine.
+
+| Settings | SVT-AV1 1.4: time | moving | fixed | 4.2: time | moving | fixed |
+|---|---|---|---|---|---|---|
+| Preset 8 | 2.7 | 1.87 | 1.72 | 0.8 | 1.80 | 1.62 |
+| with no temporal filter | 2.4 | 1.84 | 1.55 | | | |
+| Preset 6 | 5.2 | 1.94 | 1.81 | 1.4 | 2.03 | 1.80 |
+| **with pyramids of 8 frames** | 5.1 | 1.97 | 1.87 | 1.6 | 2.07 | 1.87 |
+| Preset 5 | 10.3 | 2.04 | 1.92 | 2.3 | 2.11 | 1.91 |
+| Preset 4 | | | | 2.9 | 2.17 | 1.95 |
+
+The chosen row was then run once on the 360 footage, with version 1.4. It gives **42.90** on 1.6 times less link, against 42.81 for 0.5.0 on the whole link, and 45.27 on the whole link. At 960 and 1,920 frames a second it gives 40.24 and 44.05.
+The base layer's budget still comes from that footage. The cost is time: its 4 s take 815 core-seconds, against 74 in H.264.
+
+A newer encoder was the first guess, and is no gain by itself: 4.2 at preset 8 scored 41.98, half a dB below 1.4. It is much faster. With ffmpeg 9.0.2, 169 of the packager's 170 tests pass; the other film is still refused, but as unreadable and not for its change of codec.
+
+## Key frames 2 s apart
+
+On the same clips, this is how many times fewer bytes they take than key frames 1 s apart.
+
+| | Moving | Fixed camera |
+|---|---|---|
+| x264 | 1.02 | 1.11 |
+| SVT-AV1 1.4, preset 8 | 1.04 | 1.33 |
+
+So only AV1 with a fixed camera gains much. It was not built. A head that turns in an odd second would have to buy and decode the second before as well, which is 2 / 1.33 = 1.5 times today's bytes, and turns are what the worst 5% consist of. That is arithmetic, not a simulation.
+Bids, proofs and the buffer also assume that a tile needs no other, and AV1 is already short of decoding time.
 
 ## AV1 wants fast decoders
 
@@ -71,4 +102,4 @@ Traces and crowd maps go under the id that was watched, so the two audiences tea
 
 One manifest with both codecs was rejected on paper: every index, pack path and cache key would gain a codec, and older nodes could not carry the H.264 half.
 
-Key frames 2 s apart were not tried. A tile would then need the segment before it, which bids, proofs and the buffer all assume that it does not.
+

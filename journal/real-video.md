@@ -102,3 +102,10 @@ The mosaic is `[0:v]split=4[a][b][c][d];[b]hflip[B];[c]reverse[C];[d]reverse,hfl
 
 The first comparison had `dragonfly` at 33.99 dB on the mosaic with aligned playheads, needing over three times the link to match. Much of that was our own version of its planner, which gave a tile up once one level did not pay.
 On a real ladder level 1 often does not pay while level 2 does. Trying every level gives 35.17 dB and 1.80 times, and moves the synthetic results by 0.02 dB at most. The other rivals were not compared on real video.
+
+## The footage through a crash
+
+40 s of the looped footage were played in Chromium on a running cluster, once in each codec, with the probe of `Av1ShowIT`. The playing site was killed after 1,500 pictures of tiles.
+Both plays moved once and had no stall, and opened three decoders in all. Each of 6,075 pictures in H.264, and 6,588 in AV1, equalled its tile decoded alone.
+
+With 0.5.0's x264, `lumen` scored 42.25 and 42.77 on the footage (aligned and spread) against `dragonfly`'s 38.79, and 38.79 and 39.30 on the mosaic against 35.17 and 35.15.
