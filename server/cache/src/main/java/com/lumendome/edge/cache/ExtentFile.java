@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -30,6 +31,12 @@ final class ExtentFile implements Closeable {
 
   private static final int MAGIC = 0x4c445831;
   private static final long MOST_BYTES = 1L << Integer.SIZE;
+
+  /**
+   * One in so many reads from the disk enters the page cache, which doubles its cost. What is
+   * popular is soon there, and what one viewer wants seldom is. See journal/disk-extents.md.
+   */
+  private static final int READS_FOR_ONE_CACHED = 16;
 
   /** One column of the row. Its bytes are those that remain in the buffer, which stays as it is. */
   record Item(int column, int key, ByteBuffer bytes) {
@@ -65,6 +72,13 @@ final class ExtentFile implements Closeable {
 
   boolean has(int column) {
     return offset(column) != 0;
+  }
+
+  /** For a reader of pieces, of which this is the first. */
+  void choosePath(Item first) {
+    if (ThreadLocalRandom.current().nextInt(READS_FOR_ONE_CACHED) > 0) {
+      file.bypassCacheUnlessItHas(offset(first.column) + first.bytes.remaining() / 2);
+    }
   }
 
   /** Fills the items' buffers, and returns whether all are right. Neighbors take one read. */
