@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -31,12 +30,6 @@ final class ExtentFile implements Closeable {
 
   private static final int MAGIC = 0x4c445831;
   private static final long MOST_BYTES = 1L << Integer.SIZE;
-
-  /**
-   * One in so many reads from the disk enters the page cache, which doubles its cost. What is
-   * popular is soon there, and what one viewer wants seldom is. See journal/disk-extents.md.
-   */
-  private static final int READS_FOR_ONE_CACHED = 16;
 
   /** One column of the row. Its bytes are those that remain in the buffer, which stays as it is. */
   record Item(int column, int key, ByteBuffer bytes) {
@@ -74,15 +67,9 @@ final class ExtentFile implements Closeable {
     return offset(column) != 0;
   }
 
-  /** For a reader of pieces, of which this is the first. */
-  void choosePath(Item first) {
-    if (ThreadLocalRandom.current().nextInt(READS_FOR_ONE_CACHED) > 0) {
-      file.bypassCacheUnlessItHas(offset(first.column) + first.bytes.remaining() / 2);
-    }
-  }
-
   /** Fills the items' buffers, and returns whether all are right. Neighbors take one read. */
   boolean read(List<Item> items) throws IOException {
+    List<DirectReads.Run> runs = new ArrayList<>();
     for (int i = 0; i < items.size(); ) {
       long start = offset(items.get(i).column);
       List<ByteBuffer> run = new ArrayList<>();
@@ -90,9 +77,13 @@ final class ExtentFile implements Closeable {
         run.add(items.get(i).bytes);
         end += run.getLast().remaining();
       }
-      if (start == 0 || !file.fill(start, run.toArray(ByteBuffer[]::new))) {
+      if (start == 0) {
         return false;
       }
+      runs.add(new DirectReads.Run(start, run));
+    }
+    if (!file.fill(runs)) {
+      return false;
     }
     for (Item item : items) {
       if (item.check() != row.getInt(item.column * ENTRY_BYTES + Integer.BYTES)) {

@@ -17,19 +17,20 @@ import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * An open file that Linux does not read ahead, for one thread. A {@code FileChannel} cannot ask for
  * that, and through one the disk read 2.7 bytes for each that was wanted.
  */
 final class RandomReader implements Closeable {
+  /** One in so many enters the page cache, so that what is popular is soon there. */
+  private static final int READS_FOR_ONE_CACHED = 16;
+
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
 
-  private static final int F_SETFL = 4;
-  private static final int O_DIRECT = 0x4000;
-  private static final long SYS_CACHESTAT = 451;
-  private static final int PAGE_BYTES = 4_096;
   private static final int ENOENT = 2;
   private static final int ENOTDIR = 20;
 
@@ -46,26 +47,10 @@ final class RandomReader implements Closeable {
       link("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
-  private static final MethodHandle FCNTL =
-      link(
-          "fcntl",
-          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
-          Linker.Option.firstVariadicArg(2));
-  private static final MethodHandle CACHESTAT =
-      link(
-          "syscall",
-          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS, JAVA_INT),
-          Linker.Option.firstVariadicArg(1));
-
-  /** A read past the page cache takes whole pages, and puts them here. */
-  private static final ThreadLocal<ByteBuffer> PAGES =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(256 << 10, PAGE_BYTES).asByteBuffer());
-
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
   private final Path path;
-  private final int file;
-  private boolean direct;
+  final int file;
 
   RandomReader(Path path) throws IOException {
     this.path = path;
@@ -89,73 +74,20 @@ final class RandomReader implements Closeable {
   }
 
   /**
-   * Makes later reads go straight to the disk, unless the page cache has this byte. That takes
-   * Linux 6.5, and a file system that allows it.
-   */
-  void bypassCacheUnlessItHas(long offset) {
-    MemorySegment range = arena.allocateFrom(JAVA_LONG, offset, 1);
-    MemorySegment pages = arena.allocate(JAVA_LONG, 5);
-    try {
-      direct |=
-          (long) CACHESTAT.invokeExact(SYS_CACHESTAT, file, range, pages, 0) == 0
-              && pages.get(JAVA_LONG, 0) == 0
-              && (int) FCNTL.invokeExact(file, F_SETFL, O_DIRECT) == 0;
-    } catch (Throwable e) {
-      throw new LinkageError("cachestat", e);
-    }
-  }
-
-  /**
    * Fills what remains of each buffer in one read, and leaves the positions alone. Returns false if
    * the file ends first.
    */
   boolean fill(long offset, ByteBuffer... buffers) throws IOException {
-    return direct ? fillByPages(offset, buffers) : read(offset, buffers) == remaining(buffers);
-  }
-
-  private boolean fillByPages(long offset, ByteBuffer[] buffers) throws IOException {
-    long end = Math.ceilDiv(offset + remaining(buffers), PAGE_BYTES) * PAGE_BYTES;
-    ByteBuffer pages = PAGES.get().limit(0);
-    long at = offset;
-    for (ByteBuffer buffer : buffers) {
-      for (int filled = buffer.position(); filled < buffer.limit(); ) {
-        if (!pages.hasRemaining()) {
-          int skipped = (int) (at % PAGE_BYTES);
-          pages.clear().limit((int) Math.min(pages.capacity(), end - at + skipped));
-          long count = read(at - skipped, pages);
-          if (count <= skipped) {
-            return false;
-          }
-          pages.limit((int) count).position(skipped);
-        }
-        int count = Math.min(pages.remaining(), buffer.limit() - filled);
-        buffer.put(filled, pages, pages.position(), count);
-        pages.position(pages.position() + count);
-        filled += count;
-        at += count;
-      }
-    }
-    return true;
-  }
-
-  private static long remaining(ByteBuffer[] buffers) {
-    long bytes = 0;
-    for (ByteBuffer buffer : buffers) {
-      bytes += buffer.remaining();
-    }
-    return bytes;
-  }
-
-  private long read(long offset, ByteBuffer... buffers) throws IOException {
     MemorySegment vector = arena.allocate(JAVA_LONG, 2L * buffers.length);
     MemorySegment[] parts = new MemorySegment[buffers.length];
-
+    long wanted = 0;
     for (int i = 0; i < buffers.length; i++) {
       ByteBuffer buffer = buffers[i];
       parts[i] =
           buffer.isDirect() ? MemorySegment.ofBuffer(buffer) : arena.allocate(buffer.remaining());
       vector.setAtIndex(JAVA_LONG, 2L * i, parts[i].address());
       vector.setAtIndex(JAVA_LONG, 2L * i + 1, buffer.remaining());
+      wanted += buffer.remaining();
     }
     long count = read(vector, parts, offset);
     if (count < 0) {
@@ -166,7 +98,21 @@ final class RandomReader implements Closeable {
         MemorySegment.ofBuffer(buffers[i]).copyFrom(parts[i]);
       }
     }
-    return count;
+    return count == wanted;
+  }
+
+  /** The same for several runs. */
+  boolean fill(List<DirectReads.Run> runs) throws IOException {
+    if (ThreadLocalRandom.current().nextInt(READS_FOR_ONE_CACHED) > 0
+        && DirectReads.fill(file, runs)) {
+      return true;
+    }
+    for (DirectReads.Run run : runs) {
+      if (!fill(run.offset(), run.buffers().toArray(ByteBuffer[]::new))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Zeros that the kernel can fill without a copy, and that last until the file is closed. */

@@ -126,7 +126,6 @@ record SegmentExtents(Path folder, SegmentKey key) {
         throw new NoSuchFileException(key.toString());
       }
     }
-    file.choosePath(items.getFirst());
     if (!file.read(items)) {
       throw new BadInputException("a piece in " + folder + " is damaged");
     }
