@@ -98,7 +98,8 @@ Simulated, with 200 lone viewers on 1 Gbps, seed 7415, and the disk slowed from 
 | 2,500 | 2,048 | down | 29.37 | 0 |
 | 1,500 | 2,048 | down | 29.36 | 0 |
 
-A disk that is once judged slow sells nothing directly, and the copies by which it could recover keep it busy. So at two thirds of the needed speed it is of little use.
+A disk that is once judged slow sells nothing directly, and the copies by which it could recover keep it busy. So at two thirds of the needed speed it was of little use.
+It now goes on selling while no other source works. With 100 viewers, no origin, a hang of a second and then 750 operations a second, the mean rose from 31.28 to 33.96 dB. The worst 5% still see little more than the base layer.
 
 ## The cost of a byte
 
@@ -110,6 +111,6 @@ A disk that is once judged slow sells nothing directly, and the copies by which 
 ## What to try next
 
 With a hundred shows, the disk's threads take 0.51 cores, the collector 0.34 more than from memory, the site's thread 0.17 more and the cache's 0.10 more.
-`O_DIRECT` should remove most of what a real disk adds. Open files would save 0.07. A larger heap would halve the collections.
+`O_DIRECT` should remove most of what a real disk adds. Open files would save 0.07. [A larger heap and G1](from-origins.md#the-collector) have since taken the collector to 0.05 cores, with two shows.
 
-A burst that waits for the disk counts in `WriteQueue.behindUs`, and its 50 ms are more than the 40 that `CpuGovernor` aims for. So a slow read may be taken for a shortage of CPU. This was read in the code, and not measured.
+A burst that waits for the disk counts in `WriteQueue.behindUs`, and its 50 ms are more than the 40 that `CpuGovernor` aims for. So a slow read may be taken for a shortage of CPU. This was read in the code, and not measured. Such bursts no longer count.
