@@ -184,10 +184,6 @@ public final class Node implements AutoCloseable {
     bulkPeers.hangUp();
   }
 
-  public Network network() {
-    return network;
-  }
-
   public NodeClient client() {
     return client;
   }

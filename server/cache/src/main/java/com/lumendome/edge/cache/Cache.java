@@ -19,7 +19,6 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.MachineLoop;
-import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -71,11 +70,6 @@ public final class Cache implements TileSource, AutoCloseable {
             new CachePorts(sources, List.copyOf(disks), slabs, thread::gather, health, meters),
             MachineLoop.nowUs());
     thread.start(machine);
-  }
-
-  /** Gives the cache's thread a nice value. */
-  public void setPriority(int nice) {
-    thread.execute(() -> ThreadPriority.set(nice));
   }
 
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */

@@ -24,7 +24,7 @@ final class OffHeapSlabs implements SlabPort {
 
   /**
    * In a virtual machine, the first touch of a gigabyte can take over a second. So another thread
-   * touches this many slabs ahead.
+   * touches up to this many slabs ahead, but no more than one for as many in use.
    */
   private static final int SLABS_AHEAD = 4;
 

@@ -169,9 +169,6 @@ public final class EdgeServer {
               ThreadPriority.set(nice);
               shards.onHelpers(() -> ThreadPriority.set(nice));
               port.onServingThreads(() -> ThreadPriority.set(nice));
-              // Otherwise a lack of CPU would look like a queue at the sources.
-              node.network().setPriority(2 * nice);
-              cache.setPriority(2 * nice);
             });
     driver.direct(
         rule -> {

@@ -1,7 +1,6 @@
 package com.lumendome.node.net;
 
 import com.lumendome.node.Background;
-import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.Member;
 import io.netty.bootstrap.Bootstrap;
@@ -62,13 +61,6 @@ public final class Network implements AutoCloseable {
   public void schedule(Runnable task, long delayMs) {
     if (!group.isShuttingDown()) {
       group.schedule(Background.guarded(task), delayMs, TimeUnit.MILLISECONDS);
-    }
-  }
-
-  /** Gives its threads a nice value. */
-  public void setPriority(int nice) {
-    if (!group.isShuttingDown()) {
-      group.forEach(loop -> loop.execute(() -> ThreadPriority.set(nice)));
     }
   }
 

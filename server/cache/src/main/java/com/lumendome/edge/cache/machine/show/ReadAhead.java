@@ -131,7 +131,7 @@ public final class ReadAhead {
       if (tools.disk().securesBase(show.id, segment)) {
         noteSecured(segment);
       } else if (forDisk) {
-        loader.storeBase(segment, again);
+        loader.storeBase(segment, () -> tools.time().after(Grid.SEGMENT_MS, again));
       } else {
         loadBase(segment, Need.SOME_TIME, waiter);
       }
