@@ -102,6 +102,37 @@ Real Java players get the second and third. A simulated report of `scenarios/on-
 
 Not tried: viewers that replay recorded bids with no player. They could come near the floor, but could not fail over, and would say nothing of the promises.
 
+### A second attempt: lulls
+
+**The third was missed again. A crowd's threads are a fifth cheaper.**
+
+A viewer was visited 33 times a second, and bid three times. Its trace is known, so the predictor can look ahead for the next frame that will bid. The frames of that *lull* are then played together, each at its own time,
+just when the bid is due at its socket. A lull ends 300 ms after the last good beat, so a player suspects a site no later than before. `LullTest` requires the same bids, dials and moves through five kinds of fault.
+Only trace uploads and reports leave later, by up to half a second.
+
+Separate runs on this machine differ by more than the gain, so two of one crowd's four threads took lulls, in the same run of a full site. These are seconds 10 to 20.
+
+| Byte scale | Cores for 1,000 viewers, without | With lulls |
+|---|---|---|
+| 1 | 1.20 | 0.96 |
+| 0.1 | 1.03 | 0.81 |
+
+A viewer is then visited four times a second. In a third such run, on slowed clocks, the two halves' numbers of bids differed by 0.1%, and the mean level of their tiles by 0.2%.
+Messages live longer, so the collector takes up to 0.08 cores more for 2,000 viewers. A crowd that is short of CPU has few lulls, since its buffers are low: on three cores, the old and the new both took 1.7, and both ran up to a second late.
+
+Two smaller changes went in too, and were not timed alone. Base layers past a viewer's last second were hashed at every copy, which was 4% of a profile of a run's last ten seconds. And a proof that equals the index's own is no longer hashed, which was 3%.
+
+| What was left with lulls, by a profile | Share |
+|---|---|
+| Reading sockets, TLS and checksums | 41% |
+| Sending bids | 14% |
+| The player's messages and proofs | 12% |
+| Predicting and bidding | 7% |
+| Scoring and recording frames | 6% |
+| The rest of the frames, the collector and the compiler | 20% |
+
+So replayed bids and a scored sample could gain 13% together, and were not built. Players that cost nothing would not even halve what is left. The next step would be a TLS record layer of our own, and the crowd would then no longer test the edge against a real one.
+
 ### A large site
 
 With a fifth of the bytes, 9,600 viewers took 6.7 cores in two crowds, while their edge filled half its link, and the checker took 4 s. Crowds used to leave a third of their cores to the nodes even when the edges

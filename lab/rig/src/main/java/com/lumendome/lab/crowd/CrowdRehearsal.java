@@ -28,6 +28,10 @@ public final class CrowdRehearsal {
   private static final int FROM_VIEWERS = 300;
   private static final int VIEWERS = 900;
   private static final int MOST_VIEWERS = 4_500;
+
+  /** They stay to the end, so that their buffers fill and the code for calm viewers runs too. */
+  private static final int STAYING_VIEWERS = 20;
+
   private static final long JOIN_OVER_US = 5_000_000;
   private static final long WATCH_US = 3_200_000;
   private static final long FROM_END_US = 20_000_000;
@@ -152,7 +156,7 @@ public final class CrowdRehearsal {
         model.show(),
         JOIN_OVER_US * number / count,
         scenario.showingAtUs(model).isPresent() ? Math.max(0, lastUs) : model.startUs(),
-        WATCH_US,
+        number < STAYING_VIEWERS ? JOIN_OVER_US + WATCH_US : WATCH_US,
         model.linkMbps(),
         model.rttUs(),
         model.trace());
