@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -51,8 +53,10 @@ public final class MachineLoop implements AutoCloseable {
   private final Counter malformed;
   private volatile @Nullable PeerMachine machine;
   private volatile @Nullable Thread thread;
-  private volatile Runnable afterCycle = () -> {};
+  private volatile Runnable beforeCycle = () -> {};
+  private final List<Runnable> afterCycle = new CopyOnWriteArrayList<>();
   private volatile boolean closed;
+  private long tickDueUs; // the loop's thread only
 
   public MachineLoop(MeterRegistry metrics) {
     cycles = metrics.timer("lumen.loop.cycle");
@@ -91,9 +95,19 @@ public final class MachineLoop implements AutoCloseable {
     owner.start();
   }
 
-  /** Runs on the loop's thread at the end of each cycle: the place to flush. */
+  /** On the loop's thread: when the present tick, or the last, was due. */
+  public long tickDueUs() {
+    return tickDueUs;
+  }
+
+  /** Runs on the loop's thread before anything else in each cycle. */
+  public void beforeEachCycle(Runnable action) {
+    beforeCycle = action;
+  }
+
+  /** Adds what runs on the loop's thread at the end of each cycle: the place to flush. */
   public void afterEachCycle(Runnable action) {
-    afterCycle = action;
+    afterCycle.add(action);
   }
 
   /** Queues a task that must not be lost. The caller bounds how many it has waiting. */
@@ -174,18 +188,21 @@ public final class MachineLoop implements AutoCloseable {
       while (!closed) {
         int count = take(taken);
         long nowUs = nowUs();
+        if (count == 0 && nowUs < nextTickUs) {
+          LockSupport.parkNanos((nextTickUs - nowUs) * 1_000);
+          continue;
+        }
+        beforeCycle.run();
         if (nowUs >= nextTickUs) {
           // Ticks missed in a pause are skipped, and the rest keep their phase.
           nextTickUs += ((nowUs - nextTickUs) / tickUs + 1) * tickUs;
+          tickDueUs = nextTickUs - tickUs;
           driven.tick(nowUs);
-        } else if (count == 0) {
-          LockSupport.parkNanos((nextTickUs - nowUs) * 1_000);
-          continue;
         }
         for (int i = 0; i < count; i++) {
           perform(taken[i], nowUs);
         }
-        afterCycle.run();
+        afterCycle.forEach(Runnable::run);
         cycles.record(nowUs() - nowUs, TimeUnit.MICROSECONDS);
       }
       ended.complete(null);

@@ -26,7 +26,11 @@ public final class Freshness {
   }
 
   public boolean due(long nowUs) {
-    return !checked || nowUs - checkedUs >= waitUs;
+    return nowUs >= dueUs();
+  }
+
+  long dueUs() {
+    return checked ? checkedUs + waitUs : Long.MIN_VALUE;
   }
 
   public boolean usable(long nowUs) {

@@ -6,8 +6,11 @@ import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A site's copies of the crowd maps that its viewers are near. */
@@ -17,20 +20,26 @@ final class MapCache {
 
   private static final long ANSWER_US = 1_000_000;
 
+  /** A copy that is in use is marked as recent this often. */
+  private static final long MARK_US = 250_000;
+
   private static final class Copy {
     final Freshness freshness = new Freshness();
     List<byte[]> maps = List.of();
     long version;
     @Nullable String askedStore;
     long askedUs;
+
+    /** Until then a use of it has nothing to do but read. */
+    volatile long settledUntilUs = Long.MIN_VALUE;
   }
 
   private final StoreGroups groups;
   private final Peers peers;
   private final long maxWindows;
   private final StoreChooser chooser = new StoreChooser();
-  private final LinkedHashMap<MapWindow, Copy> leastRecentFirst =
-      new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedSet<MapWindow> leastRecentFirst = new LinkedHashSet<>();
+  private final Map<MapWindow, Copy> copies = new ConcurrentHashMap<>();
 
   MapCache(StoreGroups groups, Peers peers, int viewers) {
     maxWindows = (long) WINDOWS_A_VIEWER * viewers;
@@ -38,9 +47,10 @@ final class MapCache {
     this.peers = peers;
   }
 
+  /** A site's shards may ask at once, while nothing else is called. A hit takes no lock. */
   byte @Nullable [] get(Digest show, int segment, long nowUs) {
-    Copy copy = refresh(MapWindow.of(show, segment), nowUs);
-    refresh(MapWindow.of(show, segment + MapWindow.SEGMENTS / 2), nowUs);
+    Copy copy = use(MapWindow.of(show, segment), nowUs);
+    use(MapWindow.of(show, segment + MapWindow.SEGMENTS / 2), nowUs);
     if (!copy.freshness.usable(nowUs)) {
       return null;
     }
@@ -50,7 +60,7 @@ final class MapCache {
 
   /** A reply is as old as its query, since it may have been held up on its way. */
   void receive(MapReply reply) {
-    Copy copy = leastRecentFirst.get(reply.window());
+    Copy copy = copies.get(reply.window());
     if (copy == null) {
       return;
     }
@@ -68,12 +78,19 @@ final class MapCache {
     }
     copy.askedStore = null;
     copy.freshness.checked(changed, askedUs);
+    copy.settledUntilUs = Long.MIN_VALUE;
   }
 
-  private Copy refresh(MapWindow window, long nowUs) {
-    Copy copy = leastRecentFirst.computeIfAbsent(window, _ -> new Copy());
+  private Copy use(MapWindow window, long nowUs) {
+    Copy copy = copies.get(window);
+    return copy != null && nowUs < copy.settledUntilUs ? copy : refresh(window, nowUs);
+  }
+
+  private synchronized Copy refresh(MapWindow window, long nowUs) {
+    Copy copy = copies.computeIfAbsent(window, _ -> new Copy());
+    leastRecentFirst.addLast(window);
     if (leastRecentFirst.size() > maxWindows) {
-      leastRecentFirst.pollFirstEntry();
+      copies.remove(leastRecentFirst.removeFirst());
     }
     if (copy.askedStore != null && nowUs - copy.askedUs >= ANSWER_US) {
       chooser.failed(copy.askedStore, nowUs);
@@ -85,6 +102,8 @@ final class MapCache {
 
       peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version, nowUs)));
     }
+    long dueUs = copy.askedStore == null ? copy.freshness.dueUs() : copy.askedUs + ANSWER_US;
+    copy.settledUntilUs = Math.min(nowUs + MARK_US, dueUs);
     return copy;
   }
 }

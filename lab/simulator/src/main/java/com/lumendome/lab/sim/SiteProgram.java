@@ -48,6 +48,9 @@ final class SiteProgram implements Program, SiteLog {
   private static final Answer WRONG_BYTES =
       new Answer.Failed(Answer.Reason.WRONG_BYTES, "a tile is wrong");
 
+  /** For a site whose scenario gives it no cores. */
+  private static final int VIEWERS_A_CORE = 1_000;
+
   private final World world;
   private final Scenario.Site spec;
   private final @Nullable Path runFolder;
@@ -221,7 +224,9 @@ final class SiteProgram implements Program, SiteLog {
     int chosen = world.settings().weather().shards();
     return chosen > 0
         ? chosen
-        : Shards.countFor(spec.capacity(), spec.cores().orElse(Integer.MAX_VALUE));
+        : Shards.suit(spec.capacity())
+            ? spec.cores().orElse(Math.ceilDiv(spec.capacity(), VIEWERS_A_CORE))
+            : 1;
   }
 
   /**

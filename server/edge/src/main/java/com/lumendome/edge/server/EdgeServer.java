@@ -99,7 +99,7 @@ public final class EdgeServer {
             : node.own(recordFolder.open(plan.spec(), config.incarnation()));
     long startUs = MachineLoop.nowUs();
     grantsFromUs = startUs + node.cluster().settings().leaseUs();
-    ShardThreads shards = node.own(new ShardThreads(plan.shards(), outbox));
+    ShardThreads shards = new ShardThreads(plan.shards(), outbox);
     driver =
         new SiteDriver(
             log ->
@@ -107,6 +107,7 @@ public final class EdgeServer {
                     config, new Site.Ports(cache, node.peers(), log, allocator, shards), startUs),
             node.loop(),
             outbox,
+            shards,
             record,
             node.metrics());
     link =
@@ -142,12 +143,6 @@ public final class EdgeServer {
     node.describeWith(this::status);
     node.onChange(this::follow);
     SiteInsight insight = new SiteInsight(cache::baseSupply, startUs);
-    node.loop()
-        .afterEachCycle(
-            () -> {
-              outbox.dispatch();
-              insight.ran(MachineLoop.nowUs());
-            });
     viewings = node.own(new ViewingDesk(node, access)).viewings();
     viewings.explainStallsWith(insight);
     ViewerPort port =
@@ -160,14 +155,13 @@ public final class EdgeServer {
                 tickets,
                 ViewerLimits.standard(config.usualShow(), config.capacity()),
                 meters));
-    shards.onHelpers(driver.serving::includeThisThread);
+    shards.runOn(port.servingThreads());
     port.onServingThreads(driver.serving::includeThisThread);
     TickPriority priority =
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),
             nice -> {
               ThreadPriority.set(nice);
-              shards.onHelpers(() -> ThreadPriority.set(nice));
               port.onServingThreads(() -> ThreadPriority.set(nice));
             });
     driver.direct(

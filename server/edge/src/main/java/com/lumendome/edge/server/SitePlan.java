@@ -32,6 +32,11 @@ record SitePlan(ClusterFile cluster, String id) {
    */
   private static final double VIEWERS_A_THREAD = 500;
 
+  /**
+   * Of the cores, for the site's thread and the collector. Else they would hold up a shard's step.
+   */
+  private static final double UNSERVING_SHARE = 0.11;
+
   SiteSpec spec() {
     return cluster.site(id);
   }
@@ -67,11 +72,12 @@ record SitePlan(ClusterFile cluster, String id) {
   int threads() {
     double forBytes = cluster.linkMbpsAt(id) / MBPS_A_THREAD;
     double wanted = Math.ceil(Math.max(forBytes, spec().viewers() / VIEWERS_A_THREAD));
-    return Math.clamp((long) wanted, 1, Runtime.getRuntime().availableProcessors());
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.clamp((long) wanted, 1, cores - (int) Math.round(cores * UNSERVING_SHARE));
   }
 
   int shards() {
-    return Shards.countFor(spec().viewers(), Runtime.getRuntime().availableProcessors());
+    return Shards.suit(spec().viewers()) ? threads() : 1;
   }
 
   /** Where viewers reach each neighbor, by site id. */

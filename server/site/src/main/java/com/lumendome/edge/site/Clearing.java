@@ -111,15 +111,14 @@ final class Clearing implements Market {
   }
 
   /**
-   * Base layer takes about a quarter of a link, so as a rule all that is due fits in half of each
-   * shard's part. The other half is kept for the most urgent of the whole site.
+   * Base layer takes about a quarter of a link, so as a rule all that is due, and the tiles under
+   * way, fit in half of each shard's part. The other half is kept for the most urgent of the whole
+   * site.
    */
   private void sendDueInShards(boolean shortOfCpu) {
     inSlices(
         Portions.of(sellableBytes(), weigh(shard -> shard.baseDemand().bytesPerSecond())),
-        sale ->
-            base.sendDueInShard(
-                sale.shard.dueBase, sale.shard.shared.budget(), sale.bytesLeft() / 2, shortOfCpu));
+        sale -> sale.sendDue(base, shortOfCpu));
   }
 
   /** If the tick runs out among the tiles under way, the next one starts with other viewers. */
@@ -194,7 +193,7 @@ final class Clearing implements Market {
   }
 
   long droppedTiles() {
-    return droppedTiles;
+    return droppedTiles + sales.values().stream().mapToLong(sale -> sale.droppedTiles).sum();
   }
 
   @Override

@@ -11,8 +11,6 @@ import java.util.function.ToLongFunction;
  * all. So admission, seats and steering need no locks. See journal/shards.md.
  */
 public final class Shards {
-  /** So many take about a fifth of a core, and 2 ms of a clearing. */
-  private static final int VIEWERS_A_SHARD = 1_000;
 
   /** Up to here one thread has time to spare, and waking others would only cost CPU. */
   private static final int MOST_UNSHARDED = 2_500;
@@ -25,9 +23,9 @@ public final class Shards {
     this.runner = runner;
   }
 
-  /** How many suit a machine with so many viewers and cores. */
-  public static int countFor(int viewers, int cores) {
-    return viewers <= MOST_UNSHARDED ? 1 : Math.min(cores, Math.ceilDiv(viewers, VIEWERS_A_SHARD));
+  /** Whether a site of this capacity has a shard for each thread that serves viewers. */
+  public static boolean suit(int viewers) {
+    return viewers > MOST_UNSHARDED;
   }
 
   List<Shard> all() {
@@ -35,12 +33,12 @@ public final class Shards {
   }
 
   /** All of a viewer's sessions are in one shard, since they share its account and allowances. */
-  int indexOf(String viewer) {
-    return Math.floorMod(viewer.hashCode(), all.size());
+  public static int indexOf(String viewer, int shards) {
+    return Math.floorMod(viewer.hashCode(), shards);
   }
 
   Shard of(String viewer) {
-    return all.get(indexOf(viewer));
+    return all.get(indexOf(viewer, all.size()));
   }
 
   void step(Consumer<Shard> work) {

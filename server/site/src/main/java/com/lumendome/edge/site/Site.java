@@ -52,7 +52,6 @@ import com.lumendome.traces.TraceRelay;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -117,6 +116,7 @@ public final class Site implements PeerMachine {
   private boolean cpuOnlyForBase;
   private long clearedAtUs;
   private long bookedUs;
+  private long firstTickUs = Long.MAX_VALUE;
 
   public Site(SiteConfig config, Ports ports, long nowUs) {
     this.config = config;
@@ -244,15 +244,6 @@ public final class Site implements PeerMachine {
     return message instanceof Bid bid
         && session.hasClaimedSeat()
         && bid.number() > session.bidNumber();
-  }
-
-  /** Runs work in all shards at once. Each may {@link #receive} what {@link #staysInShard}. */
-  public void inShards(IntConsumer work) {
-    ports.runner().run(shardCount(), work);
-  }
-
-  public int shardOf(String viewer) {
-    return shards.indexOf(viewer);
   }
 
   public int shardCount() {
@@ -400,13 +391,14 @@ public final class Site implements PeerMachine {
   /** Call it, or its two halves, every {@link LinkBudget#TICK_US}, with a fresh clock reading. */
   @Override
   public void tick(long nowUs) {
-    clear(nowUs);
+    firstTickUs = Math.min(firstTickUs, nowUs);
+    clear(firstTickUs, nowUs);
     keepUp(nowUs);
   }
 
   /** The half of a tick that viewers wait for: it sells the link, and sends the bursts. */
-  public void clear(long nowUs) {
-    if (!budget.open(nowUs)) {
+  public void clear(long dueUs, long nowUs) {
+    if (!budget.open(dueUs, nowUs)) {
       return;
     }
     LinkDemand demand =
@@ -419,7 +411,10 @@ public final class Site implements PeerMachine {
     boolean failover = watch.failoverUnderWay();
     cpu.tick(nowUs - clearedAtUs, budget.lostUs(), capacity.sentShare(), failover, nowUs);
     clearedAtUs = nowUs;
-    capacity.tick(bookedUs, network.bytesPerSecond(), clearing.baseBytesPerSecond() + supplied);
+    capacity.tick(
+        bookedUs - budget.lead.us(),
+        network.bytesPerSecond(),
+        clearing.baseBytesPerSecond() + supplied);
     if (draining) {
       roster.askToLeave(drainStep());
     }
@@ -447,6 +442,11 @@ public final class Site implements PeerMachine {
             budget.baseBytes(),
             budget.peerBytes(),
             shards.all().stream().map(shard -> shard.dispatch.grants).toList());
+  }
+
+  /** Says how long after a tick was due its bursts were with the writers. */
+  public void tickTook(long tookUs) {
+    budget.lead.tickTook(tookUs);
   }
 
   private int drainStep() {

@@ -2,6 +2,7 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Market;
 import com.lumendome.edge.site.link.LinkSlice;
+import com.lumendome.edge.site.session.BaseSchedule;
 
 /** The part of one tick that a shard sells. */
 final class SliceSale implements Market {
@@ -16,6 +17,8 @@ final class SliceSale implements Market {
   /** Whether it stopped for want of bytes, and not of buyers. */
   boolean soldOut;
 
+  long droppedTiles;
+
   private final Market site;
   private final LinkSlice slice;
 
@@ -23,6 +26,17 @@ final class SliceSale implements Market {
     this.shard = shard;
     this.site = site;
     slice = shard.shared.budget();
+  }
+
+  /** Spends up to about half of its bytes, and leaves the rest of the shard's lists to the site. */
+  void sendDue(BaseSchedule base, boolean shortOfCpu) {
+    long keptBytes = bytesLeft() / 2;
+    base.sendDueInShard(shard.dueBase, slice, keptBytes, shortOfCpu);
+    while (shard.dueBase.isEmpty()
+        && !shard.midTile.isEmpty()
+        && bytesLeft() - shard.midTile.getLast().session.outbox.bytesIn(tickUs()) > keptBytes) {
+      droppedTiles += shard.midTile.removeLast().continueTile() ? 0 : 1;
+    }
   }
 
   void run() {

@@ -9,7 +9,6 @@ import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
-import org.jspecify.annotations.Nullable;
 
 /** Passes viewers' trace chunks to the trace stores, and the stores' crowd maps to viewers. */
 final class TraceDesk {
@@ -48,18 +47,13 @@ final class TraceDesk {
     int first = stream.session.clock.segment(nowUs);
     for (int segment = first; segment < Math.min(first + sent.length, stream.segments); segment++) {
       if (sent[segment % sent.length] != segment) {
-        byte[] map = crowdMap(stream.session.show, segment, nowUs);
+        byte[] map = relay.crowdMap(stream.session.show, segment, nowUs);
         if (map != null) {
           sent[segment % sent.length] = segment;
           stream.session.outbox.addNotice(new CrowdMap(segment, map));
         }
       }
     }
-  }
-
-  /** Shards ask at once. */
-  private synchronized byte @Nullable [] crowdMap(Digest show, int segment, long nowUs) {
-    return relay.crowdMap(show, segment, nowUs);
   }
 
   private static Outcome outcome(UploadResult result) {

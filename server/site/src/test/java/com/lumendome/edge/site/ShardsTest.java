@@ -14,7 +14,6 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardsTest {
@@ -61,12 +60,6 @@ class ShardsTest {
     assertThat(grantsWith(new AllAtOnce(4)))
         .isEqualTo(grantsWith(ShardRunner.inTurn(4)))
         .noneMatch(List::isEmpty);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2500, 32, 1", "2501, 32, 3", "8000, 12, 8", "20000, 14, 14", "20000, 1, 1"})
-  void theirNumberFollowsFromTheViewersAndTheCores(int viewers, int cores, int shards) {
-    assertThat(Shards.countFor(viewers, cores)).isEqualTo(shards);
   }
 
   private static List<List<Grant>> grantsWith(ShardRunner runner) {

@@ -12,6 +12,7 @@ import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.server.port.TicketCheck.Holder;
 import com.lumendome.edge.server.write.Bursts;
 import com.lumendome.edge.server.write.SocketLink;
+import com.lumendome.edge.site.Shards;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
@@ -24,7 +25,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoopGroup;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -61,7 +62,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       ViewerLimits limits,
       ViewerMeters meters,
       HandshakeLimit doorway,
-      EventLoopGroup serving) {}
+      List<EventLoop> serving) {}
 
   private final Shared port;
   private final long queuedUs;
@@ -164,6 +165,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         .addListener(
             _ ->
                 port.serving
+                    .get(Shards.indexOf(holder.viewer(), port.serving.size()))
                     .register(channel)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
                     .addListener(_ -> enter(channel, link, holder, hello)));

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -25,8 +26,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The port that viewers connect to, and its threads. */
@@ -51,7 +54,7 @@ public final class ViewerPort implements AutoCloseable {
     serving = group("viewers", threads, EpollIoHandler.newFactory(0, lobby.outbox().naps));
     Handshake.Shared shared =
         new Handshake.Shared(
-            lobby, tickets, limits, meters, new HandshakeLimit(limits, meters), serving);
+            lobby, tickets, limits, meters, new HandshakeLimit(limits, meters), servingThreads());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(handshaking)
@@ -81,6 +84,11 @@ public final class ViewerPort implements AutoCloseable {
 
   public InetSocketAddress address() {
     return (InetSocketAddress) listener.localAddress();
+  }
+
+  /** Viewers are divided among them as among so many shards. */
+  public List<EventLoop> servingThreads() {
+    return StreamSupport.stream(serving.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
   /** Runs a task once on each thread that serves viewers. */

@@ -13,6 +13,7 @@ import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.ViewerLimits;
 import com.lumendome.edge.server.port.ViewerPort;
 import com.lumendome.edge.server.shows.Answers;
+import com.lumendome.edge.server.tick.ShardThreads;
 import com.lumendome.edge.server.tick.SiteDriver;
 import com.lumendome.edge.server.tick.TappedInbox;
 import com.lumendome.edge.server.write.TcpControl;
@@ -108,6 +109,7 @@ final class Rehearsal {
    */
   static SiteStatus play(
       Allocator allocator,
+      boolean sharded,
       Optional<SslContext> tls,
       Runnable ticketCheck,
       Path folder,
@@ -130,7 +132,8 @@ final class Rehearsal {
             new HealthPort() {})) {
       MachineLoop loop = new MachineLoop(meters);
       cache.useOrigins(Map.of("origin", show));
-      SiteDriver driver = driver(cache, outbox, allocator, loop, meters);
+      ShardThreads shards = new ShardThreads(sharded ? THREADS : 1, outbox);
+      SiteDriver driver = driver(cache, outbox, shards, allocator, loop, meters);
       InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       ViewerLimits limits = ViewerLimits.standard(RehearsalShow.BITRATES);
       TicketCheck office = new OpenDoor(show.id(), ticketCheck);
@@ -142,7 +145,7 @@ final class Rehearsal {
               new ViewerPort(
                   anyPort, () -> tls, THREADS, inbox, office, limits, new ViewerMeters(meters));
           loop) {
-        loop.afterEachCycle(outbox::dispatch);
+        shards.runOn(port.servingThreads());
         loop.start(driver, LinkBudget.TICK_US);
         // It dials its own socket, and sends nothing secret.
         SslContext clientTls =
@@ -177,6 +180,7 @@ final class Rehearsal {
   private static SiteDriver driver(
       Cache cache,
       WriteDispatcher outbox,
+      ShardThreads shards,
       Allocator allocator,
       MachineLoop loop,
       MeterRegistry meters) {
@@ -192,9 +196,10 @@ final class Rehearsal {
             RehearsalBackend.SEATS,
             List.of(RehearsalBackend.STORES));
     return new SiteDriver(
-        log -> new Site(config, new Site.Ports(cache, peers, log, allocator), nowUs()),
+        log -> new Site(config, new Site.Ports(cache, peers, log, allocator, shards), nowUs()),
         loop,
         outbox,
+        shards,
         new SiteLog() {},
         meters);
   }

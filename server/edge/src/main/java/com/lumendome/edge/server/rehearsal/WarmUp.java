@@ -66,6 +66,7 @@ public final class WarmUp {
       throws IOException, InterruptedException {
     Rehearsal.play(
         allocator,
+        site.shardCount() > 1,
         node.membership().viewerTls(),
         () -> TicketJudge.rehearse(node.tickets()),
         node.dataFolder().resolve("rehearsal"),

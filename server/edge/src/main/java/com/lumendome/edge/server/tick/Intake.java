@@ -4,6 +4,7 @@ import static com.lumendome.node.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
+import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Brings what viewers send from the network threads to the site. The site's thread takes it in a
  * batch at a time, and the rest at each tick. So most bids are appraised before the clearing that
  * they wait for, and a quiet site wakes only to tick. A connection has one {@link Mailbox} in the
- * queue. Nearly all bids go straight to their shards, and cost the site's own thread nothing.
+ * queue. At a site of several shards, each one's thread takes in its own batches of bids.
  */
 final class Intake implements SiteInbox {
   /**
@@ -44,6 +45,7 @@ final class Intake implements SiteInbox {
   private final Site site;
   private final MachineLoop loop;
   private final WriteDispatcher outbox;
+  private final ShardThreads shards;
   private final Runnable dropped;
   private final UploadTurns uploads; // the site's thread only
 
@@ -54,9 +56,10 @@ final class Intake implements SiteInbox {
     private final Queue<T> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger uncounted = new AtomicInteger();
 
-    void add(T item) {
+    /** Returns how many have come since the last count. */
+    int add(T item) {
       queue.add(item);
-      uncounted.incrementAndGet();
+      return uncounted.incrementAndGet();
     }
 
     /** How many have come since the last count. */
@@ -71,10 +74,16 @@ final class Intake implements SiteInbox {
     }
   }
 
-  Intake(Site site, MachineLoop loop, WriteDispatcher outbox, MeterRegistry meters) {
+  Intake(
+      Site site,
+      MachineLoop loop,
+      WriteDispatcher outbox,
+      ShardThreads shards,
+      MeterRegistry meters) {
     this.site = site;
     bidders = Stream.generate(Backlog<QueuedVisit>::new).limit(site.shardCount()).toList();
     this.loop = loop;
+    this.shards = shards;
     this.outbox = outbox;
     dropped = meters.counter("lumen.edge.dropped.messages")::increment;
     uploads = new UploadTurns(dropped);
@@ -84,12 +93,15 @@ final class Intake implements SiteInbox {
   void takeIn() {
     posted.set(0);
     int earlier = events.count();
-    site.inShards(
-        shard -> bidders.get(shard).take(bidders.get(shard).count(), QueuedVisit::runInShard));
+    shards.run(bidders.size(), this::takeBids);
     for (QueuedVisit visit = unfinished.poll(); visit != null; visit = unfinished.poll()) {
       visit.run();
     }
     events.take(earlier, Runnable::run);
+  }
+
+  private void takeBids(int shard) {
+    bidders.get(shard).take(bidders.get(shard).count(), QueuedVisit::runInShard);
   }
 
   /** On the site's thread, once a tick. */
@@ -104,7 +116,7 @@ final class Intake implements SiteInbox {
 
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
-    QueuedVisit visit = new QueuedVisit(site.shardOf(viewer));
+    QueuedVisit visit = new QueuedVisit(Shards.indexOf(viewer, bidders.size()));
     post(() -> visit.session = site.open(link, viewer, show, hello, nowUs()));
     return visit;
   }
@@ -139,11 +151,10 @@ final class Intake implements SiteInbox {
       if (!mailbox.add(message)) {
         return;
       }
-      if (message instanceof ViewerMessage.Bid && session != null) {
-        bidders.get(shard).add(this);
-        wakeForBatch();
-      } else {
+      if (!(message instanceof ViewerMessage.Bid) || session == null || bidders.size() == 1) {
         post(this);
+      } else if (bidders.get(shard).add(this) >= BATCH) {
+        shards.runUnlessHeld(shard, Intake.this::takeBids);
       }
     }
 

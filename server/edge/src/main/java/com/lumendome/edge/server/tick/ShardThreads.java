@@ -4,35 +4,49 @@ import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.ShardRunner;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a site's shards on its own thread and on one helper for each further shard. A thread begins
- * with its own shard, and then takes any that has not been begun, so a step never waits for a
- * thread that has no core.
+ * Runs each of a site's shards on the thread that reads and writes its viewers' sockets. A thread
+ * that has done its own part of a step takes any that has not been begun, and soon the site's
+ * thread does too, so a step never waits for a thread that has no core. See journal/shards.md.
  */
-public final class ShardThreads implements ShardRunner, AutoCloseable {
-  private final List<ExecutorService> helpers;
+public final class ShardThreads implements ShardRunner {
+  /** A thread that has a core comes to a step within this time. */
+  private static final long PATIENCE_US = 500;
+
+  private final int width;
   private final WriteDispatcher outbox;
+  private final WriteDispatcher.Lanes lanes;
+
+  /** The site's thread has them all during each of its cycles. */
+  private final List<Semaphore> permits;
+
+  private volatile boolean held;
+  private volatile List<? extends Executor> owners = List.of();
+  private volatile @Nullable Throwable failure;
 
   public ShardThreads(int width, WriteDispatcher outbox) {
+    this.width = width;
     this.outbox = outbox;
-    ThreadFactory threads = Thread.ofPlatform().name("shard-", 1).daemon().factory();
-    helpers =
-        Stream.generate(() -> Executors.newSingleThreadExecutor(threads))
-            .limit(width - 1L)
-            .toList();
+    lanes = outbox.new Lanes(width);
+    permits = Stream.generate(() -> new Semaphore(1)).limit(width).toList();
+  }
+
+  /** Takes the thread of each shard. */
+  public void runOn(List<? extends Executor> threads) {
+    owners = threads;
   }
 
   @Override
   public int width() {
-    return helpers.size() + 1;
+    return width;
   }
 
   @Override
@@ -41,32 +55,55 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
       work.accept(0);
       return;
     }
-    WriteDispatcher.Lanes lanes = outbox.new Lanes(shards);
-    Step step = new Step(shards, shard -> lanes.gather(shard, work));
-    for (int shard = 1; shard < shards; shard++) {
+    Step step = new Step(shards, work);
+    for (int shard = 0; shard < shards; shard++) {
       int own = shard;
-      helpers.get(shard - 1).execute(() -> step.runFrom(own));
+      owners.get(shard).execute(() -> step.runFrom(own));
     }
-    step.runFrom(0);
+    outbox.naps.wake();
     step.await();
+    collect();
+  }
+
+  /** Gives the site's thread all shards, until it releases them. */
+  void hold() {
+    held = true;
+    permits.forEach(Semaphore::acquireUninterruptibly);
+    collect();
+  }
+
+  void release() {
+    permits.forEach(Semaphore::release);
+    held = false;
+  }
+
+  /** Does one shard's work on the caller's thread, if the site's thread is between two cycles. */
+  void runUnlessHeld(int shard, IntConsumer work) {
+    if (!held && permits.get(shard).tryAcquire()) {
+      perform(shard, work);
+      permits.get(shard).release();
+    }
+  }
+
+  private void perform(int shard, IntConsumer work) {
+    try {
+      lanes.gather(shard, work);
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+  }
+
+  private void collect() {
+    if (failure != null) {
+      throw new IllegalStateException("a shard failed", failure);
+    }
     lanes.merge();
   }
 
-  /** Runs a task once on each helper. */
-  public void onHelpers(Runnable task) {
-    helpers.forEach(helper -> helper.execute(task));
-  }
-
-  @Override
-  public void close() {
-    helpers.forEach(ExecutorService::close);
-  }
-
-  private static final class Step {
+  private final class Step {
     private final IntConsumer work;
     private final AtomicIntegerArray begun;
     private final CountDownLatch unfinished;
-    private volatile @Nullable Throwable failure;
 
     Step(int shards, IntConsumer work) {
       this.work = work;
@@ -78,11 +115,7 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
       for (int i = 0; i < begun.length(); i++) {
         int shard = (first + i) % begun.length();
         if (begun.get(shard) == 0 && begun.compareAndSet(shard, 0, 1)) {
-          try {
-            work.accept(shard);
-          } catch (RuntimeException | Error e) {
-            failure = e;
-          }
+          perform(shard, work);
           unfinished.countDown();
         }
       }
@@ -90,13 +123,13 @@ public final class ShardThreads implements ShardRunner, AutoCloseable {
 
     void await() {
       try {
-        unfinished.await();
+        if (!unfinished.await(PATIENCE_US, TimeUnit.MICROSECONDS)) {
+          runFrom(0);
+          unfinished.await();
+        }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new IllegalStateException("the site was stopped within a tick", e);
-      }
-      if (failure != null) {
-        throw new IllegalStateException("a shard failed", failure);
       }
     }
   }

@@ -22,6 +22,7 @@ public final class SiteDriver implements PeerMachine {
   public final ServingCores serving = new ServingCores();
 
   private final int cores = Runtime.getRuntime().availableProcessors();
+  private final MachineLoop loop;
   private final WriteDispatcher outbox;
   private final SiteFigures figures;
   private final Site site;
@@ -33,12 +34,20 @@ public final class SiteDriver implements PeerMachine {
       Function<SiteLog, Site> sites,
       MachineLoop loop,
       WriteDispatcher outbox,
+      ShardThreads shards,
       SiteLog record,
       MeterRegistry meters) {
     this.outbox = outbox;
+    this.loop = loop;
     figures = new SiteFigures(record, meters);
     site = sites.apply(figures);
-    intake = new Intake(site, loop, outbox, meters);
+    intake = new Intake(site, loop, outbox, shards, meters);
+    loop.beforeEachCycle(shards::hold);
+    loop.afterEachCycle(
+        () -> {
+          outbox.dispatch();
+          shards.release();
+        });
   }
 
   /** On the site's thread. */
@@ -68,18 +77,19 @@ public final class SiteDriver implements PeerMachine {
   }
 
   @Override
-  public void tick(long dueUs) {
-    figures.startTick(site.viewers() > 0, dueUs);
-    outbox.naps.ticked(dueUs);
-    site.writesBehind(outbox.behindUs(dueUs));
-    site.coresInUse(serving.inUse(dueUs), cores);
-    site.wireBehind(outbox.bookedUs(dueUs));
+  public void tick(long startUs) {
+    figures.startTick(site.viewers() > 0, startUs);
+    outbox.naps.ticked(startUs);
+    site.writesBehind(outbox.behindUs(startUs));
+    site.coresInUse(serving.inUse(startUs), cores);
+    site.wireBehind(outbox.bookedUs(startUs));
 
     intake.takeIn();
     long nowUs = nowUs();
-    site.clear(nowUs);
+    site.clear(loop.tickDueUs(), nowUs);
     outbox.resize(site.writePace());
     outbox.dispatch();
+    site.tickTook(nowUs() - loop.tickDueUs());
     site.keepUp(nowUs);
     port.accept(site.portRule());
     intake.takeWaitingUploads();

@@ -41,7 +41,7 @@ public final class BatchedReads implements SelectStrategyFactory {
   }
 
   /** Netty wakes only a thread that waits on its sockets. */
-  void wake() {
+  public void wake() {
     threads.forEach(LockSupport::unpark);
   }
 

@@ -50,7 +50,7 @@ public final class WriteDispatcher {
     public void gather(int shard, IntConsumer work) {
       lane.set(lanes.get(shard));
       work.accept(shard);
-      lane.remove();
+      lane.set(gathered);
     }
 
     /** Takes from the shards in turn, since each has written what is most urgent first. */
@@ -63,6 +63,7 @@ public final class WriteDispatcher {
           }
         }
       }
+      lanes.forEach(List::clear);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.lumendome.edge.site.link.UnreadMedia;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -197,7 +198,12 @@ final class WriteQueue {
     write.make();
     long nowUs = nowUs();
     lookIfDue(nowUs);
-    return nowUs < yieldAtUs;
+    return nowUs < yieldAtUs && !hasTasks();
+  }
+
+  /** One may be its shard's step, for which the whole site waits. */
+  private boolean hasTasks() {
+    return loop instanceof SingleThreadEventLoop thread && thread.pendingTasks() > 0;
   }
 
   private @Nullable Write due(long byUs) {

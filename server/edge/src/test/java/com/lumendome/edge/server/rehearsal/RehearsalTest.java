@@ -9,16 +9,24 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RehearsalTest {
   /** Stand-ins that the site refused or never sold to would leave its hot code cold, unnoticed. */
-  @Test
-  void theStandInsAreSeatedAndBuyTiles(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theStandInsAreSeatedAndBuyTiles(boolean sharded, @TempDir Path folder) throws Exception {
     AtomicInteger tickets = new AtomicInteger();
 
     SiteStatus status =
         Rehearsal.play(
-            new Auction(), Optional.empty(), tickets::incrementAndGet, folder, () -> false);
+            new Auction(),
+            sharded,
+            Optional.empty(),
+            tickets::incrementAndGet,
+            folder,
+            () -> false);
 
     assertThat(status.refused()).isZero();
     assertThat(status.seated()).isPositive();
@@ -33,7 +41,12 @@ class RehearsalTest {
 
     SiteStatus status =
         Rehearsal.play(
-            new Auction(), Optional.empty(), () -> {}, folder, () -> steps.incrementAndGet() > 3);
+            new Auction(),
+            false,
+            Optional.empty(),
+            () -> {},
+            folder,
+            () -> steps.incrementAndGet() > 3);
 
     assertThat(status.viewers()).isLessThanOrEqualTo(3);
   }

@@ -20,21 +20,18 @@ public final class LinkBudget {
   /** A burst's last, part-filled packet, its TLS record, and the ACK for a bid. */
   static final int BURST_OVERHEAD_BYTES = 66 + 22 + 66;
 
-  /** A late tick may use this much of the time that has passed, and queue as much on the link. */
-  private static final long MAX_BACKDATE_US = 5_000;
-
   private static final long MIN_LEFT_US = 5_000;
 
   /** Ticks end just before the driver's next call is due. */
   private static final long JITTER_US = 1_000;
 
+  public final WireLead lead = new WireLead();
+
   private final List<LinkSlice> slices = new ArrayList<>();
   private double bytesPerSecond;
   private boolean leased = true;
   private boolean started;
-  private long calledAtUs;
   private long openedAtUs;
-  private long phaseUs;
   private long fromUs;
   private long untilUs;
   private long lostUs;
@@ -54,23 +51,21 @@ public final class LinkBudget {
     return slices.getLast();
   }
 
-  /** Opens the next tick, unless the last one is still running. It is empty until it is filled. */
-  public boolean open(long nowUs) {
-    boolean steady = Math.abs(nowUs - calledAtUs - TICK_US) <= JITTER_US;
-    calledAtUs = nowUs;
+  /**
+   * Opens the next tick, unless the last one is still running. It is empty until it is filled.
+   *
+   * @param dueUs when this call was due, or any earlier one
+   */
+  public boolean open(long dueUs, long nowUs) {
     if (!started) {
       started = true;
       untilUs = nowUs;
-      phaseUs = nowUs - JITTER_US;
     } else if (nowUs < untilUs) {
-      phaseUs = nowUs - JITTER_US;
       return false;
-    } else if (steady && nowUs - untilUs > MAX_BACKDATE_US) {
-      // The phase was taken from a late call, and would waste part of every tick.
-      phaseUs = nowUs - JITTER_US;
     }
+    long phaseUs = dueUs - JITTER_US;
     openedAtUs = nowUs;
-    fromUs = Math.max(untilUs, nowUs - MAX_BACKDATE_US);
+    fromUs = Math.max(untilUs, nowUs - lead.us());
     lostUs = fromUs - untilUs;
     untilUs = phaseUs + Math.ceilDiv(nowUs + MIN_LEFT_US - phaseUs, TICK_US) * TICK_US;
     left = 0;

@@ -16,10 +16,7 @@ public final class Capacity {
     NETWORK
   }
 
-  /** A tick's bursts reach this far into the next one, since the clearing comes before them. */
-  private static final long USUAL_BOOKING_US = 5_000;
-
-  /** Any more that is booked on the wire is made up for over two ticks. */
+  /** What is booked on the wire beyond its lead is made up for over two ticks. */
   private static final double WIRE_CATCH_UP_US = 2.0 * LinkBudget.TICK_US;
 
   /** A figure above this share of the link is the link's, give or take a passing delay. */
@@ -50,11 +47,11 @@ public final class Capacity {
   /**
    * Call it before each clearing.
    *
-   * @param bookedUs how far ahead the wire is booked
+   * @param overbookedUs how far the wire is booked beyond its {@code WireLead}
    * @param networkBytesPerSecond see {@code NetworkRate}
    * @param sourcesBytesPerSecond the base layer, and the sharp tiles that the sources allow
    */
-  public void tick(long bookedUs, double networkBytesPerSecond, double sourcesBytesPerSecond) {
+  public void tick(long overbookedUs, double networkBytesPerSecond, double sourcesBytesPerSecond) {
     sentBytes = 0;
     sourcesShare = sourcesBytesPerSecond / linkBytesPerSecond;
     networkShare = Math.min(1, networkBytesPerSecond / linkBytesPerSecond);
@@ -62,7 +59,7 @@ public final class Capacity {
         networkShare < 1
             ? Math.min(0, networkBytes) + networkBytesPerSecond * LinkBudget.TICK_US / 1e6
             : linkBytesPerSecond;
-    wireShare = Math.clamp(1 - (bookedUs - USUAL_BOOKING_US) / WIRE_CATCH_UP_US, 0.5, 1);
+    wireShare = Math.clamp(1 - overbookedUs / WIRE_CATCH_UP_US, 0.5, 1);
   }
 
   /** The part of the link that has been booked since the last {@link #tick}. */

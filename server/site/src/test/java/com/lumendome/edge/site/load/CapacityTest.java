@@ -89,7 +89,7 @@ class CapacityTest {
 
   @Test
   void aWireThatIsBookedAheadIsLeftPartOfTheTick() {
-    capacity.tick(30_000, POSITIVE_INFINITY, POSITIVE_INFINITY);
+    capacity.tick(25_000, POSITIVE_INFINITY, POSITIVE_INFINITY);
 
     assertThat(capacity.wireShare()).isEqualTo(0.5);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
