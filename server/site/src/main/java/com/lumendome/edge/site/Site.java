@@ -330,6 +330,11 @@ public final class Site implements PeerMachine {
     return capacity.limit() == Capacity.Limit.CPU;
   }
 
+  /** Whether its work is so late that it admits nobody. */
+  public boolean hasNoCpuForMore() {
+    return cpu.full();
+  }
+
   /** Whether the site is so short of CPU that it sells no sharp tiles. */
   public boolean hasCpuOnlyForBase() {
     return cpuOnlyForBase;
@@ -409,6 +414,7 @@ public final class Site implements PeerMachine {
     admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
+    cpu.hasViewers(roster.size() > 0);
     cpu.tick(nowUs - clearedAtUs, budget.lostUs(), capacity.sentShare(), failover, nowUs);
     clearedAtUs = nowUs;
     capacity.tick(

@@ -18,26 +18,18 @@ final class LastingCapacity {
   /** Below this share of its link, a site that has been short of CPU still takes nobody. */
   private static final double NEARLY_ALL = 0.9;
 
-  /** A site whose present figure is this near its link has got over its start. */
-  private static final double AT_EASE = 0.95;
-
   private double share = 1;
   private long atUs;
   private Obstacle present = Obstacle.NONE;
   private boolean lackedCpu;
   private boolean lackedSources;
 
-  /** Before its first viewer, a site's shortage is its own start, which will not come again. */
-  private boolean hasServed;
-
   void tick(SteeringSite site, long nowUs) {
     present = site.obstacle();
     lackedCpu = present == Obstacle.SHORT_OF_CPU || (lackedCpu && share < NEARLY_ALL);
     double latest = site.capacityShare();
     lackedSources = latest < share ? site.lacksSources() : lackedSources;
-    hasServed |= site.viewerCount() > 0;
-    boolean startIsOver = !hasServed && latest >= AT_EASE;
-    boolean doubted = !startIsOver && (lackedCpu || (share < NEARLY_ALL && !lackedSources));
+    boolean doubted = lackedCpu || (share < NEARLY_ALL && !lackedSources);
     double believedOverUs = latest < share ? FALL_US : doubted ? RISE_US : 1;
     share += (latest - share) * Math.clamp((nowUs - atUs) / believedOverUs, 0, 1);
     atUs = nowUs;

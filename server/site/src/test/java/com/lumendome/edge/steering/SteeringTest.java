@@ -251,18 +251,6 @@ class SteeringTest {
   }
 
   @Test
-  void aSiteWhoseStartWasShortOfCpuTakesGuestsOnceThatIsOver() {
-    b.obstacle = Obstacle.SHORT_OF_CPU;
-    b.capacityShare = 0.2;
-    region.run(4);
-    b.obstacle = Obstacle.NONE;
-    b.capacityShare = 1;
-    a.join(200);
-    region.run(4);
-    assertThat(b.viewers).isNotEmpty();
-  }
-
-  @Test
   void aSiteThatStartedBeforeTheOriginsKeepsItsViewersOnceTheyAnswer() {
     a.obstacle = Obstacle.OUT_OF_SERVICE;
     a.lacksSources = true;

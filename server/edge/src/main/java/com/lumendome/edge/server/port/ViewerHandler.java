@@ -103,10 +103,10 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     if (message instanceof ViewerMessage.Start) {
       cancelExpiry();
     }
-    visit.receive(message);
     if (message instanceof Bid bid && bid.urgent()) {
       link.answers.urgentBidRead(bid.number());
     }
+    visit.receive(message);
   }
 
   /** Of pings that come together, only the last need be answered (RFC 6455, 5.5.3). */

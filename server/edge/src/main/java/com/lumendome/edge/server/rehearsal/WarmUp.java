@@ -57,7 +57,10 @@ public final class WarmUp {
    */
   private boolean busy() {
     return node.loop()
-        .call(_ -> site.viewers() >= Rehearsal.VIEWERS || (port.wasCalled() && site.shortOfCpu()))
+        .call(
+            _ ->
+                site.viewers() >= Rehearsal.VIEWERS
+                    || (port.wasCalled() && (site.shortOfCpu() || site.hasNoCpuForMore())))
         .applyToEither(node.loop().ended().handle((_, _) -> true), busy -> busy)
         .join();
   }

@@ -69,6 +69,10 @@ public final class CpuGovernor {
   /** The share of the time that ticks have covered. */
   private double awakeShare = 1;
 
+  /** What that was when the site last had viewers. */
+  private double servedAwakeShare = 1;
+
+  private boolean hasViewers = true;
   private double writableShare = 1;
   private double tickShare = 1;
   private double usedShare;
@@ -82,6 +86,14 @@ public final class CpuGovernor {
   private long firstWaitAtUs;
   private long lastWaitAtUs = Long.MIN_VALUE / 2;
   private boolean rush;
+
+  /**
+   * The figure can fall only while there are viewers. Time that an empty site loses, as to its own
+   * start, costs nobody anything, and steering would hold it against the site for seconds.
+   */
+  public void hasViewers(boolean any) {
+    hasViewers = any;
+  }
 
   /** Takes how long the oldest burst that is due has waited for CPU. */
   public void writesBehind(long waitedUs) {
@@ -116,6 +128,7 @@ public final class CpuGovernor {
   public void tick(long sinceUs, long lostUs, double sentShare, boolean failover, long nowUs) {
     awakeShare *= 1 - Math.min(MOST_PAUSE_WEIGHT, lostUs / AWAKE_MEMORY_US);
     awakeShare += (1 - awakeShare) * (sinceUs - lostUs) / AWAKE_MEMORY_US;
+    servedAwakeShare = hasViewers ? awakeShare : servedAwakeShare;
     rush = nowUs - lastWaitAtUs <= CALLER_NEWS_US && lastWaitAtUs - firstWaitAtUs >= LEAST_RUSH_US;
     // To sell less helps callers only if sharp tiles take the cores that they wait for.
     long callersLateUs = rush && crowdsOutCallers ? callerWaitUs - USUAL_CALLER_WAIT_US : 0;
@@ -129,11 +142,11 @@ public final class CpuGovernor {
 
   /** The share of the link that the CPU carries at present, from 0 to 1. */
   public double share() {
-    return Math.min(writableShare, awakeShare);
+    return Math.min(writableShare, awakeShare());
   }
 
   public double awakeShare() {
-    return awakeShare;
+    return Math.max(awakeShare, servedAwakeShare);
   }
 
   /** The share of this tick that the CPU can write. Only urgent base layer may pass it. */

@@ -27,16 +27,30 @@ class CapacityTest {
     tickAfter(60_000_000);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
 
-    for (int cycle = 0; cycle < 20; cycle++) {
-      tickAfter(275_000);
-      tickAfter(LinkBudget.TICK_US);
-    }
+    skipMostTicks();
     assertThat(capacity.limit()).isEqualTo(Limit.CPU);
     assertThat(capacity.share()).isBetween(0.15, 0.35);
 
     for (int tick = 0; tick < 160; tick++) {
       tickAfter(LinkBudget.TICK_US);
     }
+    assertThat(capacity.limit()).isEqualTo(Limit.LINK);
+  }
+
+  @Test
+  void anEmptySitesFigureDoesNotFallAndRisesOnlyAsItsPausesEnd() {
+    cpu.hasViewers(false);
+    skipMostTicks();
+    assertThat(capacity.share()).isEqualTo(1);
+
+    cpu.hasViewers(true);
+    tickAfter(LinkBudget.TICK_US);
+    assertThat(capacity.limit()).isEqualTo(Limit.CPU);
+
+    cpu.hasViewers(false);
+    skipMostTicks();
+    assertThat(capacity.limit()).isEqualTo(Limit.CPU);
+    play(160, 0);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
   }
 
@@ -93,6 +107,13 @@ class CapacityTest {
 
     assertThat(capacity.wireShare()).isEqualTo(0.5);
     assertThat(capacity.limit()).isEqualTo(Limit.LINK);
+  }
+
+  private void skipMostTicks() {
+    for (int cycle = 0; cycle < 20; cycle++) {
+      tickAfter(275_000);
+      tickAfter(LinkBudget.TICK_US);
+    }
   }
 
   private void tickAfter(long sinceUs) {
