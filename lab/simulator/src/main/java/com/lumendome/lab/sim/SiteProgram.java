@@ -192,7 +192,8 @@ final class SiteProgram implements Program, SiteLog {
             spec.cores().orElse(1),
             site.shardCount(),
             spec.cores().isPresent()
-                ? CpuCosts.MEASURED.times(conditions.cpuSlowdown())
+                ? CpuCosts.ofEdge(spec.capacity(), spec.cores().getAsInt())
+                    .times(conditions.cpuSlowdown())
                 : CpuCosts.writing(linkMbps * conditions.cpuShare()));
     PeerMachine machine = cache.beside(driver(site, cpu, host));
     return scenario.backend().routed() ? withFrontDoor(machine, cache, host) : machine;
