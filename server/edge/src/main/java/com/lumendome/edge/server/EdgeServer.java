@@ -161,7 +161,7 @@ public final class EdgeServer {
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),
             nice -> {
-              ThreadPriority.set(nice);
+              TickPriority.setForSite(nice, shards.width());
               port.onServingThreads(() -> ThreadPriority.set(nice));
             });
     driver.direct(

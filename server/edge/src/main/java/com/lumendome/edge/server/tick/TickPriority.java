@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.tick;
 
+import com.lumendome.node.ThreadPriority;
 import java.util.function.IntConsumer;
 
 /**
@@ -12,6 +13,9 @@ public final class TickPriority {
   /** Three times another thread's share of a core. */
   private static final int NICE = -5;
 
+  /** All shards wait while the site's thread has no core. */
+  private static final int SHARDED_SITE_NICE = -15;
+
   private static final int AMPLE_CORES = 4;
 
   private final boolean ample;
@@ -22,6 +26,14 @@ public final class TickPriority {
   public TickPriority(int cores, IntConsumer setNice) {
     ample = cores >= AMPLE_CORES;
     this.setNice = setNice;
+  }
+
+  /** On the site's thread, which keeps the usual value if the system allows it no more. */
+  public static void setForSite(int nice, int shards) {
+    ThreadPriority.set(nice);
+    if (nice < 0 && shards > 1) {
+      ThreadPriority.set(SHARDED_SITE_NICE);
+    }
   }
 
   /** Call it after each tick. */
