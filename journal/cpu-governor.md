@@ -42,4 +42,14 @@ Simulated, one run each, just before and after the change. These were not played
 ## A start was remembered as a shortage
 
 On four cores, one of eight runs of two small sites steered nobody for 7 s, since the quiet site said that it was short of CPU. Its own start had taken the figure that steering believes down to between 0.76 and 0.88, and that figure rises slowly so that viewers are not fetched back. In three traced runs it passed 0.9 only 5 to 9 s after the start.
-A site that has never had a viewer now believes a recovery once its present figure is back at 0.95. The first version believed any recovery, and a viewer of random schedule 142 then stalled for 0.8 s; that stall was not traced.
+
+| Rule | Result |
+|---|---|
+| Steering believes any recovery of a site that has had no viewer | A viewer of random schedule 142 stalled for 0.8 s, which was not traced |
+| The same, once the figure is back at 0.95 | It worked, as a special case outside the governor |
+| Steering believes a recovery that a site makes with all its viewers | Two of four seeds of a small `region-collapse` failed: a resume after 3.02 s, and 636 dials against a limit of 615. The likely cause is that a site also recovers by slowing its viewers' bids |
+| **The governor's figure falls only while the site has viewers** | Those seeds and schedule 142 pass |
+
+The governor still measures an empty site. So one that has shed its viewers recovers only as its pauses end, and a fresh one that keeps pausing shows it at its first viewer.
+
+With all of such a run on two cores, the quiet site may still refuse guests, and rightly. Its thread waited for a core during 3.7 of its first 5.2 s, and it lost up to 157 ms at a time when play began.

@@ -38,6 +38,11 @@ So the model has a queue for each kind of thread, and shares the cores equally b
 It leaves out collections, the cache's threads, and that code runs slower until it is compiled. These runs let one burst queue for a viewer.
 The model now [lets two](late-starts.md#the-storms-limits), as a real edge does.
 
+## Edges of many shards
+
+A viewer took 1.17 thousandths of a core among 8,000 at real size, and 0.585 among 19,500 at a fifth of it. That makes 1.25 ns a byte, and 450 µs a second besides. A profile divides those into 20 µs a read, 25 a burst, and 4.5 for each tick.
+`CpuCosts.SHARDED` has these. They are a fit to those two runs, on a machine whose other cores were busy with the crowd. Edges of one shard keep their costs, which gave 2.04 cores for a full site against 1.9 measured.
+
 ## Harder random schedules
 
 A third of the schedules now give every site one slow core, a quarter begin with full sites, and a quarter are rings of five or six.
