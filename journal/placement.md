@@ -26,6 +26,8 @@ The thresholds for a popular show, 1% of all viewing and thirty viewings, are gu
 
 From a real MinIO, one site was warm after 15.4 s, and twelve after 21.7 s with 1.30 copies. That is one run on two cores of a shared machine, of `lumen bench fan-out --minio --warm --tiers OWNERS --sites 1,12 --regions 3 --seconds 30 --store-rates 2`, in which the bucket still stood as an origin.
 
-## An open race
+## A warming that evicted itself
 
-A site's disk held two warmed shows of 11 MB, and had no room for a third. It was restarted, and a third was warmed at once with `--replace`. In two runs of three the command failed with "its disk kept only 0 of the show's 12 segments". The cause was not found. One guess is that `Warmer.isCarriedOut` sees an empty disk just after the start, so that the two older orders run again and push the new show out.
+A site's disk held two warmed shows of 11 MB, and had no room for a third. It was restarted, and a third was warmed at once with `--replace`. In two runs of three the command failed with "its disk kept only 0 of the show's 12 segments". The first guess was that the site replayed its older orders, and its log showed that it did not.
+
+A warming's tiles are also offered to the disk as they come, like any viewer's. That write made the extent larger, and so worth less for each byte, without promoting it, and the disk evicted it. The restart mattered only because it refilled the allowance for offered tiles. Any write to an extent that is being warmed now promotes it.
