@@ -12,6 +12,7 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.node.fill.FetchClass;
 import com.lumendome.node.fill.SendQueue;
+import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ class PeerDeskTest {
   }
 
   PeerDeskTest() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.cache.useSites(new FeedingFleet(new FleetEdge("s1", "s1", "r", 1), false, List.of()));
   }
 
@@ -87,6 +89,20 @@ class PeerDeskTest {
 
     assertThat(ask(1, DUE).answers).singleElement().asString().contains("REFUSED");
     assertThat(ask(1, BACKGROUND).answers).singleElement().asString().contains("CROWDED_OUT");
+  }
+
+  @Test
+  void butNotABaseLayerThatNarrowOriginsWouldHaveToSend() {
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(1e6f, 1, 0));
+    for (int tick = 0; tick < 200; tick++, rig.pass(25)) {
+      rig.cache.peerShare().takeBeforeSale(5_000);
+    }
+
+    Asker due = ask(1, DUE);
+
+    assertThat(rig.cache.peerShare().takeBeforeSale(5_000)).isEqualTo(2_000);
+    rig.pass(2);
+    assertThat(due.answers).singleElement().isInstanceOf(Answer.Head.class);
   }
 
   @Test

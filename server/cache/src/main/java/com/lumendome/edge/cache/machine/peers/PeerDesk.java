@@ -214,9 +214,12 @@ public final class PeerDesk {
                   || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));
     }
 
-    /** Any two viewers of a segment share its base layer, and it has time for the way round. */
+    /** Any two viewers of a segment share its base layer. One that is due must be at hand. */
     private boolean sparesNarrowOrigins() {
-      return kind == FetchClass.BASE_AHEAD && remotes.areNarrow();
+      return (kind == FetchClass.BASE_AHEAD
+              || (kind == FetchClass.BASE_DUE
+                  && disk.securesBase(request.show(), request.segment())))
+          && remotes.areNarrow();
     }
 
     /** Behind narrow origins, one viewer here is enough: the copy that is saved is then certain. */
