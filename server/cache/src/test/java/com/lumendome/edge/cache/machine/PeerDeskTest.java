@@ -30,6 +30,12 @@ class PeerDeskTest {
   private static final class Asker implements PeerReply {
     final List<Answer> answers = new ArrayList<>();
     long bytes;
+    int reassurances;
+
+    @Override
+    public void stillWaits() {
+      reassurances++;
+    }
 
     @Override
     public void begin(Answer answer) {
@@ -69,6 +75,17 @@ class PeerDeskTest {
     rig.pass(2);
     assertThat(due.bytes + later.bytes).isEqualTo(booked - 2 * SendQueue.HEAD_BYTES);
     assertThat(later.bytes).isEqualTo(later.answers.getFirst().bytes());
+  }
+
+  @Test
+  void anAskerIsReassuredWhileItsAnswerLoadsAndWhileItWaitsForTheLink() {
+    rig.diskDelayMs = 200;
+    rig.bothOrigins(origin -> origin.readMs = () -> 200);
+    Asker asker = ask(1, BACKGROUND);
+
+    rig.pass(900);
+
+    assertThat(asker.reassurances).isGreaterThanOrEqualTo(900 / 25);
   }
 
   @Test

@@ -60,7 +60,7 @@ final class AnswerSender {
   }
 
   void pong(int call) {
-    say(AnswerChunk.head(call, 0, 0, 0).array());
+    say(AnswerChunk.blank(call, 0, 0, 0));
   }
 
   void decline(int call, Answer.Failed failure) {
@@ -71,9 +71,14 @@ final class AnswerSender {
     return !sendable.isEmpty();
   }
 
-  /** A call that the other site hears nothing of was lost, and is given up. */
+  /** A call that the other site hears nothing of was lost or hangs, and is given up. */
   synchronized void beat() {
-    open.forEach(reply -> say(new Pending(reply.ask.call()).encode()));
+    for (Reply reply : open) {
+      if (reply.inHand || sendable.contains(reply)) {
+        reply.inHand = false;
+        say(new Pending(reply.ask.call()).encode());
+      }
+    }
   }
 
   private void say(byte[] message) {
@@ -122,6 +127,9 @@ final class AnswerSender {
     private long unallowedBytes;
     private int allowedUntil;
 
+    /** Whether the cache has spoken of it since the last beat. */
+    private volatile boolean inHand;
+
     Reply(Ask ask, long serial) {
       this.ask = ask;
       this.serial = serial;
@@ -145,6 +153,11 @@ final class AnswerSender {
     }
 
     @Override
+    public void stillWaits() {
+      inHand = true;
+    }
+
+    @Override
     public void allow(long bytes) {
       synchronized (AnswerSender.this) {
         unallowedBytes -= bytes;
@@ -162,9 +175,8 @@ final class AnswerSender {
 
     byte[] takeChunk() {
       int length = Math.min(CHUNK_BYTES, allowedUntil - body.readerIndex());
-      ByteBuffer chunk =
-          AnswerChunk.head(ask.call(), body.writerIndex(), body.readerIndex(), length);
-      body.readBytes(chunk);
+      byte[] chunk = AnswerChunk.blank(ask.call(), body.writerIndex(), body.readerIndex(), length);
+      body.readBytes(chunk, chunk.length - length, length);
       backlogBytes.addAndGet(-length);
       if (body.readerIndex() == allowedUntil) {
         sendable.remove(this);
@@ -172,7 +184,7 @@ final class AnswerSender {
       if (!body.isReadable()) {
         open.remove(this);
       }
-      return chunk.array();
+      return chunk;
     }
   }
 }

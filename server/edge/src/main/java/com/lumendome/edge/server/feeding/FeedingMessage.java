@@ -78,9 +78,9 @@ sealed interface FeedingMessage {
       }
     }
 
-    /** A message with room left for so many of the answer's bytes. */
-    static ByteBuffer head(int call, int totalBytes, int offset, int length) {
-      return begin(3, call, 8 + length).putInt(totalBytes).putInt(offset);
+    /** A message with room left for so many of the answer's bytes, at its end. */
+    static byte[] blank(int call, int totalBytes, int offset, int length) {
+      return begin(3, call, 8 + length).putInt(totalBytes).putInt(offset).array();
     }
   }
 

@@ -27,18 +27,10 @@ final class SiteSource implements Source {
   /** The cache has asked elsewhere long before. This only ends a call that is of no more use. */
   static final int MOST_SILENT_BEATS = 4;
 
-  /** Longer than a sound owner takes to refuse. One whose cache hangs says for ever to wait. */
-  static final int MOST_IDLE_BEATS = 8 * MOST_SILENT_BEATS;
-
   private static final class OpenCall {
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     @Nullable ByteBuffer body;
     int silentBeats;
-    int idleBeats;
-
-    boolean lapses() {
-      return ++silentBeats > MOST_SILENT_BEATS || ++idleBeats > MOST_IDLE_BEATS;
-    }
   }
 
   private final Map<Integer, OpenCall> open = new HashMap<>();
@@ -95,7 +87,6 @@ final class SiteSource implements Source {
     }
     ByteBuffer body = call.body == null ? ByteBuffer.allocate(chunk.totalBytes()) : call.body;
     call.body = body;
-    call.idleBeats = 0;
     call.silentBeats = 0;
     if (chunk.offset() != body.position() || chunk.totalBytes() != body.capacity()) {
       fail(chunk.call(), new IOException("a part of the answer was lost with its connection"));
@@ -117,9 +108,10 @@ final class SiteSource implements Source {
 
   /** Beats are counted, and not time, so that a pause of this process ends no call. */
   synchronized void beat() {
+    open.values().forEach(call -> call.silentBeats++);
     List<Integer> silent =
         open.entrySet().stream()
-            .filter(it -> it.getValue().lapses())
+            .filter(it -> it.getValue().silentBeats > MOST_SILENT_BEATS)
             .map(Map.Entry::getKey)
             .toList();
     silent.forEach(number -> fail(number, new IOException("it cannot be reached, or is silent")));

@@ -103,6 +103,7 @@ class FeedingCallsTest {
     CompletableFuture<byte[]> tiles = ask(FetchClass.SHARP);
     for (int beat = 0; beat < 20; beat++) {
       asker.beat();
+      replies.element().stillWaits();
       owner.beat();
       carry(1);
     }
@@ -116,9 +117,9 @@ class FeedingCallsTest {
   }
 
   @Test
-  void anOwnerThatOnlySaysToWaitIsGivenUp() {
+  void anOwnerWhoseCacheHangsIsGivenUp() {
     CompletableFuture<byte[]> tiles = ask(FetchClass.SHARP);
-    for (int beat = 0; beat <= SiteSource.MOST_IDLE_BEATS; beat++) {
+    for (int beat = 0; beat <= SiteSource.MOST_SILENT_BEATS; beat++) {
       owner.beat();
       carry(1);
       asker.beat();

@@ -73,6 +73,7 @@ public final class PeerDesk {
 
   public void tick() {
     outbox.tick();
+    loading.forEach(Call::stillWaits);
     boolean cutOff = !loading.isEmpty() && remotes.isCutOff();
     loading.stream()
         .filter(call -> call.isOverdue(cutOff))
@@ -237,6 +238,11 @@ public final class PeerDesk {
         refused.increment();
       }
       end(answer);
+    }
+
+    @Override
+    public void stillWaits() {
+      reply.stillWaits();
     }
 
     @Override

@@ -205,6 +205,7 @@ public final class PeerOutbox implements PeerShare {
       queue.stream()
           .filter(it -> !it.needed && it.neededFromMs <= time.nowMs())
           .forEach(this::hurry);
+      queue.forEach(it -> it.reply.stillWaits());
       Predicate<Waiting> isLate = it -> !it.begun && it.beginByMs < time.nowMs();
       List<Waiting> late = queue.stream().filter(isLate).toList();
       queue.removeIf(isLate);

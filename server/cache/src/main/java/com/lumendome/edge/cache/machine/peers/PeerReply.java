@@ -7,6 +7,9 @@ public interface PeerReply {
   /** Comes once. Unless it is a failure, its bytes must wait to be allowed. */
   void begin(Answer answer);
 
+  /** Comes at every tick until all is allowed, and so shows that the cache does not hang. */
+  default void stillWaits() {}
+
   /** So many more of its {@link Answer#bytes} may leave now. All are allowed in the end. */
   default void allow(long bytes) {}
 }
