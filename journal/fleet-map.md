@@ -36,3 +36,7 @@ If the command dies between the steps, repeating it finishes the work.
 That was not enough by itself. A machine kept its old floor until its next lease, so one that had the new map and no registrars still used the whole link. An edit now lowers the floor at once.
 
 Two ways remain, and both take an act of the operator: copying files by hand, and naming a running machine with `--stopped`.
+
+## Size
+
+A map of 1,200 sites is 38 kB as it is kept and sent. On ten real nodes and four cores, with the other 1,198 sites absent, `apply` took 15.4 s to add them all, and 9.9 and 7.8 s to change one link. It has not been run with more than three edges alive.

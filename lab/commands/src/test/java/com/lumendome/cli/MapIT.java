@@ -8,6 +8,8 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.fleet.HeardSite;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +72,15 @@ class MapIT {
         .contains("s1: link_mbps 10000.0 -> 8000.0", "s2: added", "Map 1 is in force at 9 of 10");
     start("s2");
     awaitStatus(0, "10 of 10");
+    try (OperatorClient operator = new OperatorClient(layout, Duration.ofSeconds(10))) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () ->
+                  assertThat(operator.get("origin1", HeardSite.PATH, HeardSite[].class))
+                      .extracting(HeardSite::id)
+                      .containsExactlyInAnyOrder("s1", "s2"));
+    }
     crash("s1");
     awaitSharpAt("s2", ann);
 

@@ -58,7 +58,14 @@ final class Probe {
     return aged;
   }
 
-  /** For a round in which it was not asked. */
+  /**
+   * Ends a round in which it was not asked. An answer that came late must not count for the next.
+   */
+  synchronized Reading rest() {
+    missed = Math.max(missed, 1);
+    return latest();
+  }
+
   synchronized Reading latest() {
     if (last == null) {
       return failure == null

@@ -89,7 +89,7 @@ final class Watcher implements AutoCloseable {
         long nowMs = (System.nanoTime() - startNs) / 1_000_000;
         fleet.update(
             setup.cluster,
-            id -> asked.contains(id) ? probe(id).poll() : probe(id).latest(),
+            id -> asked.contains(id) ? probe(id).poll() : probe(id).rest(),
             asked::contains,
             nowMs);
         Thread.sleep(REST);

@@ -39,4 +39,15 @@ class ProbeTest {
     probe.refused("wrong credential");
     assertThat(probe.poll().health()).isEqualTo(Health.LOCKED);
   }
+
+  @Test
+  void aDistantEdgeThatIsAskedInTurnIsLateAsSoonAsItMissesOneQuestion() {
+    Probe distant = new Probe();
+    distant.poll();
+    distant.answered(new Reading(Health.UP, null, null, null, 0));
+    assertThat(distant.rest().health()).isEqualTo(Health.UP);
+    assertThat(distant.isLate()).isFalse();
+    distant.poll();
+    assertThat(distant.isLate()).isTrue();
+  }
 }

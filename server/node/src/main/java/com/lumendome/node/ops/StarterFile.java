@@ -69,7 +69,7 @@ public final class StarterFile {
       trace_groups:
         - members:
       %s
-      # To add a site: add it here and to its neighbors, run 'lumen keys issue', and start it.
+      # To add a site: add it here and to its neighbors, run 'lumen keys issue' and 'lumen map apply', and start it.
       sites:
       %s\
       """
