@@ -87,7 +87,24 @@ One run of each, on ten cores: 400 viewers at a byte scale of 0.25 for 40 s, wit
 | One | 37.34 | 36.37 | 149 | 0.62 |
 | Four | 36.87 | 32.90 | 617 | 1.84 |
 
-So real processes do not confirm the simulator. The four sent about 450 Mbps against the one's 465, with a dip to 366 near 35 s. The cause is not known. Their run came first, just after other work had loaded the machine, and cold fetches
-through siblings are a second suspect. Repeat both on idle cores, with warm caches too, and log each machine's slice.
+The leases were not at fault. There were two causes, both in how machines fetch from each other.
+
+- All but the first of those who waited for one piece [got no bytes](owners.md#on-real-sockets), and went to the origins.
+- Each machine could be a region's or the fleet's owner. A sibling then asked it in that rank, and it booked the answer on the viewers' link, which the answer never crosses. The record showed it: some ticks sold 60% of their slice.
+  Now sites are the owners, and the machine that keeps a segment acts for its site.
+
+The same crowd on a link of 2 Gbps, as `worst5_db`. Each pair is one run of each, on eight cores.
+
+| Build | Played | One machine | Four |
+|---|---|---|---|
+| With the first cause mended | Real, 40 s | 36.07 | 35.71 |
+| The same | Simulated, 40 s | 36.08 | 35.81 |
+| With both | Real, 30 s | 36.00 | 35.96 |
+| The same | Simulated, 40 s | not repeated | 36.07 |
+
+In the last real pair the means were 36.94 and 36.84 dB. The four took three times the CPU.
+
+`four-machines.yaml` itself, with 2,000 viewers at a byte scale of 0.1, did not fit on ten cores. The crowd ran up to 0.7 s late while all joined, 849 base layers were late, and `worst5_db` was 29.2 against one machine's 35.6.
+From the tenth second on, the means were within 0.3 dB, and from the fourteenth within 0.2.
 
 `machines-lost` on eight cores kept the link through all its faults, and nobody stalled during them. But 607 base layers were late in its first seven seconds, while five cold JVMs and the crowd were short of CPU.

@@ -59,8 +59,9 @@ Under one copy is possible because sites begin at low levels. Each figure is one
 | An owner believes in a crowd that it has heard of | 120 | 60 | 1.33 | 91% |
 | The same with a later fetch window | 120 | 60 | 1.41 | 92% |
 | Crowds remembered, and the origin's pings off the bucket's link | 120 | 60 | 1.30 | 88% |
+| Whole levels only from a store that shows no queue | 120 | 60 | 1.24 | 87% |
 
-No base layer was late in any run of the last five rows. After its first ten seconds, the last takes exactly one copy, in four requests a second. The rest is the start, when all sites are short of CPU at once, and pings.
+No base layer was late in any run of the last six rows, and the last four differ by little more than chance. After their first ten seconds, the last two take one copy, in four requests a second. The rest is the start, when all sites are short of CPU at once, and pings.
 
 The first suspects were a request for each tile, and patience that ran out under load. Counting every request by its source, class and reason showed other causes. They were mended together, so what each gains alone is not known.
 
@@ -78,6 +79,15 @@ HTTP/2 was not built. It needs a connection in each direction, and the ticks' al
 
 Six rules said when a fetch asked an owner and when it left one, each added for one late start. Now a fetch waits for an owner for as long as it would ask it (`SourceOrder.mayWaitFor`), and only silence is judged apart.
 Random schedule 91,000,284 then showed a fault at the owner: a base layer that it had let in crawled at 3% for 1.9 s, once viewers had filled its link. Such an answer now gets the larger share when it is overdue.
+
+### Owners that fail
+
+With `--sites 24 --regions 4 --failing 4 --seconds 40`, one owner has crashed, one hangs, one answers 1.2 s late, and one sends wrong bytes, all from the start. These runs had two cores. None of 18,400 base layers was late in either.
+
+| An owner says that a call is pending | Copies | Sharp bytes in time | View at the base layer |
+|---|---|---|---|
+| From a timer, for up to 12 s | 1.57 | 51% | 10.9% |
+| Only while its cache ticks | 1.43 | 67% | 1.2% |
 
 ### Warming 120 sites
 

@@ -26,6 +26,10 @@ The thresholds for a popular show, 1% of all viewing and thirty viewings, are gu
 
 From a real MinIO, one site was warm after 15.4 s, and twelve after 21.7 s with 1.30 copies. That is one run on two cores of a shared machine, of `lumen bench fan-out --minio --warm --tiers OWNERS --sites 1,12 --regions 3 --seconds 30 --store-rates 2`, in which the bucket still stood as an origin.
 
+[Owners](owners.md#warming-120-sites) has the figures for 120 sites.
+
+On real processes, 60 viewers filled three warm sites of 200 Mbps, at a byte scale of 0.1 and with clocks slowed twice. While all three warmed another show with no limit, `mean_db` fell by 0.05 dB and `worst5_db` by 0.07. That is one run of each.
+
 ## A warming that evicted itself
 
 A site's disk held two warmed shows of 11 MB, and had no room for a third. It was restarted, and a third was warmed at once with `--replace`. In two runs of three the command failed with "its disk kept only 0 of the show's 12 segments". The first guess was that the site replayed its older orders, and its log showed that it did not.
