@@ -13,6 +13,7 @@ import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
+import com.lumendome.media.Grid;
 import com.lumendome.node.fill.FetchClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,6 +138,9 @@ public final class SourceRace {
     if (source != null && !source.isDown() && isSilentOwner(source)) {
       source.fellSilent();
     }
+    if (!fetch.sharp) {
+      noteWait(false);
+    }
     if (time.nowMs() >= dueAtMs) {
       overdue(source);
     } else if (source != null
@@ -154,6 +158,7 @@ public final class SourceRace {
     Remote second = next(false);
     if (second != null
         && awaitedRank == OwnerRank.NONE
+        && !remotes.areNarrow()
         && mayAsk()
         && !second.isSite()
         && remotes.pinger(second).idleConnections() > 0) {
@@ -258,7 +263,9 @@ public final class SourceRace {
     if (fetch.storeLevel != null
         && (fetch.sharp ? fetch.isOptional() : fetch.need.hasDeadline())
         && awaited != null) {
-      long pathMs = SourceDelay.COLD_ROUND_TRIPS * remotes.roundTripMs();
+      // In slow start, each lower level takes a round trip less.
+      int roundTrips = SourceDelay.COLD_ROUND_TRIPS - (Grid.TOP_LEVEL - fetch.topLevel());
+      long pathMs = roundTrips * remotes.roundTripMs();
       if (remotes.leadsToStore(awaited)) {
         fetch.storeLevel.waited(fetch, time.nowMs() - askedAtMs - pathMs, came, time.nowMs());
       }
