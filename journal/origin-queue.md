@@ -64,6 +64,4 @@ At 7.5 times `worst5_db` is 36.0 simulated and 31.5 on real processes, with 1.1 
 
 ## Where to go on
 
-1. Give the simulator's origins packet loss, so that it shows [what real processes do](bugs/narrow-origins-stall-near-the-limit.md).
-2. A segment has one deadline for all its tiles, which the last viewer to ask sets. Tiles whose segment is over are still fetched in a rush.
-3. `SlowStoreWatch` could become the trial of `OwedAnswers`, kept for each layer. `StoreLevel` could become a price for a whole pack. Neither was tried.
+[The next entry](narrow-origins-on-sockets.md) traces the real runs. A segment still has one deadline for all its tiles, which the last viewer to ask sets.

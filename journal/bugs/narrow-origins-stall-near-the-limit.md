@@ -1,17 +1,21 @@
-# Origins with little to spare still make viewers stall
+# A rush behind sources with little to spare can still stall
 
-**Open.** **Found by** a sweep of the origins' rate. [The origin's queue](../origin-queue.md) has the figures, and what has been mended.
+**Open,** for the first seconds only. **Found by** a sweep of the origins' rate. The collapse behind origins with no `link_mbps` [is fixed](../narrow-origins-on-sockets.md).
 
-**How it shows.** The aim is no stall while the origins can send 1.3 times the base layers and their indexes. The simulator meets it for audiences that join over 8 s, but not for four viewers who join within one second.
-Real processes miss it: by little on demand if the origins have `link_mbps`, by more in a premiere, and by a collapse if they have none.
+**How it shows.** The aim is no stall while the sources can send 1.3 times the base layers and their indexes. Audiences that join over 8 s meet it behind origins and a plain bucket. These do not:
+
+| Case | Stalled, s |
+|---|---|
+| Four simulated viewers join four shows within one second, and origins have `link_mbps` | 0.1 to 0.4 |
+| The same, with no `link_mbps` | 9 to 14 |
+| A real premiere of 48 viewers, behind nginx | 1.6 |
 
 **Causes.**
 
-- A newcomer needs the catalog and two base layers within about 2 s, which is over twice the steady rate.
+- A newcomer needs the catalog and two base layers within about 2 s, which is over twice the steady rate. Without `link_mbps`, nobody orders the sites' fetches, and TCP's timers take the rest.
 - A request that waits at an origin keeps its deadline when a more pressing viewer joins it.
-- Without `link_mbps`, real answers fall silent for 1.5 s, most likely from lost packets. The site then gives them up and takes the origin for dead, so the same bytes are asked for again. The simulator's origins lose no packets.
-- Without `link_mbps`, a site does not know the origins' backlog, and goes round an owner that only waits for them.
+- No ping shows the link behind nginx, so a site learns its rate only from packs that nginx then fetches to their end.
 
-**Not tried.** The simulator's origins could lose packets. A site could keep what has come of an answer, and count any byte as a sign of life. An origin could learn its rate from the delays that sites see.
+**Not tried.** A site could keep what has come of an answer that it gives up. An origin could learn its rate from the delays that sites see.
 
 **Test.** `NarrowOriginsTest.norWhenAllJoinInOneSecond` is marked as a known bug.

@@ -6,7 +6,7 @@
 
 **Cause.** Only base layers were ever asked of a second source, so nothing showed that the origin was faster.
 
-**Fix.** When a store that has been late with sharp tiles keeps even those of level 1 waiting for 2 s, an origin is asked too, once in 4 s at most. If it answers promptly, sharp tiles come from the origins until three probes of the store in a row are prompt.
+**Fix.** When a store that has been late with sharp tiles keeps even those of level 1 waiting for 2 s, an origin is asked too, once in 4 s at most. If it answers promptly, sharp tiles come from the origins until a probe of the store is prompt.
 
 **Other ways.** The first attempt shared the base layers' trials, and so delayed them: `NarrowBucketTest` fell to a mean level of 4.97. It also tried an origin at the first slow answer, which `SaturatedStoresTest` forbids. The second made trials at any level, and a bucket that is too narrow then gave a mean level of 1.91, where its test wants over 2. To wait until the level had fallen to 1 changed nothing.
 
@@ -14,4 +14,4 @@
 
 **What is left.** A store that takes under 2 s is never compared with an origin. On the cache's logic, with a store that took 1.2 s for sharp tiles, each of 14 tiles that had not been read ahead came after 1.2 s, and no origin was asked. So the picture stays at the base layer for that long after a seek. No fix was tried.
 
-**Test.** `SharpLagTest`.
+**Test.** `SlowStoreTest`.
