@@ -99,6 +99,7 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
     if (expired.size() == read[0]) {
       eraseSlot(slot, changes);
     } else if (!expired.isEmpty()) {
+      held.slots().forget(slot);
       expired.forEach(id -> changes.add(new Change(Layout.join(slot.chunkRows(), id), null)));
       index.remove(slot, expired, changes).forEach(row -> notes.add(row, changes));
       notes.add(Slot.rows(number), changes);

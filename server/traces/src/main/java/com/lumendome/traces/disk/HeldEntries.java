@@ -14,17 +14,45 @@ import org.jspecify.annotations.Nullable;
  * Reads entries by their {@link Layout#key}s. A chunk lies in its viewing's slot or, if an earlier
  * version wrote it, <em>loose</em> under its key, and never in both.
  */
-record HeldEntries(Storage storage, Slots slots) {
+final class HeldEntries {
   /** Counting holds the store's thread for about a microsecond a chunk. */
   static final int MOST_COUNTED_IN_SHOW = 100_000;
 
+  private final Storage storage;
+  private final Slots slots;
+  private boolean anyLoose;
+
+  HeldEntries(Storage storage) {
+    this.storage = storage;
+    this.slots = new Slots(storage);
+  }
+
+  /** Call first, and after a failed write. */
+  void reload() {
+    slots.forgetAll();
+    anyLoose = storage.firstKey(Layout.CHUNKS, Layout.CHUNKS) != null;
+  }
+
+  Storage storage() {
+    return storage;
+  }
+
+  Slots slots() {
+    return slots;
+  }
+
   byte @Nullable [] get(byte[] key) {
-    Slot slot = Layout.startsWith(key, Layout.CHUNKS) ? slots.of(key) : null;
+    if (!Layout.startsWith(key, Layout.CHUNKS)) {
+      return storage.get(key);
+    }
+    Slot slot = slots.of(key);
     byte[] inSlot =
-        slot == null || slot.generation != Layout.generation(key)
-            ? null
-            : storage.get(slot.chunkRow(key));
-    return inSlot == null ? storage.get(key) : inSlot;
+        slot != null
+                && slot.generation == Layout.generation(key)
+                && slot.chunkNumberOf(key) <= slot.highestChunk
+            ? storage.get(slot.chunkRow(key))
+            : null;
+    return inSlot == null && anyLoose ? storage.get(key) : inSlot;
   }
 
   long countOfViewer(Tombstone tombstone) {

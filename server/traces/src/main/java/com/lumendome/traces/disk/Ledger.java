@@ -56,7 +56,7 @@ public final class Ledger {
   public Ledger(Storage storage, long ownStream, String mapViewerPrefix) {
     this.storage = storage;
     this.ownStream = ownStream;
-    this.held = new HeldEntries(storage, new Slots(storage));
+    this.held = new HeldEntries(storage);
     this.index = new WindowIndex(held, mapViewerPrefix, show -> deletes.generation(show));
     this.eraser = new Eraser(storage, held, index, new PurgeNotes(storage));
     reload();
@@ -80,7 +80,7 @@ public final class Ledger {
           "these traces are in disk format %d, and this version reads only formats 1 to %d"
               .formatted(format, Layout.FORMAT));
     }
-    held.slots().forgetAll();
+    held.reload();
     heads.clear();
     storage.scan(
         Layout.HEADS,
@@ -420,6 +420,7 @@ public final class Ledger {
       }
     }
     Slot slot = held.slots().ofOrNew(key, changes);
+    slot.highestChunk = Math.max(slot.highestChunk, slot.chunkNumberOf(key));
     changes.add(new Change(slot.chunkRow(key), value));
     index.add(slot, key, Objects.requireNonNull(chunk.decoded()), changes);
     return slot.reference(key);

@@ -29,6 +29,16 @@ final class Slot {
 
   private final byte[] secret;
 
+  // What the writer of the slot knows without a read. Reads were 40% of the cost of a write.
+
+  /** No chunk of the slot has a higher number. */
+  long highestChunk = Long.MAX_VALUE;
+
+  /** The row of the stretch that was last written to, and its value. */
+  byte[] lastStretch = {};
+
+  int lastWindows;
+
   Slot(long number, int generation, byte[] secret, byte[] viewing) {
     this.number = number;
     this.generation = generation;
@@ -83,6 +93,10 @@ final class Slot {
 
   byte[] chunkRow(byte[] chunkKey) {
     return Layout.join(chunkRows(), chunkIdOf(chunkKey));
+  }
+
+  int chunkNumberOf(byte[] chunkKey) {
+    return ByteBuffer.wrap(chunkKey).getInt(viewing.length);
   }
 
   byte[] windowRows() {

@@ -49,6 +49,7 @@ final class Slots {
     secrets.nextBytes(secret);
     long number = storage.getLong(Layout.LAST_SLOT_KEY) + 1;
     Slot slot = new Slot(number, Layout.generation(chunkKey), secret, Layout.viewingOf(chunkKey));
+    slot.highestChunk = Long.MIN_VALUE;
     changes.add(Change.setLong(Layout.LAST_SLOT_KEY, number));
     changes.add(new Change(Layout.inDirectory(slot.viewing), slot.encode()));
     changes.add(new Change(Slot.ownerRow(number), slot.encode()));

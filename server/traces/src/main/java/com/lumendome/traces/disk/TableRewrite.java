@@ -67,9 +67,9 @@ record TableRewrite(RocksDB db, StoreFolder folder, CompactRangeOptions options)
     for (long waitedMs = 0; waitedMs < MOST_WAIT_MS && !options.canceled(); waitedMs += LOOK_MS) {
       Set<Path> live =
           db.getLiveFilesMetaData().stream()
-              .map(table -> Path.of(table.path(), table.fileName()))
+              .map(table -> Path.of(table.fileName()).getFileName())
               .collect(Collectors.toSet());
-      unlisted.removeIf(table -> live.contains(table) || !Files.exists(table));
+      unlisted.removeIf(table -> live.contains(table.getFileName()) || !Files.exists(table));
       if (unlisted.isEmpty()) {
         return;
       }

@@ -97,9 +97,12 @@ public final class WindowIndex {
     }
     stretches.forEach(
         (row, windows) -> {
-          int before = windowsIn(storage.get(row));
-          if ((before | windows) != before) {
-            changes.add(new Change(row, Layout.number(before | windows)));
+          int before =
+              Arrays.equals(row, slot.lastStretch) ? slot.lastWindows : windowsIn(storage.get(row));
+          slot.lastStretch = row;
+          slot.lastWindows = before | windows;
+          if (slot.lastWindows != before) {
+            changes.add(new Change(row, Layout.number(slot.lastWindows)));
           }
         });
   }
