@@ -1,0 +1,52 @@
+# Purging traces in proportion to what goes
+
+**Problem.** Any delete or expiry swept every stream and rewrote the whole store. One showing is 63 GB a store, so a store that keeps 90 days would never have finished.
+
+The layout caused it. Chunks lay in the order of show and viewer, so a day's were spread over every table. Each chunk's key, with the viewer's name and the chunk's hash, was also in its stream and in the index of its window, so a viewer's were spread over every table of those.
+
+## Options
+
+Only the last was built. The others were weighed by arithmetic.
+
+| Option | Outcome |
+|---|---|
+| Keep the layout, and rewrite only the ranges that a delete touched | A viewer still costs all of its show's streams and index, about a seventh of the show. A day still costs everything |
+| Keep chunks in the order of the streams, encrypted with a key for each viewer | A day is one range. But a deleted viewer's bytes stay, and an export reads at random |
+| A database for each day | A day is one folder. A repeat must be looked for in every day, and a viewer costs what it did within its days |
+| **Give each viewing a *slot*, numbered as viewings begin** | A viewing is one range, and so is a day |
+
+## What follows from slots
+
+- **A directory** leads from show, viewer and viewing to the slot, in the order that exports have always had. Nothing changes between stores, so old and new ones work together.
+- **A stream names a chunk by slot and number, with its hash masked** by a secret of the slot. A viewer's delete leaves those rows, and erases the secret. What stays is the name in the tombstone, and how many chunks stood where in the streams; that stayed before too.
+- **The index of windows** lies inside the slot. Outside it, a viewing has one row for every 16 windows. A store looks at no more than 12,288 of those for one map, so a window that very few of a stretch's many viewers have reached can be missed.
+- **Each erasure notes its range in the same write,** and a purge drops the note only after it has rewritten the range. It then rewrites the notes, which say what the viewer watched.
+- **Tables are cut by kind of row,** so that the small rows' ranges cost no table of chunks.
+- **A purge waits until the engine has removed the old tables.** A compaction elsewhere keeps them alive, and the old purge did not wait for that.
+
+**Earlier chunks are not moved.** Moving them in the order of the streams would hold both copies for long, which could fill a disk that holds the only data that cannot be made again. They are read where they lie. A delete that meets some still sweeps the streams, and rewrites parts of them and the show's old index; their expiry can still rewrite all the old chunks. A store that starts with an empty folder copies everything into slots.
+
+## Figures
+
+`./lumen bench purge --days N`, where a day is 500 viewers of 20 minutes. Each range is of three alternating runs, on four cores of an otherwise idle AMD EPYC machine whose disk the sizes shared. The times leave out the 2 s for which a purge waits for more deletes.
+
+| Store | What goes | 0.5.0, s | Now, s | 0.5.0, MB written | Now, MB written |
+|---|---|---|---|---|---|
+| 0.24 million chunks | a viewer | 2.6 to 3.3 | 0.8 to 1.3 | 297 | 182 |
+| 0.72 million | a viewer | 7.5 to 7.9 | 1.0 to 1.2 | 866 | 219 |
+| 1.92 million | a viewer | 18.7 to 19.6 | 1.1 to 1.4 | 2,247 | 179 |
+| 0.24 million | a day | 8.9 to 9.0 | 2.6 to 3.5 | 187 | 49 |
+| 0.72 million | a day | 13.3 to 15.0 | 2.8 to 2.9 | 676 | 182 |
+| 1.92 million | a day | 23.4 to 24.1 | 4.3 to 5.8 | 1,795 | 246 |
+
+A purge has a floor of a few tables for each level of the engine. No store over 2 GB was measured. Filling the largest wrote 7.7 GB in place of 12.9, since old days are no longer compacted again.
+
+**Costs.** Reading in the order of an export takes about twice as long in the store, and up to three times with viewings of one minute, which is 3.5 µs a chunk.
+
+**A mistake.** The first version read the chunk's row and its stretch's at every write. With 40,000 viewers a group then saved 15,600 to 22,200 chunks a second, against 23,700 to 28,100 in 0.5.0, and a chunk took 38.6 µs of the store's thread against 24.3. A slot now remembers both, and a chunk takes 24.2 µs against 24.8, in single runs on busy cores.
+
+## Tests
+
+`PurgeFaultsTest` cuts the power at each write of random stories, on new and old disks, over a model that keeps every byte until a rewrite covers it. `PurgeTest` looks for the bytes in the real engine's files, and opens a folder of 0.5.0.
+
+Two checks were made once, before that last change. A folder of 0.5.0 went through uploads, two deletes and an expiry, and was copied after each of the engine's 1,105 writes, syncs, renames and removals, both whole and without its unsynced bytes. All 2,210 copies held every confirmed chunk, and none held a deleted one after its next purge. Folder entries were taken as synced. And three real stores were upgraded one at a time amid uploads and deletes, a store of 0.5.0 copied from new ones, and a backup of 0.5.0 was restored.
