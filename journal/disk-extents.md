@@ -38,7 +38,35 @@ Nothing is journaled, because nothing has to be right. The index is a hint, an e
 - Of the 0.16 extra bytes, 0.05 are the index, and the rest are whole pages and tables.
 - `WILLNEED` costs a third more on the page cache, and more threads give most of its gain, so it was dropped.
 - **`preadv` showed no gain.** It makes fewer requests, but measured worse than a read for each piece. `fio` was a fifth dearer by then too, and the two were never run alternately, so the question is open.
-- A real disk costs about 1.5 cores more than the page cache. `fio` says that direct reads through `io_uring` would save two thirds of the kernel's part, but popular tiles would then lose the page cache. That is the next thing to try.
+- A real disk costs about 1.5 cores more than the page cache. `fio` says that direct reads through `io_uring` would save two thirds of the kernel's part, but popular tiles would then lose the page cache. 
+
+## Direct reads
+
+`fio` with random reads of 64 kB, on two cores of a shared machine, twice each:
+
+| `fio` | Gbps | Core-seconds a gigabyte |
+|---|---|---|
+| 16 threads, buffered | 10.6 to 12.2 | 1.05 to 1.33 |
+| 16 threads, direct | 14.6 to 14.7 | 0.62 to 0.69 |
+| `io_uring` in batches of 16, buffered | 10.9 to 11.1 | 0.76 to 0.78 |
+| The same, direct | 13.1 to 15.7 | 0.19 to 0.23 |
+
+`lumen bench disk-reads`, alternately, three times each:
+
+| Reads | Cores for 10 Gbps | Buffered, beside it |
+|---|---|---|
+| `O_DIRECT`, one after another (`4c370ae5`) | 1.48 to 1.81 | 1.67 to 1.79 |
+| **A burst's all at once, by `io_submit`** | 1.21 to 1.56 | 1.74 to 1.88 |
+
+That looked too small to keep, until a whole edge was run. It had four idle cores and 2,000 lone viewers, and its tiles were dropped from the page cache 30 times a second. One run each:
+
+| Reads | From the disk, GB/s | Reading, cores | Gbps | `worst5_db` | Longest regrant, ms |
+|---|---|---|---|---|---|
+| Buffered | 1.00 | 1.61 | 8.17 | 35.09 | 117 |
+| **Direct** | 1.23 | 1.12 | 8.96 | 35.84 | 86 |
+
+A read first asks `cachestat`, and takes what the page cache has from there, which cost nothing measurable. One miss in 16 goes through the page cache, so popular tiles still enter it.
+An edge on `io_uring` was not built. By `fio`, batches across viewers could save another 0.5 cores.
 
 ## Starting
 

@@ -99,6 +99,25 @@ No deadline was missed. The first Shenandoah round was short of its host's CPU.
 
 A touched heap would make an idle edge take 2 GB. G1 has no soft limit, so `HeapTarget` sets the share that it keeps free and starts a concurrent cycle. An edge with three viewers then peaks at 498 MB.
 
+## Results
+
+`lumen run SCENARIO --network kernel` on an idle machine, again two at once, with a heap that grows. Of each pair of rows, the second has [direct reads](disk-extents.md#direct-reads). No deadline was missed.
+
+| Scenario | The edge's cores | Gbps | Busy cores | `worst5_db` | Longest clearing, ms | Longest regrant, ms |
+|---|---|---|---|---|---|---|
+| `cold-lone-viewers` | 4 | 6.89 | 3.87 | 31.28 | 49 | 157 |
+| | 4 | 7.40 | 3.86 | 31.09 | 53 | 153 |
+| | 4 | 7.69 | 3.87 | 32.16 | 41 | 120 |
+| | 4 | 7.61 | 3.85 | 32.81 | 52 | 155 |
+| | 6 | 9.38 | 4.96 | 35.39 | 30 | 157 |
+| | 6 | 9.34 | 4.97 | 35.69 | 26 | 261 |
+| `lone-viewers`, seed 9502 | 4 | 9.37 | 3.15 | 36.54 | 18 | 89 |
+| | 4 | 9.42 | 3.11 | 36.61 | 35 | 83 |
+| | 4 | 9.55 | 3.00 | 36.63 | 13 | 130 |
+| | 4 | 9.47 | 2.91 | 36.56 | 12 | 78 |
+
+**Four cores miss 9 Gbps from origins; it takes five.** A cold site reads a third of its bytes back from its own disk. With no disk at all, it was only run on the shared machine.
+
 ## The origin
 
 `lumen bench origin --seconds 4`, with `--at-once 128` or `--minio`. The origin, its client and MinIO shared two busy cores, and the compiler was still at work, so these are low. A *view* is one lone viewer's 20 tiles.
@@ -110,6 +129,8 @@ A touched heap would make an idle edge take 2 GB. G1 has no soft limit, so `Heap
 | Whole packs | 4.6 | 3.3 |
 
 From a bucket each range is a request of its own. So a bucket can feed warming and showings, and not a site of lone viewers.
+
+In the runs with six cores, two origins with a folder took 3.2 cores for 7.5 Gbps.
 
 ## What to try next
 

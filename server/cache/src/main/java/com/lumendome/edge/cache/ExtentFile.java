@@ -69,6 +69,7 @@ final class ExtentFile implements Closeable {
 
   /** Fills the items' buffers, and returns whether all are right. Neighbors take one read. */
   boolean read(List<Item> items) throws IOException {
+    List<DirectReads.Run> runs = new ArrayList<>();
     for (int i = 0; i < items.size(); ) {
       long start = offset(items.get(i).column);
       List<ByteBuffer> run = new ArrayList<>();
@@ -76,9 +77,13 @@ final class ExtentFile implements Closeable {
         run.add(items.get(i).bytes);
         end += run.getLast().remaining();
       }
-      if (start == 0 || !file.fill(start, run.toArray(ByteBuffer[]::new))) {
+      if (start == 0) {
         return false;
       }
+      runs.add(new DirectReads.Run(start, run));
+    }
+    if (!file.fill(runs)) {
+      return false;
     }
     for (Item item : items) {
       if (item.check() != row.getInt(item.column * ENTRY_BYTES + Integer.BYTES)) {

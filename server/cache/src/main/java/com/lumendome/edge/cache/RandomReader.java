@@ -17,12 +17,17 @@ import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * An open file that Linux does not read ahead, for one thread. A {@code FileChannel} cannot ask for
  * that, and through one the disk read 2.7 bytes for each that was wanted.
  */
 final class RandomReader implements Closeable {
+  /** One in so many enters the page cache, so that what is popular is soon there. */
+  private static final int READS_FOR_ONE_CACHED = 16;
+
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
 
@@ -94,6 +99,20 @@ final class RandomReader implements Closeable {
       }
     }
     return count == wanted;
+  }
+
+  /** The same for several runs. */
+  boolean fill(List<DirectReads.Run> runs) throws IOException {
+    if (ThreadLocalRandom.current().nextInt(READS_FOR_ONE_CACHED) > 0
+        && DirectReads.fill(file, runs)) {
+      return true;
+    }
+    for (DirectReads.Run run : runs) {
+      if (!fill(run.offset(), run.buffers().toArray(ByteBuffer[]::new))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Zeros that the kernel can fill without a copy, and that last until the file is closed. */
