@@ -67,7 +67,7 @@ An origin could learn its rate, and would then gain about 1 dB. That was not bui
 | Fault | Before | After | Cure |
 |---|---|---|---|
 | Owners fetched whole levels from a plain bucket of 40 Mbps | A mean of 33.8 dB | 37.7 | Whole levels only while the stores' paths show no queue |
-| Behind nginx at 1.3 times, the level rose by the clock, and one pack filled the link for seconds | 99 s stalled, on two cores | 1.6, on four | It rises only on a prompt tile, and slow base layers lower it to none |
+| Behind nginx at 1.3 times, the level rose by the clock, and one pack filled the link for seconds | 99 s stalled, on two cores | 1.6 on four; 0 once a base layer counted while still on its way | It rises only on a prompt tile, and slow base layers lower it to none |
 | No ping shows the queue behind nginx, so sites went on asking origins too | 540 of 540 base layers late, in the model | 48 | An origin that is no faster counts as a backlog |
 
 `SlowStoreWatch` is gone: the trial and the verdict of base layers now serve each layer. `StoreLevel` stays. nginx fetches a whole level for one tile, so the bytes that a window counts are not the bytes that are scarce.
@@ -89,10 +89,22 @@ Real processes, on builds from the course of this work:
 
 | Scenario | Source | Times | Stalled, s | `worst5_db` | `mean_db` |
 |---|---|---|---|---|---|
+| Premiere | Origins with `link_mbps` | 1.3 | 0 | 30.6 | 33.6 |
 | Premiere | Origins with `link_mbps` | 7.5 | 0 | 37.6 | 39.9 |
 | Premiere | Origins without | 1.3 | 0 | 29.7 | 32.4 |
+| Premiere | Origins without | 2 | 0 | 30.6 | 34.4 |
+| Premiere | Origins without | 7.5 | 0 | 33.5 | 38.1 |
 | Premiere | A plain bucket | 1.3 | 0 | 29.4 | 30.6 |
 | Premiere | A plain bucket | 7.5 | 0 | 32.2 | 37.7 |
-| Premiere | nginx | 1.3 | 1.6 | 29.2 | 30.5 |
+| Premiere | nginx | 1.3 | 0 | 29.4 | 30.6 |
 | On demand | Origins without | 1.3 | 0 | 29.6 | 30.7 |
 | On demand | A plain bucket | 1.3 | 0 | 29.5 | 30.2 |
+
+The simulated premiere stalls at none of these rates. From 7.5 times on, the sites' own links limit it.
+
+| Times | `worst5_db`, with `link_mbps` | Without |
+|---|---|---|
+| 2 | 31.9 | 31.4 |
+| 4 | 35.5 | 34.2 |
+| 7.5 | 37.6 | 35.8 |
+| 15 | 38.0 | 35.8 |

@@ -2,13 +2,14 @@
 
 **Open,** for the first seconds only. **Found by** a sweep of the origins' rate. The collapse behind origins with no `link_mbps` [is fixed](../narrow-origins-on-sockets.md).
 
-**How it shows.** The aim is no stall while the sources can send 1.3 times the base layers and their indexes. Audiences that join over 8 s meet it behind origins and a plain bucket. These do not:
+**How it shows.** The aim is no stall while the sources can send 1.3 times the base layers and their indexes. Audiences that join over 8 s meet it behind origins, a plain bucket and nginx, in single real runs. These do not:
 
 | Case | Stalled, s |
 |---|---|
 | Four simulated viewers join four shows within one second, and origins have `link_mbps` | 0.1 to 0.4 |
 | The same, with no `link_mbps` | 9 to 14 |
-| A real premiere of 48 viewers, behind nginx | 1.6 |
+
+In the model of twelve sites behind nginx at 1.5 times, 48 of 540 base layers are late, all in the first 20 s.
 
 **Causes.**
 

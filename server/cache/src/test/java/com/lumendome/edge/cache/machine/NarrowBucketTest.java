@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.ColdFleet.GROUPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.fetch.StoreLevel;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Grid;
 import java.util.function.Consumer;
@@ -127,6 +128,13 @@ class NarrowBucketTest {
 
     assertThat(show.index(21)).isNotNull();
     assertThat(obtainable(show, 21)).isEqualTo(Grid.TOP_LEVEL);
+  }
+
+  @Test
+  void withNoTileFetchedOneLevelMoreIsTriedAndNoOther() {
+    StoreLevel level = new StoreLevel(true, 0);
+
+    assertThat(Stream.of(9_999, 10_000, 600_000).map(level::level)).containsExactly(1, 2, 2);
   }
 
   private static int obtainable(Show show, int segment) {

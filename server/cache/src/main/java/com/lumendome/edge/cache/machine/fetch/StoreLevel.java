@@ -23,6 +23,9 @@ public final class StoreLevel {
   /** Long enough for the last rise to show in the waits. */
   private static final long RISE_EVERY_MS = 3_000;
 
+  /** If all tiles of the level are at hand, no fetch can prove it, so one more is then tried. */
+  private static final long UNPROVEN_RISE_MS = 10_000;
+
   private static final int WAITS_REMEMBERED = 5;
 
   private volatile int level;
@@ -31,19 +34,19 @@ public final class StoreLevel {
   private double lateShare;
   private long fellAtMs;
 
-  public StoreLevel(boolean hasStores) {
+  public StoreLevel(boolean hasStores, long nowMs) {
+    sinceMs = nowMs;
     level = hasStores ? 1 : Grid.TOP_LEVEL;
   }
 
   /** For tiles that are first asked for at this time. Any thread may ask. */
   public int level(long atMs) {
-    // With no sharp tile under way, nothing would show that the bucket has room again.
-    return atMs - sinceMs < RISE_EVERY_MS ? level : Math.max(1, level);
+    long waitMs = level == Grid.BASE_LEVEL ? RISE_EVERY_MS : UNPROVEN_RISE_MS;
+    return Math.min(Grid.TOP_LEVEL, level + (atMs - sinceMs < waitMs ? 0 : 1));
   }
 
   /** Counts a fetch that has come, or that still waits for a source that is alive. */
   void waited(Fetch<?> fetch, long waitedMs, boolean came, long nowMs) {
-    level = level(nowMs);
     boolean prompt = waitedMs <= PROMPT_MS;
     if (!fetch.sharp) {
       if (waitedMs > Grid.SEGMENT_MS) {
@@ -64,7 +67,8 @@ public final class StoreLevel {
       // A level more would take twice as long.
       sinceMs = nowMs;
     } else if (fetch.topLevel() >= level && (starting || nowMs - sinceMs >= RISE_EVERY_MS)) {
-      level = Math.min(Grid.TOP_LEVEL, level(nowMs) + 1);
+      int proven = level;
+      level = Math.min(Grid.TOP_LEVEL, proven + 1);
       sinceMs = nowMs;
     }
   }
@@ -72,7 +76,8 @@ public final class StoreLevel {
   private void fall(int lowest, long nowMs) {
     if (nowMs - fellAtMs >= FALL_EVERY_MS) {
       fellAtMs = nowMs;
-      level = Math.max(lowest, level(nowMs) - 1);
+      int proven = level;
+      level = proven > lowest ? proven - 1 : proven;
     }
     starting = false;
     sinceMs = nowMs;

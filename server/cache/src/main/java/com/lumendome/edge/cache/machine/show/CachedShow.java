@@ -61,7 +61,7 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
   private final MissRelay relay;
 
   CachedShow(Digest id, Catalog catalog, ShowLoader loader, ShowLoader.Tools tools) {
-    super(id, catalog, new StoreLevel(tools.remotes().hasStores()));
+    super(id, catalog, new StoreLevel(tools.remotes().hasStores(), tools.time().nowMs()));
     memory = tools.memory();
     reads = tools.reads();
     time = tools.time();
