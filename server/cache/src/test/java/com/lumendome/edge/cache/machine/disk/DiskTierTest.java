@@ -48,6 +48,7 @@ class DiskTierTest {
   private final Set<String> failing = new TreeSet<>();
   private final List<Drive> drives = new ArrayList<>(List.of(new Drive()));
   private CacheTime time = new CacheTime(0);
+  private double linkBytesPerSecond = 1.25e9;
   private long nowMs;
 
   @Test
@@ -129,7 +130,10 @@ class DiskTierTest {
 
   @Test
   void aWarmingKeepsItsPlaceThoughItsTilesAreAlsoOfferedAsTheyCome() {
-    DiskTier tier = start(STRETCH_BYTES * 21 / 10);
+    // As small as the tiles, or their extents would all count as the least size.
+    linkBytesPerSecond /= 100;
+    // The disk becomes full in the middle of a segment.
+    DiskTier tier = start(STRETCH_BYTES * 5 / 2 + STRETCH_BYTES / 64);
     warm(tier, show("earlier", 64));
 
     Catalog show = show("warmed", 32);
@@ -255,7 +259,7 @@ class DiskTierTest {
         drives.stream().map(it -> it.files.open((_, done) -> it.work.add(done), _ -> {})).toList();
     DiskTier tier =
         new DiskTier(
-            new CacheLimits(0, 0, diskBytes, 2_000, 1.25e9),
+            new CacheLimits(0, 0, diskBytes, 2_000, linkBytesPerSecond),
             disks,
             new DiskTier.Tools(time, Runnable::run, health, new SimpleMeterRegistry()),
             () -> 0);
