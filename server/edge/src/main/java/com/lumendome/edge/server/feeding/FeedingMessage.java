@@ -26,9 +26,12 @@ sealed interface FeedingMessage {
   /** Three times the largest pack. */
   int MAX_ANSWER_BYTES = 32 << 20;
 
+  /** By their numbers. */
+  List<Item> ITEMS =
+      List.of(Item.PONG, Item.MANIFEST, Item.CATALOG, Item.INDEX, Item.BASE_LAYER, Item.TILES);
+
   int call();
 
-  /** In the order of their numbers. */
   enum Item {
     PONG,
     MANIFEST,
@@ -55,9 +58,15 @@ sealed interface FeedingMessage {
     byte[] encode() {
       byte[] stated = urgency.header().getBytes(UTF_8);
       byte[] bitmap = pieces.toByteArray();
-      ByteBuffer out = begin(1, call, 10 + Digest.BYTES + stated.length + bitmap.length);
-      show.write(out.put((byte) item.ordinal())).putInt(segment).putInt(bytes);
-      return out.put((byte) stated.length).put(stated).put(bitmap).array();
+      return begin(1, call, 10 + Digest.BYTES + stated.length + bitmap.length)
+          .put((byte) ITEMS.indexOf(item))
+          .put(show.toBytes())
+          .putInt(segment)
+          .putInt(bytes)
+          .put((byte) stated.length)
+          .put(stated)
+          .put(bitmap)
+          .array();
     }
   }
 
@@ -106,7 +115,7 @@ sealed interface FeedingMessage {
         case 1 ->
             new Ask(
                 call,
-                Item.values()[in.get()],
+                ITEMS.get(in.get()),
                 Digest.read(in),
                 in.getInt(),
                 in.getInt(),
