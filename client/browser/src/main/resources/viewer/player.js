@@ -158,7 +158,7 @@ export class Player {
   /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
   hello(counter, need, can) {
     const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, ...this.#abilities, 'report', 'wait', 'refuges', 'queue', 'crowded'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
+    return { counter, need, can: [...can, ...this.#abilities, 'report', 'wait', 'refuges', 'queue', 'crowded', 'padding'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
   }
 
   /** @param {string} address @param {Opening} hello @returns {Connection} */

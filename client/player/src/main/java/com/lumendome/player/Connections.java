@@ -206,7 +206,8 @@ final class Connections {
             Ability.WAIT,
             Ability.REFUGES,
             Ability.QUEUE,
-            Ability.CROWDED);
+            Ability.CROWDED,
+            Ability.PADDING);
     abilities.addAll(opener.abilities());
     if (address.equals(home.get())) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));

@@ -59,6 +59,9 @@ public enum Ability {
 
   /** The client plays a showing in step with its other viewers. The site tells it the start. */
   SHOWING,
+
+  /** The client skips padding. */
+  PADDING,
   ;
 
   public String word() {

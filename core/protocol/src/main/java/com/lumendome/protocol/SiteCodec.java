@@ -22,6 +22,7 @@ import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Padding;
 import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Reason;
@@ -67,6 +68,7 @@ import java.util.stream.Stream;
  * your turn    20
  * showing      21 | start i64
  * directions   22 | 4 times: count u8 | address text...
+ * padding      23 | any bytes
  * </pre>
  */
 public final class SiteCodec {
@@ -102,6 +104,7 @@ public final class SiteCodec {
   private static final byte YOUR_TURN = 20;
   private static final byte SHOWING_START = 21;
   private static final byte DIRECTIONS = 22;
+  private static final byte PADDING = 23;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -180,6 +183,8 @@ public final class SiteCodec {
       putSites(out.put(NEIGHBORS), neighbors.sites());
     } else if (message instanceof Refuges refuges) {
       putSites(out.put(REFUGES), refuges.sites());
+    } else if (message instanceof Padding padding) {
+      out.put(PADDING).put(new byte[padding.bytes()]);
     } else if (message instanceof YourTurn) {
       out.put(YOUR_TURN);
     } else if (message instanceof ShowingStart start) {
@@ -240,6 +245,7 @@ public final class SiteCodec {
       case CROWD_MAP -> new CrowdMap(segment(in), Wire.rest(in));
       case NEIGHBORS -> new Neighbors(sites(in));
       case REFUGES -> new Refuges(sites(in));
+      case PADDING -> new Padding(Wire.rest(in).length);
       case YOUR_TURN -> new YourTurn();
       case SHOWING_START -> new ShowingStart(in.getLong());
       case DIRECTIONS ->

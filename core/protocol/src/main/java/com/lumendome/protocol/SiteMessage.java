@@ -90,6 +90,11 @@ public sealed interface SiteMessage {
   /** Tells a standby that was refused that a place is now kept for it. */
   record YourTurn() implements SiteMessage {}
 
+  /** So many zeros, which open TCP's window while a viewer waits for its first base layer. */
+  record Padding(int bytes) implements SiteMessage {
+    public static final int MAX_BYTES = SiteCodec.MAX_HEAD_BYTES - 1;
+  }
+
   /**
    * Another site.
    *

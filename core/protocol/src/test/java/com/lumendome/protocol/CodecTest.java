@@ -75,6 +75,7 @@ class CodecTest {
         new Neighbors(List.of(new Neighbor("wss://a:1", 400))),
         new SiteMessage.Refuges(List.of(new Neighbor("wss://b:1", 7))),
         new SiteMessage.YourTurn(),
+        new SiteMessage.Padding(0),
         new SiteMessage.ShowingStart(-5),
         new SiteMessage.Directions(
             List.of("wss://a:1"), List.of(), List.of("wss://b:1"), List.of("wss://c:1")),

@@ -139,6 +139,7 @@ final class ViewerTargets {
             new SiteMessage.Neighbors(List.of(new SiteMessage.Neighbor("wss://s2:7443", 40))),
             new SiteMessage.Refuges(List.of(new SiteMessage.Neighbor("wss://s9:7443", 40))),
             new SiteMessage.YourTurn(),
+            new SiteMessage.Padding(9),
             new SiteMessage.ShowingStart(-5),
             new SiteMessage.Directions(
                 List.of("wss://a:1"), List.of(), List.of("wss://b:1"), List.of("wss://c:1")),

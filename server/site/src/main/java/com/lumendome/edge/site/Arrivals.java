@@ -93,6 +93,7 @@ final class Arrivals {
     } else {
       ports.library().prepare(session.show, session.playhead().baseFrom());
       paces.keepInTouch(session, nowUs);
+      paces.openWindow(session);
       ReportNotices.askWhileWaiting(session, nowUs);
     }
   }

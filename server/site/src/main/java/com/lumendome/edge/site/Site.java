@@ -33,7 +33,6 @@ import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.fleet.Refuge;
 import com.lumendome.node.fleet.SiteLoad;
@@ -191,18 +190,20 @@ public final class Site implements PeerMachine {
       arrivals.start(session, draining, nowUs);
     } else {
       standbys.add(session, nowUs);
-
-      if (session.open()
-          && hello.counter() > 0
-          && hello.playhead().baseFrom() * Grid.SEGMENT_MS - hello.playhead().positionMs()
-              <= 2 * Grid.SEGMENT_MS
-          && !ports.library().isCrowded()) {
-        // With so little in hand it is about to ask, so the fetch need not wait for that round
-        // trip.
+      if (session.isPressed() && !ports.library().isCrowded()) {
+        // It is about to ask, so the fetch need not wait for that round trip.
         ports.library().prepare(show, hello.playhead().baseFrom());
       }
     }
+    if (session.isPressed() && (hello.can(Ability.STANDBY) || lacksFirstBase(session))) {
+      paces.openWindow(session);
+    }
     return session;
+  }
+
+  private boolean lacksFirstBase(Session session) {
+    TileSource.Show show = ports.library().show(session.show);
+    return show == null || !show.hasBase(session.playhead().baseFrom(), Long.MAX_VALUE);
   }
 
   public void receive(Session opened, ViewerMessage message, long nowUs) {

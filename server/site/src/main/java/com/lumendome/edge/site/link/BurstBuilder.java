@@ -5,6 +5,7 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Grant;
 import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Padding;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.ArrayList;
@@ -182,6 +183,16 @@ public final class BurstBuilder {
       burst.add(charged(message));
     }
     write(burst, true);
+  }
+
+  /**
+   * For a new connection that would idle until its first base layer can leave. Each window of
+   * padding saves that a round trip of slow start. See journal/first-flight.md.
+   */
+  public void openWindow() {
+    for (long left = path.paddingBytes(link.tcp()); left > 0; left -= Padding.MAX_BYTES) {
+      sendNow(new Padding((int) Math.min(left, Padding.MAX_BYTES)));
+    }
   }
 
   /** For a session that ends. The next site would count again what this one has not confirmed. */

@@ -61,6 +61,12 @@ public final class ViewerPath {
    */
   private static final int SLOW_START_WINDOWS = 2;
 
+  /** At full size, that is slow start's first two rounds. */
+  private static final double PADDING_BASE_LAYERS = 0.28;
+
+  /** Padding leaves one free, for the welcome. */
+  private static final int PACKET_BYTES = 1_500;
+
   /** While BBR searches for the rate, its pace never falls. */
   private static final double SETTLED_PACE = 0.7;
 
@@ -230,6 +236,20 @@ public final class ViewerPath {
   /** The same for what may wait for a paced window to grow, and must keep it growing. */
   long growingWindowRoomBytes() {
     return paced() ? roomInWindows(SLOW_START_WINDOWS) : Long.MAX_VALUE;
+  }
+
+  /**
+   * What would fill a new connection's window, and so double it. It is 0 once that has cost enough,
+   * or has shown a link so slow that it would hold up the base layer.
+   */
+  long paddingBytes(@Nullable TcpState now) {
+    if (now == null || now.near() || now.queues()) {
+      return 0;
+    }
+    long mostBytes = (long) (PADDING_BASE_LAYERS * slowestBytesPerSecond / SLOWEST_IN_BASE_LAYERS);
+    long roomBytes = now.windowBytes() - now.undeliveredBytes() - PACKET_BYTES;
+    long bytes = Math.min(mostBytes - sentBytes, roomBytes);
+    return now.windowBytes() < mostBytes && bytes >= PACKET_BYTES ? bytes : 0;
   }
 
   private long roomInWindows(int windows) {

@@ -19,6 +19,7 @@ public final class Paces {
   private final TileSource source;
   private boolean inCluster;
   private boolean cutOff;
+  private boolean spare;
   private long thriftUntilUs = Long.MIN_VALUE;
   private Pace pace = Pace.USUAL;
 
@@ -37,6 +38,7 @@ public final class Paces {
       Capacity.Limit limit, boolean reachesCluster, boolean reachesRegistrars, long nowUs) {
     thriftUntilUs = limit == Capacity.Limit.CPU ? nowUs + THRIFT_US : thriftUntilUs;
     pace = nowUs < thriftUntilUs ? THRIFTY : Pace.USUAL;
+    spare = limit != Capacity.Limit.NETWORK && pace.equals(Pace.USUAL);
     inCluster = reachesCluster;
     cutOff = !reachesRegistrars;
   }
@@ -63,6 +65,13 @@ public final class Paces {
     if (isNews(session) || (due && session.hedges)) {
       session.toldPaceAtUs = nowUs;
       session.outbox.sendNow(session.pace());
+    }
+  }
+
+  /** Uses a pressed viewer's wait, unless the site is short of CPU or network. */
+  public void openWindow(Session session) {
+    if (spare && session.hello.can(Ability.PADDING) && session.isPressed()) {
+      session.outbox.openWindow();
     }
   }
 

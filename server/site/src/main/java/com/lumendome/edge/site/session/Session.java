@@ -11,6 +11,7 @@ import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.UsableRate;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -389,6 +390,14 @@ public final class Session {
 
   public Standing standing() {
     return standing;
+  }
+
+  /** Whether it has come for base layer, with next to nothing in hand. */
+  public boolean isPressed() {
+    Playhead first = hello.playhead();
+    return open()
+        && hello.counter() > 0
+        && first.baseFrom() * Grid.SEGMENT_MS - first.positionMs() <= 2 * Grid.SEGMENT_MS;
   }
 
   public boolean open() {
