@@ -26,7 +26,8 @@ class LateStartsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(longs = {7_003_462, 8_008_914, 73_000_216, 73_002_880, 71_002_672})
+  @ValueSource(
+      longs = {7_003_462, 8_008_914, 73_000_216, 73_002_880, 71_002_672, 4_008_206, 2_006_374})
   void theViewerStartsInTime(long seed) throws IOException {
     assertThat(lateDraws(seed, 4)).isZero();
   }
@@ -39,20 +40,20 @@ class LateStartsTest {
   void startsThatChanceDecidesAreLateNoMoreOften() throws IOException {
     int late = 0;
     Map<Long, Integer> before =
-        Map.of(4_008_206L, 1, 8_000_638L, 11, 73_004_184L, 4, 6_008_420L, 5, 2_006_374L, 5);
+        Map.of(4_009_728L, 3, 8_000_638L, 11, 73_004_184L, 4, 6_008_420L, 5);
     for (long seed : before.keySet()) {
       int own = lateDraws(seed, 16);
       assertThat(own).as("seed %d", seed).isLessThanOrEqualTo(before.get(seed) + 2);
       late += own;
     }
-    assertThat(late).isLessThanOrEqualTo(26);
+    assertThat(late).isLessThanOrEqualTo(23);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2, 4_009_728, 6_002_920, 71_001_324})
-  @KnownBug(journal = "fault-in-first-seconds", failsWith = "base_deadline: broken")
-  void theViewerShouldStartInTime(long seed) {
-    assertPasses(seed);
+  @ValueSource(longs = {2, 6_002_920, 71_001_324})
+  @KnownBug(journal = "fault-in-first-seconds", failsWith = "late draws")
+  void theViewerShouldStartInTime(long seed) throws IOException {
+    assertThat(lateDraws(seed, 8)).as("late draws").isZero();
   }
 
   /**
@@ -103,10 +104,5 @@ class LateStartsTest {
             .filter(viewer -> viewer.id().equals(late.group(1)))
             .anyMatch(
                 viewer -> Long.parseLong(late.group(2)) <= viewer.startUs() / Grid.SEGMENT_US + 1);
-  }
-
-  private void assertPasses(long seed) {
-    Outcomes outcomes = new Trials(new LumenPolicy(), folder).run(seed, 1, _ -> {});
-    assertThat(outcomes.failures()).as(outcomes.summary()).isEmpty();
   }
 }
