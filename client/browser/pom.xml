@@ -10,5 +10,49 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lumen-browser</artifactId>
-  <description>The browser viewer: plain modules, with no build step.</description>
+  <description>The browser viewer: plain modules, and one script made of them.</description>
+
+  <properties>
+    <esbuild.version>0.25.10</esbuild.version>
+    <esbuild>${project.build.directory}/esbuild</esbuild>
+  </properties>
+
+  <build>
+    <plugins>
+      <!-- A browser fetches only six files in a round trip. The program comes from Maven, so a build needs no Node. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <dependencies>
+          <dependency>
+            <groupId>org.mvnpm.at.esbuild</groupId>
+            <artifactId>linux-x64</artifactId>
+            <version>${esbuild.version}</version>
+          </dependency>
+        </dependencies>
+        <executions>
+          <execution>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <copy tofile="${esbuild}" overwrite="true">
+                  <javaresource name="META-INF/resources/_static/linux-x64/${esbuild.version}/bin/esbuild"
+                      classpathref="maven.plugin.classpath"/>
+                </copy>
+                <chmod file="${esbuild}" perm="+x"/>
+                <exec executable="${esbuild}" failonerror="true">
+                  <arg file="src/main/resources/viewer/app.js"/>
+                  <arg line="--bundle --format=esm --minify --log-level=warning"/>
+                  <arg value="--outfile=${project.build.outputDirectory}/viewer/bundle.js"/>
+                </exec>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -47,7 +47,7 @@ function tone() {
 
 addEventListener('DOMContentLoaded', async () => {
   if (location.pathname !== '/viewer/') return;
-  const { Playhead } = (await import(document.querySelector('script').src)).modules['playhead.js'];
+  const { Playhead } = await import(document.querySelector('script').src);
   const { advance } = Playhead.prototype;
   Playhead.prototype.advance = function (nowMs) {
     playhead = this;

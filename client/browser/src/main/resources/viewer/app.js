@@ -111,3 +111,6 @@ start().catch(error => {
   showMessage(error instanceof ViewerError ? error : new ViewerError('unsupported', String(error)));
   document.body.dataset.state = 'stopped';
 });
+
+// Tests watch the running page through this.
+export { Playhead } from './playhead.js';

@@ -21,7 +21,7 @@ export class Film {
 
   /** How many tiles the decoders can play at once. */
   mostTiles = TILES;
-  #worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
+  #worker = new Worker('video/worker.js', { type: 'module' });
 
   /** What has been decoded, by part and number. @type {Map<number, Map<number, Frame>>} */
   #frames = new Map();

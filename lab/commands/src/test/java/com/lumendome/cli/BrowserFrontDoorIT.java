@@ -193,8 +193,7 @@ class BrowserFrontDoorIT {
       browser.awaitTrue("document.body.dataset.state === 'playing'");
       browser.driver.executeScript(
           """
-          return import(document.querySelector('script').src).then(({ modules }) => {
-            const { Playhead } = modules['playhead.js'];
+          return import(document.querySelector('script').src).then(({ Playhead }) => {
             const { advance } = Playhead.prototype;
             Playhead.prototype.advance = function (nowMs) {
               advance.call(this, nowMs);

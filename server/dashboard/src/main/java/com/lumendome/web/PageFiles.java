@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of the dashboard and the browser viewer, read from the jar once. Any thread may use it.
  *
- * <p>The viewer has no build step. Its modules are joined here, and its page names that script and
- * the styles with their digests, so that a browser keeps them for good.
+ * <p>The viewer's page is given the script that the build has made of its modules. The addresses of
+ * that and of the styles hold their digests, so that a browser keeps them for good.
  */
 final class PageFiles {
   static final String VIEWER = "/viewer/";
@@ -44,8 +44,6 @@ final class PageFiles {
   private final Map<String, PageFile> byPath = new ConcurrentHashMap<>();
 
   PageFiles() {
-    String bundle = ModuleBundle.of(ENTRY, module -> text(VIEWER + module));
-    byPath.put(VIEWER + BUNDLE, PageFile.of(bundle.getBytes(UTF_8)));
     String page =
         text(VIEWER_PAGE).replace(ENTRY, versioned(BUNDLE)).replace(STYLES, versioned(STYLES));
     byPath.put(VIEWER_PAGE, PageFile.of(page.getBytes(UTF_8)));

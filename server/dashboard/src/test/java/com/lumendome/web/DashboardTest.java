@@ -211,7 +211,7 @@ class DashboardTest {
             .toList();
     assertThat(scripts).hasSize(1);
     String module = scripts.getFirst();
-    assertThat(get(module, null).body()).contains("function nextStep(").doesNotContain("\nimport ");
+    assertThat(get(module, null).body()).contains("DIALED_TO_ASK").doesNotContain("hedge.js");
 
     HttpRequest.Builder request =
         HttpRequest.newBuilder(dashboard.link().resolve(module)).header("accept-encoding", "gzip");
