@@ -194,16 +194,9 @@ public final class Site implements PeerMachine {
         // It is about to ask, so the fetch need not wait for that round trip.
         ports.library().prepare(show, hello.playhead().baseFrom());
       }
-    }
-    if (session.isPressed() && (hello.can(Ability.STANDBY) || lacksFirstBase(session))) {
       paces.openWindow(session);
     }
     return session;
-  }
-
-  private boolean lacksFirstBase(Session session) {
-    TileSource.Show show = ports.library().show(session.show);
-    return show == null || !show.hasBase(session.playhead().baseFrom(), Long.MAX_VALUE);
   }
 
   public void receive(Session opened, ViewerMessage message, long nowUs) {
