@@ -26,7 +26,7 @@ public final class Router {
   /**
    * Up to this price rate matters little, so it may be given up to keep viewers with their shows.
    */
-  private static final double COMFORTABLE_PRICE = 2 * AMPLE_PRICE;
+  private static final double COMFORTABLE_PRICE = 3 * AMPLE_PRICE;
 
   /** 60 ms more of round trip cost about as much quality as a quarter of the rate. */
   public static final double FACTOR_A_DETOUR_MS = 1.004;
