@@ -6,8 +6,8 @@
 
 **Cause.** Nothing listened for that worker's errors, and it was made only once.
 
-**Fix.** A worker that fails counts as a decoder that fails: the rest of that segment is silent, and a new one tries the next.
+**Fix.** A worker that fails counts as a decoder that fails: the rest of that segment is silent, and a new one tries the next. The picture's worker, whose failure ended the show, gets three tries.
 
 **Cost.** One request a second while the script cannot be had.
 
-**Test.** `BrowserVideoIT.theSoundComesThoughItsScriptFailsToLoadOnce`.
+**Test.** `BrowserVideoIT.soundAndPictureComeThoughAScriptFailsToLoadOnce`.

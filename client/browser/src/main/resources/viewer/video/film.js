@@ -14,6 +14,9 @@ import { sidesByLevel } from './plan.js';
 /** After so many in a row, the browser cannot decode this show. */
 const MOST_ERRORS = 6;
 
+/** One failed request for a script must not end the show. */
+const WORKER_TRIES = 3;
+
 /** Has the base layer and the sharp tiles in view decoded, and holds their frames until they are shown. */
 export class Film {
   /** @type {ViewerError | undefined} */
@@ -21,7 +24,7 @@ export class Film {
 
   /** How many tiles the decoders can play at once. */
   mostTiles = TILES;
-  #worker = new Worker('video/worker.js', { type: 'module' });
+  #worker = this.#startWorker(WORKER_TRIES);
 
   /** What has been decoded, by part and number. @type {Map<number, Map<number, Frame>>} */
   #frames = new Map();
@@ -40,10 +43,6 @@ export class Film {
     this.#config = config;
     this.#format = format;
     this.#buffer = buffer;
-    this.#worker.addEventListener('message', ({ data }) => this.#take(data));
-    this.#worker.addEventListener('error', () => {
-      this.failure = new ViewerError('picture-lost', 'The decoders did not load.');
-    });
   }
 
   /** A tile whose decoder is late is left out, so that it shows the base layer and not another instant. @returns {Picture | undefined} */
@@ -71,6 +70,20 @@ export class Film {
       }
     }
     this.#worker.postMessage(order, order.spent.map(({ buffer }) => buffer));
+  }
+
+  /** @param {number} tries @returns {Worker} */
+  #startWorker(tries) {
+    const worker = new Worker('video/worker.js', { type: 'module' });
+    worker.addEventListener('message', ({ data }) => this.#take(data));
+    const replace = () => {
+      worker.terminate();
+      this.#sent.clear();
+      if (tries > 1) this.#worker = this.#startWorker(tries - 1);
+      else this.failure = new ViewerError('picture-lost', 'The decoders did not load.');
+    };
+    worker.addEventListener('error', replace, { once: true });
+    return worker;
   }
 
   /** The last frame that is due and has been decoded. */

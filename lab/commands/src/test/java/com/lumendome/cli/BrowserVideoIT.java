@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
@@ -175,20 +177,21 @@ class BrowserVideoIT {
     browser.awaitTrue("heard.length >= 100 && heard.slice(-50).filter(Boolean).length >= 45");
   }
 
-  @Test
-  void theSoundComesThoughItsScriptFailsToLoadOnce() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"/sound-worker.js", "/worker.js"})
+  void soundAndPictureComeThoughAScriptFailsToLoadOnce(String script) throws Exception {
     String failOnce =
         """
         window.Worker = class extends Worker {
           constructor(url, options) {
-            const fails = String(url).endsWith('sound-worker.js') && !window.failed;
+            const fails = String(url).endsWith('SCRIPT') && !window.failed;
             super(fails ? 'no-such-worker.js' : url, options);
             window.failed ||= fails;
           }
         };
         """;
-    try (AutoCloseable _ = browser.beforeEachPage(failOnce)) {
-      play("fay");
+    try (AutoCloseable _ = browser.beforeEachPage(failOnce.replace("SCRIPT", script))) {
+      play("fay" + script.length());
     }
     browser.find("#allow-sound").click();
     browser.awaitTrue("failed && loudness() > 0.1");
