@@ -28,19 +28,48 @@ In a shorter run with no weight on shows, routing took the moves from 704 to 394
 | The nearest site | 1,068 | 0.204 | 42.82 |
 | A: steer a routed viewer only for twice the rate, and count load from half the ample price | 67 | 0.055 | 42.64 |
 | B: that only up to a price of 0.1, and a steep cost past 0.05 | 150 | 0.084 | 42.61 |
-| **C: that only up to 0.05** | 730 | 0.062 | 42.80 |
+| C: that only up to 0.05 | 730 | 0.062 | 42.80 |
 
 | Premiere | Moves | Worst 5%, dB |
 |---|---|---|
 | The nearest site | 497 | 42.15 |
 | A | 203 | 41.26 |
 | B | 100 | 41.37 |
-| **C** | 439 | 42.09 |
+| C | 439 | 42.09 |
 
 In the outage, the worst 5% was 37.52 dB from the nearest site, 36.56 with A, and 37.58 with an early form of C.
 
 **A trade, and a miss.** The aim was a tenth of the moves and a third of the fill. A meets both, and is the commit "Route cheaply, and let steering leave routed viewers alone". It costs a busy fleet 0.9 dB of the figure that matters most, while a move costs a gap of 65 ms in grants. C keeps the quality and the saving in fill, and saves only a third of the moves.
-The likely cause is that many sites route at once from news that is a second old, and overfill the same cheap site. To have each scale its own count by its share of the fleet's arrivals was not tried.
+The likely cause is that many sites route at once from news that is a second old, and overfill the same cheap site.
+
+## One cost for the door and for steering
+
+Two changes replaced C.
+
+- Steering moves a routed viewer only where the door's own cost would be half, or a tenth if that site lacks the show. So the slack narrows smoothly as rate gets scarce, to 19% or 78% of the price.
+- A site counts each of its own choices eight times, for the sites around it that choose from the same old news. Eight is about how many were within 60 ms, and no other number was tried.
+
+| Another premiere: 1,600 viewers on 24 sites of 900 Mbps | Moves | Worst 5%, dB |
+|---|---|---|
+| The nearest site | 473 | 37.45 |
+| One cost | 310 | 37.25 |
+| And each choice counts eight times | 9 | 37.43 |
+
+| The first 75 s of churn, seed 5102 | Moves | Fill, Gbps | Worst 5%, dB |
+|---|---|---|---|
+| The nearest site | 641 | 0.207 | 42.77 |
+| One cost | 69 | 0.105 | 42.70 |
+| And each choice counts eight times | 26 | 0.097 | 42.71 |
+
+In those runs steering's own margin of 8% came on top. It now counts within the slack.
+
+| All of churn, seed 4233, on later code | Moves | Fill, Gbps | Worst 5%, dB |
+|---|---|---|---|
+| The nearest site | 1,067 | 0.182 | 42.73 |
+| The cost turns steep at a price of 0.05, as above | 251 | 0.089 | 42.61 |
+| **At 0.075** | 38 | 0.077 | 42.47 |
+
+So the moves meet their aim, for 0.26 dB in a fleet with rate to spare. The fill is 0.42 of the nearest site's, and misses its third, which C had met. The caches changed meanwhile, and C was not played again, so the door's part in that is not known. The premiere was not played again at 0.075; `RoutedRushTest` has a small one.
 
 **Cost.** The extra handshake takes the 99th percentile of a start from 0.34 to 0.70 s. A storefront that sells at the moment of play avoids it, by using the sale's list as it is.
 
@@ -55,4 +84,4 @@ They were sent plain and never kept. The page now lists its modules, each with i
 | First visit | 2.9 | 2.7 to 2.9 | 250,148 | 119,184 |
 | Second visit | 2.5 to 2.9 | 0.9 to 1.0 | 249,570 | 300 |
 
-The guess that listing the modules would speed up a first visit was wrong: over 60 files on six connections still take eleven round trips. That needs a bundle or HTTP/2.
+The guess that listing the modules would speed up a first visit was wrong: over 60 files on six connections still take eleven round trips. The build now joins them with esbuild into one script of 36 kB, compressed. The time of a first visit was not measured again.

@@ -30,6 +30,8 @@ With 19,200 viewers on sites of 800 Mbps and another seed, all 4,941 resumed wit
 
 **A miss.** The worst 5% falls by 2.2 dB, and the aim was 1.5. A quarter of the viewers have only the base layer until the old seat has lapsed, which weighs more in so short a run. Over 60 s, with 1,200 viewers on 120 sites of which 30 die, it falls by 1.6 dB, from 39.16 to 37.52. Refuges are also drawn by room and not by price, and nobody is steered on from one.
 
+Routed, with 4,800 viewers on 240 sites of 200 Mbps of which 60 die at 20 s of 60, all 1,201 resumed within 2.6 s and nobody stalled. The worst 5% was 35.45 dB; that run was not played without the fault. The living sites ended with 19 to 41 viewers each, and grants came back after 1.6 s at the median. Those two are what is left to gain.
+
 On real processes, on a machine that other work shared, the twelve viewers of the ring of five resumed within 0.9 s. A browser whose site and only neighbor froze was at a refuge after 0.6 s.
 
 **A mistake on the way.** A site forgot a former refuge, and learned of it again from its next report. So the list of sites that it vouches for changed many times a second, and each change went to every standby. Such reports are now ignored.

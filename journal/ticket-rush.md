@@ -29,4 +29,11 @@ The last three are `lumen bench rush`, whose health checks come from the process
 
 **A mistake.** ES256 kept under three cores busy. A choice took 42 us, mostly under one lock, and 200,000 of those are 8.4 s. The lock is now one for each site, and the arc cosine is a polynomial. The rows above are from before that. After it, at a load of about 50, RS256 took 14.0 s and ES256 5.6 s, with slowest health checks of 283 and 115 ms.
 
+**Why health checks were slow.** The logs of the collectors showed two causes. The benchmark's own JVM, which also plays 240 sites, paused for up to 131 ms, so the checks now come from a JVM of their own.
+And the origin's serial collector had a young generation of 10 MB: it stopped 366 times, for 1.5 s in all, and once for 80 ms. Origins now use G1.
+
+Afterwards, with 48 sites and on a loaded machine, one run took 12.6 s at 437 us a ticket, and its slowest health check 22 ms.
+
+**RS256 stays the default.** On one thread a ticket takes 276 us to make and 15 us to route, which fits the 400. The manual promises that format to storefronts, and ES256 is dearer at the sites.
+
 **Not done.** Sites check tickets on their handshake threads, as they did.

@@ -1,0 +1,11 @@
+# A player waited for a site that had lost its fetch
+
+**Found by** the project's random schedules. Of the 800 tame ones from seed 91,000,000, 22 missed a deadline, most of them on clean links and fast cores.
+
+**Cause.** A site says that its sources are crowded so that players do not fetch the same bytes through a second one. It said so whenever sharp tiles had queued, and also when a short cut had swallowed its requests. Players believed it until they stalled, with standbys at hand.
+
+**Fix.** Only a backlog of base layers now counts as crowded, which left 7 of the 22. And a player stops believing it when the slack is down to a round trip and 750 ms, which left 1, on a core that is 138 times slower. A viewer that has stalled believes it again, so that a collapse gets no more load.
+
+Afterwards 3 of 225 fresh stormy schedules missed a deadline, from seed 91,002,000. Before, 16 of 400 had.
+
+**Tests.** Three vectors in `hedge-vectors.json`, for both players.
