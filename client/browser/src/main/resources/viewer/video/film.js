@@ -74,7 +74,7 @@ export class Film {
 
   /** @param {number} tries @returns {Worker} */
   #startWorker(tries) {
-    const worker = new Worker('video/worker.js', { type: 'module' });
+    const worker = new Worker(new URL('video/worker.js', location.href), { type: 'module' });
     worker.addEventListener('message', ({ data }) => this.#take(data));
     const replace = () => {
       worker.terminate();

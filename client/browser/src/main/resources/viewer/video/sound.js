@@ -121,7 +121,7 @@ export class Sound {
   }
 
   #startWorker() {
-    const worker = new Worker('video/sound-worker.js', { type: 'module' });
+    const worker = new Worker(new URL('video/sound-worker.js', location.href), { type: 'module' });
     worker.addEventListener('message', ({ data }) => this.#take(data));
     worker.addEventListener('error', () => {
       worker.terminate();
