@@ -101,11 +101,21 @@ the fix, what was tried in vain, and its test.
 | [Disk eviction](disk-eviction.md) | Viewings for each byte, against LRU, S3-FIFO and W-TinyLFU |
 | [From disk to socket](disk-to-socket.md) | Sell what is on disk as present; the roofline, and the cost of a byte |
 | [The CPU governor](cpu-governor.md) | One controller for overload, and the far full site won back |
-| [Shards](shards.md) | A site on many cores, with writers beside the shards |
+| [Shards](shards.md) | A site on many cores, each shard on its sockets' thread |
 | [The machines of a site](machines-of-a-site.md) | Leased slices of one link, floors, and what spin found |
 | [The ticket rush](ticket-rush.md) | Native RSA, and ES256 |
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
 | [Showings](showings.md) | A showing's clock, and how players keep to it |
+| [Narrow origins on sockets](narrow-origins-on-sockets.md) | Why real TCP stalled where the simulator did not, and the backlog of base layers |
+| [From origins](from-origins.md) | Order tiles at the link's rate, bundle fetches, and G1 in place of Shenandoah |
+| [The first flight](first-flight.md) | What shortens a start amid dropouts |
+| [The fleet's map](fleet-map.md) | Whether the file or the log wins, and two steps for machines that share a link |
+| [Causes of stalls](stall-causes.md) | Charge the time in which a viewer is short to a cause |
+| [A fleet's dashboard](dashboard-of-a-fleet.md) | Poll 1,200 sites within a budget |
+| [Proportional purge](proportional-purge.md) | A slot for each viewing, so that a viewer and a day are each one range |
+| [What grows with the fleet](fleet-audit.md) | Claims take turns at the relay, and only a few sites report at once |
+| [The peak](peak.md) | A bucket of 100 long shows, and why a slowed fleet lost 10 dB |
+| [The next target](next-target.md) | Origins limit it first, once a region is lost |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
