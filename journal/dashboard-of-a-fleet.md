@@ -25,3 +25,4 @@ Sites here were stand-ins that answered over TLS from one process, with reports 
 The answer is smaller by gzip alone, and the stand-ins' like figures flatter that. The cost is that a crash shows 2 s later, and a warning only at its site's turn. Past about 360 edges, a firework is seen only at the site on screen.
 
 A real cluster of two sites, with 1,198 absent ones in its map, showed a fault that the stand-ins had not: a frozen site took 20 s to show. An answer that came after its round had ended counted for the next question too, so the site needed two turns.
+With that mended, three freezes showed after 1.8, 2.0 and 11.2 s. The last waited for its turn, probably because an origin seldom hears two sites among so many absent ones.

@@ -39,4 +39,4 @@ Two ways remain, and both take an act of the operator: copying files by hand, an
 
 ## Size
 
-A map of 1,200 sites is 38 kB as it is kept and sent. On ten real nodes and four cores, with the other 1,198 sites absent, `apply` took 15.4 s to add them all, and 9.9 and 7.8 s to change one link. It has not been run with more than three edges alive.
+A map of 1,200 sites is 38 kB as it is kept and sent. On ten real nodes and four cores, with the other 1,198 sites absent, `apply` took 15.4 s to add them all, and 9.9 and 7.8 s to change one link. On two cores, adding them took 21.5 s. It has not been run with more than three edges alive.
