@@ -97,6 +97,7 @@ Real processes, on builds from the course of this work:
 | Premiere | A plain bucket | 1.3 | 0 | 29.4 | 30.6 |
 | Premiere | A plain bucket | 7.5 | 0 | 32.2 | 37.7 |
 | Premiere | nginx | 1.3 | 0 | 29.4 | 30.6 |
+| Premiere | nginx | 7.5 | 0 | 30.6 | 34.1 |
 | On demand | Origins without | 1.3 | 0 | 29.6 | 30.7 |
 | On demand | A plain bucket | 1.3 | 0 | 29.5 | 30.2 |
 
