@@ -30,7 +30,7 @@ All three send less in their first 10 s than later, so what is left seems to be 
 
 ## Edges with no CPU to spare
 
-Simulated, one run each, just before and after the change. These were not played on real processes.
+Simulated, one run each, just before and after the change.
 
 | Scenario | `worst5_db` before | After | `mean_db` before | After | Missed deadlines, both |
 |---|---|---|---|---|---|
@@ -38,6 +38,21 @@ Simulated, one run each, just before and after the change. These were not played
 | `cold-join` | 29.91 | 29.91 | 35.02 | 34.99 | 0 |
 | `twice-too-many` | 20.00 | 20.00 | 25.09 | 25.09 | 5,302 |
 | [A grey site](grey-site.md) | 34.84 | 34.80 | 39.19 | 39.20 | 0 |
+
+These are real runs of a later build and of 0.5.0, in turn on 32 idle cores, two at a time. The build has many other changes.
+
+| Scenario | Version | `worst5_db` | `mean_db` | Missed deadlines | Dials | Ready p99, ms | Regrant p99, ms | Longest clearing, ms |
+|---|---|---|---|---|---|---|---|---|
+| `region-collapse` | 0.5.0 | 29.70 | 33.13 | 0 | 8,764 | 1,084 | 416 | 157 |
+| | New | 30.27 | 34.25 | 0 | 6,194 | 394 | 351 | 248 |
+| `cold-join` | 0.5.0 | 29.92 | 35.63 | 0 | 2,000 | 1,009 | 123 | 20 |
+| | | 29.95 | 36.02 | 0 | 2,000 | 701 | 76 | 12 |
+| | New | 30.04 | 36.21 | 0 | 2,000 | 600 | 85 | 50 |
+| | | 30.01 | 35.98 | 0 | 2,000 | 588 | 127 | 35 |
+| `twice-too-many` | 0.5.0 | 20.00 | 27.62 | 6,207 | 49,856 | 29,849 | 1,606 | 39 |
+| | New | 20.00 | 28.94 | 4,805 | 63,088 | 25,475 | 2,897 | 78 |
+
+Quality, deadlines and starts are as good or better. The longest clearings are worse in all three, and so are dials and regrants in `twice-too-many`.
 
 ## A start was remembered as a shortage
 

@@ -79,6 +79,25 @@ The rest was lost in the join, when ticks took up to 77 ms. At 8,000 viewers suc
 | The same at 19,500, with a smaller young generation and tenuring after two collections | The longest pause fell from 79 to 42 ms, and `worst5_db` rose from 34.96 to 35.50. The collector took 1.3 cores in place of 0.35, and the edge 4.1 GB in place of 2.9. Not kept |
 | Four shards for 2,000 distant viewers | 36.04 dB against 36.05, and 1.88 cores against 1.91. The longest regrant in the site was 57 ms against 67. Not kept |
 
+## All of these together
+
+Each row is one `./lumen run` on 32 idle cores, which the edge shares with its crowd. The network is `kernel` unless the row says far.
+
+| Run | Edge's cores | Gbps | `worst5_db` | `mean_db` | Cores used | Longest clearing, ms | Regrant p99, ms | Longest |
+|---|---|---|---|---|---|---|---|---|
+| 2,000 at a fifth of the size, 40 s | 4 | 1.93 | 36.43 | 37.32 | 1.48 | 17 | 43 | 83 |
+| 19,500 at a fifth, 30 s | 14 | 18.24 | 34.96 | 37.04 | 11.02 | 49 | 237 | 665 |
+| The same for 40 s, on a later build | 14 | 17.52 | 33.38 | 36.40 | 11.69 | 105 | 628 | 1,690 |
+| `full-site`, far | 4 | 9.52 | 36.05 | 37.05 | 1.91 | 32 | 58 | 96 |
+| The same on the later build, beside another run | 4 | 9.58 | 36.02 | 37.08 | 2.05 | 26 | 58 | 103 |
+| `big-site`: 8,000 at real size | 12 | 38.39 | 35.83 | 37.10 | 9.12 | 25 | 61 | 157 |
+| 12,000 at real size, on 60 Gbps | 14 | 40.83 | 32.19 | 34.60 | 10.19 | 62 | 123 | 681 |
+
+- **19,500 viewers do not get the quality of 2,000.** Their crowd ran up to 279 and 565 ms late, which their timings include. The second run missed four base deadlines, with 0.9 s of stalls in all; the cause was not traced. In the site, the longest regrants took 158 and 180 ms.
+- **CPU for each viewer** is 0.57 to 0.60 thousandths of a core at 19,500, against 0.74 at 2,000. At real size it is 1.14 at 8,000, against 0.96 to 1.03 for 2,000 distant viewers.
+- **One machine of 32 cores reached 41 Gbps,** with its crowd on 18 of them. The edge left 3.8 cores idle and the crowd ran up to 321 ms late. The crowd or the one shaper's queue is the likely limit, but that run was not profiled.
+- **G1's pauses** reached 79 ms at 19,500 viewers and 55 ms at 8,000. The distant site is still 0.2 dB below the simulator's earlier 36.24, with regrants in the site of up to 67 and 59 ms.
+
 ## The first shards, on idle cores
 
 `./lumen run scenarios/big-site.yaml --network kernel`: 8,000 viewers at real size, on 12 of 32 idle cores. No run stalled or broke a promise. The new version has other changes too, such as fewer copies before encryption.
