@@ -132,7 +132,7 @@ class GeneratorTest {
             "viewers: 20000, sites: 24, site_skew: 1, largest_links_mbps: [40000, 25000], slow_share: 0.2");
     Map<String, List<Viewer>> bySite = fleet.viewers().stream().collect(groupingBy(Viewer::site));
     List<List<Viewer>> crowds =
-        bySite.values().stream().sorted(Comparator.comparing(crowd -> -crowd.size())).toList();
+        bySite.values().stream().sorted(Comparator.comparingInt(crowd -> -crowd.size())).toList();
     assertThat(crowds.getFirst()).hasSizeBetween(5_290, 5_310);
     assertThat(crowds)
         .map(crowd -> fleet.site(crowd.getFirst().site()).linkMbps())
