@@ -20,6 +20,7 @@ public final class Auction implements Allocator {
 
   private final List<AuctionShard> shards = new ArrayList<>();
   private final List<WorstViewWeight> hardships = new ArrayList<>();
+  private final List<List<Book>> books = new ArrayList<>();
   private final Credit credit = new Credit();
   private final PriceSearch search = new PriceSearch();
   private final BaseReadAhead reservoir = new BaseReadAhead();
@@ -79,8 +80,7 @@ public final class Auction implements Allocator {
     sinceRoundUs += tickUs;
     if (sinceRoundUs >= ROUND_US) {
       sinceRoundUs -= ROUND_US;
-      credit.settle(
-          shards.stream().map(shard -> shard.books).toList(), search.price(), market::inShards);
+      credit.settle(books, search.price(), market::inShards);
     }
     shards.forEach(shard -> shard.poll(market.nowUs()));
     reservoir.open(market, hardships.getFirst().habitSteps());
@@ -114,6 +114,7 @@ public final class Auction implements Allocator {
 
   private void addShard(Ladders ladders) {
     shards.add(new AuctionShard(credit, search, hardshipStrength, ladders));
+    books.add(shards.getLast().books);
     hardships.add(shards.getLast().hardship);
   }
 }

@@ -1,7 +1,6 @@
 package com.lumendome.auction;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -108,9 +107,13 @@ final class Credit {
   void settle(List<List<Book>> books, int price, BiConsumer<Integer, IntConsumer> shards) {
     Takings[] takings = new Takings[books.size()];
     shards.accept(books.size(), shard -> takings[shard] = count(books.get(shard), price));
-    double dividend =
-        Arrays.stream(takings).mapToDouble(Takings::spent).sum()
-            / Math.max(1, Arrays.stream(takings).mapToInt(Takings::bidding).sum());
+    double spent = 0;
+    int bidding = 0;
+    for (Takings some : takings) {
+      spent += some.spent;
+      bidding += some.bidding;
+    }
+    double dividend = spent / Math.max(1, bidding);
     double writeDown = dividend > 0 ? Math.min(1, MAX_RISE * fairShare / dividend) : 1;
     fairShare = Math.max(dividend, fairShare + (dividend - fairShare) / 8);
     shards.accept(

@@ -1,7 +1,6 @@
 package com.lumendome.auction;
 
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /** One tick of a site's link, after the base layer that is due and the tiles under way. */
 public interface Market {
@@ -34,6 +33,8 @@ public interface Market {
 
   /** Calls {@code work} for each of so many shards, perhaps all at once, and waits for them. */
   default void inShards(int shards, IntConsumer work) {
-    IntStream.range(0, shards).forEach(work);
+    for (int shard = 0; shard < shards; shard++) {
+      work.accept(shard);
+    }
   }
 }
