@@ -43,7 +43,7 @@ A purge has a floor of a few tables for each level of the engine. No store over 
 
 **Costs.** Reading in the order of an export takes about twice as long in the store, and up to three times with viewings of one minute, which is 3.5 µs a chunk.
 
-**A mistake.** The first version read the chunk's row and its stretch's at every write. With 40,000 viewers a group then saved 15,600 to 22,200 chunks a second, against 23,700 to 28,100 in 0.5.0, and a chunk took 38.6 µs of the store's thread against 24.3. A slot now remembers both, and a chunk takes 24.2 µs against 24.8, in single runs on busy cores.
+**A mistake.** The first version read the chunk's row and its stretch's at every write. With 40,000 viewers a group then saved 15,600 to 22,200 chunks a second, against 23,700 to 28,100 in 0.5.0, and a chunk took 38.6 µs of the store's thread against 24.3. A slot now remembers both, and a chunk takes 24.2 µs against 24.8, in single runs on busy cores. In two alternating runs of 400,000 chunks on eight cores of a shared machine, a group saved 24,400 a second against 25,000 to 25,700, with a p99 of 1.4 to 1.5 s against 1.0. Their export took 8.9 to 9.2 s against 7.1 to 7.5.
 
 ## Tests
 

@@ -26,8 +26,7 @@ class LateStartsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(
-      longs = {7_003_462, 8_008_914, 73_000_216, 73_002_880, 71_002_672, 4_008_206})
+  @ValueSource(longs = {7_003_462, 8_008_914, 73_000_216, 73_002_880, 71_002_672, 4_008_206})
   void theViewerStartsInTime(long seed) throws IOException {
     assertThat(lateDraws(seed, 4)).isZero();
   }

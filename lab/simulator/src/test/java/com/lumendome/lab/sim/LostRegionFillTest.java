@@ -1,0 +1,42 @@
+package com.lumendome.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.report.Report;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The origins have 20 Mbps for each site, and s5 outlives the crash with every show on its disk.
+ */
+class LostRegionFillTest {
+  private static final String SCENARIO =
+      """
+      name: test
+      seed: 1
+      duration_s: 14
+      steering: "off"
+      origin_mbps: 80
+      origin_rtt_ms: 50
+      cache: {disk_mb: 2000000, warm: true}
+      generate: {site_viewers: [100, 0, 0, 0, 50, 0, 0, 0], regions: 4, site_link_mbps: [1000],
+                 shows: 8, show_seconds: 7200, timing: scattered, history: 0, slow_share: 0.2}
+      faults: [{at_s: 5, do: crash, target: r1}]
+      """;
+
+  @Test
+  @KnownBug(journal = "lost-region-stalls-behind-narrow-origins", failsWith = "stalled")
+  void onDemandViewersWhoLoseTheirRegionDoNotStall(@TempDir Path folder) throws IOException {
+    Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), SCENARIO));
+    SimulationSettings settings = new SimulationSettings(new LumenPolicy(), 1, 1);
+    Report report = new Simulation(scenario, settings, new Assets()).measure();
+    assertThat(report.quality().stallS()).as("stalled").isZero();
+  }
+}
