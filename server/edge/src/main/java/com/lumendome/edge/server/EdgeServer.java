@@ -143,6 +143,7 @@ public final class EdgeServer {
     node.describeWith(this::status);
     node.onChange(this::follow);
     SiteInsight insight = new SiteInsight(cache::baseSupply, startUs);
+    node.loop().afterEachCycle(() -> insight.ran(MachineLoop.nowUs()));
     viewings = node.own(new ViewingDesk(node, access)).viewings();
     viewings.explainStallsWith(insight);
     ViewerPort port =
