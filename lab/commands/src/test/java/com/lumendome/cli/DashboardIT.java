@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,7 @@ class DashboardIT {
   }
 
   @Test
+  @Tag("alone")
   void showsTheCrowdAFireworkAndAFailover() throws Exception {
     try (Browser browser = new Browser()) {
       Path scenario = Files.writeString(folder.resolve("scenario.yaml"), SCENARIO);
