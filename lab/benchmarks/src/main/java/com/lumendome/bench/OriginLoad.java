@@ -91,10 +91,10 @@ final class OriginLoad implements Callable<Integer> {
     int port = LocalCluster.freePorts(1);
     LocalBucket bucket = new LocalBucket(file.resolveSibling(""), port);
     bucket.fill(cluster.settings().shows().resolve(show.toString()));
-    String line = "s3: {endpoint: 'http://127.0.0.1:%d', region: us-east-1, bucket: shows}";
+    String line =
+        "s3: {endpoint: 'http://127.0.0.1:%d', region: us-east-1, bucket: shows}".formatted(port);
     Files.writeString(
-        file,
-        Files.readString(file).replaceFirst("(?m)^shows: .*", "") + "\n" + line.formatted(port));
+        file, Files.readString(file).replaceFirst("(?m)^shows: .*", "") + "\n" + line);
     return bucket;
   }
 
