@@ -108,3 +108,4 @@ In the last real pair the means were 36.94 and 36.84 dB. The four took three tim
 From the tenth second on, the means were within 0.3 dB, and from the fourteenth within 0.2.
 
 `machines-lost` on eight cores kept the link through all its faults, and nobody stalled during them. But 607 base layers were late in its first seven seconds, while five cold JVMs and the crowd were short of CPU.
+With both causes mended, and on 14 cores, `machines-lost` and `machines-upgraded` each kept every promise in one run, with no stall. Their `worst5_db` was 33.95 and 35.88, and the slowest resume took 2.3 s.
