@@ -3,6 +3,7 @@ package com.lumendome.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.machine.PeerMachine;
+import com.lumendome.node.net.PeerLane;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -11,8 +12,16 @@ final class Inbox implements PeerMachine {
   final List<String> heard = new CopyOnWriteArrayList<>();
 
   static Inbox on(Node node) {
+    return on(node, PeerLane.CONTROL);
+  }
+
+  static Inbox on(Node node, PeerLane lane) {
     Inbox inbox = new Inbox();
-    node.loop().start(inbox, 25_000);
+    if (lane == PeerLane.BULK) {
+      node.bulkPeers((from, message) -> inbox.receive(from, message, 0));
+    } else {
+      node.loop().start(inbox, 25_000);
+    }
     return inbox;
   }
 

@@ -12,7 +12,9 @@ import com.lumendome.node.keys.Identity;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
+import com.lumendome.node.net.PeerLane;
 import com.lumendome.node.net.SocketPeers;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PeersTest {
   private static final byte[] GREETING_AND_MESSAGE = {0, 0, 0, 2, 's', '1', 0, 0, 0, 1, '!'};
@@ -112,16 +116,17 @@ class PeersTest {
     }
   }
 
-  @Test
-  void aCallerWithoutACertificateIsNotHeard() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void aCallerWithoutACertificateIsNotHeard(PeerLane lane) throws IOException {
     Node registrar = cluster.start("registrar1");
-    Inbox inbox = Inbox.on(registrar);
+    Inbox inbox = Inbox.on(registrar, lane);
     int port = cluster.file.member("registrar1").address().port();
     try (Socket socket =
         Tls.jdkClient(registrar.keys())
             .getSocketFactory()
             .createSocket(InetAddress.getLoopbackAddress(), port)) {
-      socket.getOutputStream().write(GREETING_AND_MESSAGE);
+      socket.getOutputStream().write(opening(lane));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     assertThat(count(registrar, "lumen.peer.strangers")).isPositive();
@@ -147,24 +152,26 @@ class PeersTest {
     }
   }
 
-  @Test
-  void aCertificateCountsOnlyForItsOwnIdAndCluster(@TempDir Path otherFolder) throws Exception {
-    Inbox inbox = Inbox.on(cluster.start("registrar1"));
+  @ParameterizedTest
+  @EnumSource
+  void aCertificateCountsOnlyForItsOwnIdAndCluster(PeerLane lane, @TempDir Path otherFolder)
+      throws Exception {
+    Inbox inbox = Inbox.on(cluster.start("registrar1"), lane);
     Keys own = new Keys(cluster.file.settings().keys());
     Keys foreign = new Keys(new TestCluster(otherFolder).file.settings().keys());
 
     assertThatThrownBy(
             () -> {
-              try (Socket socket = speakAsS1(foreign.identity("s1"))) {
+              try (Socket socket = speakAsS1(lane, foreign.identity("s1"))) {
                 socket.getInputStream().read();
               }
             })
         .isInstanceOf(IOException.class)
         .isNotInstanceOf(SocketTimeoutException.class);
-    try (Socket socket = speakAsS1(own.identity("s2"))) {
+    try (Socket socket = speakAsS1(lane, own.identity("s2"))) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
-    try (Socket _ = speakAsS1(own.identity("s1"))) {
+    try (Socket _ = speakAsS1(lane, own.identity("s1"))) {
       await().until(() -> !inbox.heard.isEmpty());
     }
     assertThat(inbox.heard).containsExactly("s1: !");
@@ -205,7 +212,7 @@ class PeersTest {
   }
 
   /** Greets registrar1 as s1, and shows this certificate whether or not its issuer is asked for. */
-  private Socket speakAsS1(Identity identity) throws Exception {
+  private Socket speakAsS1(PeerLane lane, Identity identity) throws Exception {
     Keys keys = new Keys(cluster.file.settings().keys());
     KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
     trusted.load(null, null);
@@ -227,8 +234,17 @@ class PeersTest {
     int port = cluster.file.member("registrar1").address().port();
     Socket socket = context.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(20_000);
-    socket.getOutputStream().write(GREETING_AND_MESSAGE);
+    socket.getOutputStream().write(opening(lane));
     return socket;
+  }
+
+  private static byte[] opening(PeerLane lane) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    if (lane == PeerLane.BULK) {
+      bytes.write(1);
+    }
+    bytes.writeBytes(GREETING_AND_MESSAGE);
+    return bytes.toByteArray();
   }
 
   /** Repeats a message until it is heard, as the protocols do. */

@@ -62,6 +62,12 @@ class ShardsTest {
         .noneMatch(List::isEmpty);
   }
 
+  @Test
+  void onlyASiteOfOver2500ViewersHasSeveral() {
+    assertThat(Shards.suit(2_500)).isFalse();
+    assertThat(Shards.suit(2_501)).isTrue();
+  }
+
   private static List<List<Grant>> grantsWith(ShardRunner runner) {
     SiteRig rig = new SiteRig(new Auction(), VIEWERS, runner);
     List<Viewer> viewers = rig.join(VIEWERS);

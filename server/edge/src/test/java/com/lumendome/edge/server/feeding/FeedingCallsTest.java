@@ -134,10 +134,14 @@ class FeedingCallsTest {
     piece.set(Pieces.IN_SEGMENT - 1);
     byte[] right = new Ask(1, Item.TILES, Digest.ZERO, 0, 9, Urgency.AT_ONCE, piece).encode();
     byte[] pastTheLastPiece = right.clone();
-    pastTheLastPiece[right.length - 1] = -1;
+    pastTheLastPiece[right.length - 1] = 2;
 
     assertThatThrownBy(() -> FeedingMessage.decode(pastTheLastPiece))
         .isInstanceOf(BadInputException.class);
+    byte[] withTheBaseLayer = right.clone();
+    withTheBaseLayer[right.length - piece.toByteArray().length] = 1;
+    assertThatThrownBy(() -> FeedingMessage.decode(withTheBaseLayer))
+        .hasMessageContaining("numbers from 1");
     for (int length = 0; length < right.length; length++) {
       byte[] cut = Arrays.copyOf(right, length);
       assertThatThrownBy(() -> FeedingMessage.decode(cut)).isInstanceOf(BadInputException.class);
