@@ -37,3 +37,21 @@ Each of fourteen faults was put into the product, such as a site that trusts its
 The origins' figures agree with sums made by hand. Three like sites took 3.0 copies, and warm ones nothing. Two full links of 4 Mbps sent 18.45 MB of a possible 18.6. A site that was cut off got no more once it had given up. A neighbor that served base layers sent 3.8 MB more. A real run differs in one way: it counts an abandoned answer whole.
 
 Every test method in the source had a result in a full run. The runner failed, as it should, on a failed property or architecture rule, a failed tear-down, a test that ends its JVM with 0 and, with `--ci`, a skip.
+
+## A second check, of the changes since c716f50a
+
+This check is model-made too, by a model that wrote none of the changes. It read them and replayed schedules, but did not break the product on purpose.
+
+| Change | Verdict |
+|---|---|
+| Random schedules' narrow origins stated no rate if `seed / 2` was odd, a rule chosen after seed 73,004,184 had failed without one | **Weaker, and undone.** That bit also makes a schedule stormy, so no calm one lacked the rate and no stormy one had it. It is drawn by chance again. That failure, a third segment 0.12 s late, was never traced. It is in none of 16 draws now, which `LateStartsTest` plays |
+| `LateStartsTest` allowed 28 late starts for 26, and played seed 4,008,206 four times for 16 | **Weaker, and restored.** Six seeds now share the 26, and have 16 |
+| It knew a start by its segments' numbers | **Weaker, and restored.** That also passed a stall after a seek back. The rule by time can wrongly refuse a second segment that an excused wait has put off, but no draw has one now |
+| The checks of who may ask a site for tiles, and of bad lists of tiles, left `EdgeServerTest` | **Weaker, and restored.** `PeersTest` tried certificates on the control lane only, and now tries both |
+| `ShardsTest` lost the count of shards | Their threshold has a test again. Their number, which is that of the serving threads, has none |
+| The checker lets a viewer of a showing start 100 ms late, and catch up | Accepted. Other viewers are judged as before, and the stall still counts. A showing's first base layer may also come 50 ms late, which is more than the clocks call for |
+| `SendQueueTest` allows 1.01 of the link | Accepted. One answer may be 0.012, another test holds the link's limit, and the lower bound rose |
+| `FetchingTest` and `PeerDeskTest` answer samples at once | Accepted. The rig's samples contradicted its answers, and no assertion changed |
+| `FailoverTest`, `StandbyTest` and the deleted `OlderSitesTest` | Accepted, since the code for sites that cannot hedge is gone. A standby that welcomes unasked is no longer closed |
+| `DashboardIT`'s firework got four cores after it failed on two | Accepted, though it is easier: it judges the page, and no assertion changed. Why that run was starved is not known |
+| `FetchQueueTest`, `FillWindowTest`, `SteeringTest` and the rest | As strict, or changed with their mechanism |

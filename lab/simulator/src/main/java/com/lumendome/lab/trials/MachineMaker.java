@@ -27,13 +27,11 @@ final class MachineMaker {
   private final SplittableRandom random;
   private final SplittableRandom rates;
   private final boolean wild;
-  private final boolean statesRate;
 
   MachineMaker(long seed, boolean wild) {
     this.random = new SplittableRandom(~seed).split();
     rates = new SplittableRandom(31 * seed).split();
     this.wild = wild;
-    statesRate = seed / 2 % 2 == 0;
   }
 
   /** A tame trial's origins are narrow only if it has {@code narrowFor} viewers, and not 0. */
@@ -48,7 +46,7 @@ final class MachineMaker {
         backend.registrarGroups(),
         backend.traceGroups(),
         new Scenario.Cache(Optional.empty(), Optional.empty(), random.nextInt(3) == 0),
-        new OriginLink(rttUs, mbps, Double.isInfinite(mbps) || statesRate));
+        new OriginLink(rttUs, mbps, Double.isInfinite(mbps) || rates.nextBoolean()));
   }
 
   /** A site's disk may be slow whatever else goes on. An origin's is an outage, so only if wild. */

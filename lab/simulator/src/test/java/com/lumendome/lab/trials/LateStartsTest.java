@@ -3,6 +3,7 @@ package com.lumendome.lab.trials;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.LumenPolicy;
+import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
@@ -39,13 +40,31 @@ class LateStartsTest {
   void startsThatChanceDecidesAreLateNoMoreOften() throws IOException {
     int late = 0;
     Map<Long, Integer> before =
-        Map.of(4_009_728L, 3, 8_000_638L, 11, 73_004_184L, 4, 6_008_420L, 5, 2_006_374L, 5);
+        Map.of(
+            4_008_206L,
+            1,
+            4_009_728L,
+            3,
+            8_000_638L,
+            11,
+            73_004_184L,
+            4,
+            6_008_420L,
+            5,
+            2_006_374L,
+            5);
     for (long seed : before.keySet()) {
       int own = lateDraws(seed, 16);
       assertThat(own).as("seed %d", seed).isLessThanOrEqualTo(before.get(seed) + 2);
       late += own;
     }
-    assertThat(late).isLessThanOrEqualTo(28);
+    assertThat(late).isLessThanOrEqualTo(26);
+  }
+
+  /** The only one of these schedules whose origins are narrow. The bound is its own above. */
+  @Test
+  void norAreTheyBehindOriginsThatStateNoRate() throws IOException {
+    assertThat(lateDraws(73_004_184, 16, false)).isLessThanOrEqualTo(6);
   }
 
   @ParameterizedTest
@@ -55,15 +74,26 @@ class LateStartsTest {
     assertThat(lateDraws(seed, 8)).as("late draws").isZero();
   }
 
+  private int lateDraws(long seed, int draws) throws IOException {
+    return lateDraws(seed, draws, true);
+  }
+
   /**
    * Plays a schedule with so many draws of chance, its own first. Only one late start is allowed in
    * each.
    */
-  private int lateDraws(long seed, int draws) throws IOException {
+  private int lateDraws(long seed, int draws, boolean statedRate) throws IOException {
     Trial trial = Trial.of(seed);
     Scenario own = trial.scenario();
     SimulationSettings settings =
         new SimulationSettings(new LumenPolicy(), 1, 1, trial.weather(), trial.antics());
+    OriginLink link = own.backend().originLink();
+    Scenario.Backend backend =
+        new Scenario.Backend(
+            own.backend().registrarGroups(),
+            own.backend().traceGroups(),
+            own.backend().cache(),
+            new OriginLink(link.rttUs(), link.mbps(), statedRate));
     Assets assets = new Assets();
     int late = 0;
     for (int draw = 0; draw < draws; draw++) {
@@ -77,7 +107,7 @@ class LateStartsTest {
               own.sites(),
               own.viewers(),
               own.faults(),
-              own.backend(),
+              backend,
               own.steering(),
               own.headset());
       Path record = folder.resolve(seed + "-" + draw);
@@ -96,12 +126,14 @@ class LateStartsTest {
   /** Whether it is about one of a viewer's first two segments. */
   private static boolean isAtAStart(String objection, Scenario scenario) {
     Matcher late =
-        Pattern.compile("base_deadline: broken: (\\S+) waited .* for segment ([0-9]+),.*")
+        Pattern.compile("base_deadline: broken: (\\S+) waited .* due at ([0-9]+),.*")
             .matcher(objection);
     return late.matches()
         && scenario.viewers().stream()
             .filter(viewer -> viewer.id().equals(late.group(1)))
             .anyMatch(
-                viewer -> Long.parseLong(late.group(2)) <= viewer.startUs() / Grid.SEGMENT_US + 1);
+                viewer ->
+                    Long.parseLong(late.group(2))
+                        <= viewer.joinUs() + Scenario.STARTUP_US + Grid.SEGMENT_US);
   }
 }
