@@ -101,6 +101,9 @@ Real processes, on builds from the course of this work:
 | On demand | Origins without | 1.3 | 0 | 29.6 | 30.7 |
 | On demand | A plain bucket | 1.3 | 0 | 29.5 | 30.2 |
 
+On commit 4bcb6122, with the JVM's usual compilers on six to eight cores, the stated premiere at 7.5 times scored 37.3. Neither scenario stalled at 1.3 times with no stated rate.
+But twelve viewers at three sites who joined almost together stalled for 5.9 s in all, behind a plain bucket at 1.3 times.
+
 The simulated premiere stalls at none of these rates. From 7.5 times on, the sites' own links limit it.
 
 | Times | `worst5_db`, with `link_mbps` | Without |

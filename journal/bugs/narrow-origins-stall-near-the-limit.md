@@ -8,6 +8,7 @@
 |---|---|
 | Four simulated viewers join four shows within one second, and origins have `link_mbps` | 0.1 to 0.4 |
 | The same, with no `link_mbps` | 9 to 14 |
+| Twelve real viewers join three sites almost together, behind a plain bucket of 5.2 Mbps. It was not traced | 5.9 |
 
 In the model of twelve sites behind nginx at 1.5 times, 48 of 540 base layers are late, all in the first 20 s.
 
