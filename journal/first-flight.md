@@ -23,6 +23,7 @@ All is simulated, in one run each. *Wi-Fi* has the first 4.3 s of 155 tame sched
 The guess was that a fresh dial of home would win that seed. In three draws of eight it won the first segment, and then lost the second. The shorter timeout needs Linux 6.15, and with padding it gave 4 of 16.
 
 **Padding.** A new connection idles while its site fetches the show's files, or while a standby's ask is on its way. The site now fills TCP's window with zeros meanwhile. Each such window doubles it, which saves the segment a round trip.
+A newcomer gets none in its first tick: beside a near origin, that had made a site take ten lossy viewers for a full network, in two seeds of three. With this limit, seed 4,009,728 is late in 3 draws of 16.
 It stops when the round trip shows a queue. None goes to a near path, to a newcomer whose show is at hand, or from a site that is short of CPU or network.
 
 **Cost.** Up to 42 kB for a cold join or a pressed dial. Of 360 cold joins on links of 1.7 to 3 Mbps, 2 missed a deadline with or without it. Padding in the answer to a hello that asks made that 6, so it was left out. At round trips of 170 to 260 ms, 180 such joins missed 23 for 22. The gain was not measured on real sockets.

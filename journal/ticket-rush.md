@@ -34,6 +34,14 @@ And the origin's serial collector had a young generation of 10 MB: it stopped 36
 
 Afterwards, with 48 sites and on a loaded machine, one run took 12.6 s at 437 us a ticket, and its slowest health check 22 ms.
 
-**RS256 stays the default.** On one thread a ticket takes 276 us to make and 15 us to route, which fits the 400. The manual promises that format to storefronts, and ES256 is dearer at the sites.
+On another, idle machine, with 240 sites and three alternating runs each:
+
+| Collector | Seconds | CPU for a ticket, us | Slowest health check, ms |
+|---|---|---|---|
+| Serial | 22.3 to 25.4 | 822 to 921 | 71 to 74 |
+| **G1** | 21.5 to 23.2 | 817 to 873 | 17 to 23 |
+
+**RS256 misses the 10 s.** On one thread of the first machine, which has AVX-512 IFMA, a ticket takes 276 us to make and 15 us to route. Why the second machine needs three times that was not found out.
+RS256 stays the default, since the manual promises that format to storefronts. An operator who expects such a rush rotates to ES256.
 
 **Not done.** Sites check tickets on their handshake threads, as they did.

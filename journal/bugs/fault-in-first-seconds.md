@@ -127,6 +127,6 @@ Three of the test's eleven seeds began to fail when the origins got their queue.
 So 8,000,638 had never been mended, and is still open. The test now asks the first five to pass four draws each, and the next five to be late no more often than before.
 
 **Seed 4,009,728 was truly worse.** Home sends its welcome at the same instant as before, into the dropout. Its record shows that it used to have no segment for 400 ms more, so that its first window left after the dropout. Now it has the segment a tick later, the whole window is lost, and TCP recovers slowly. The second site then misses the next dropout by one tick.
-Starting the fetch at the hello, and not at the next tick, changed nothing. [Padding](../first-flight.md) has brought it back to 4 late draws of 16.
+Starting the fetch at the hello, and not at the next tick, changed nothing. [Padding](../first-flight.md) has brought it back to 3 late draws of 16.
 
 Seed 4,008,206 must again pass every draw. Seeds 2, 6,002,920 and 71,001,324 are expected to fail in some of eight draws, so that no single draw decides.

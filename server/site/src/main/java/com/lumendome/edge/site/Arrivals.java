@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.Paces;
@@ -93,7 +94,11 @@ final class Arrivals {
     } else {
       ports.library().prepare(session.show, session.playhead().baseFrom());
       paces.keepInTouch(session, nowUs);
-      paces.openWindow(session);
+      // From a near origin the show comes within a tick, and padding would only be in its way.
+      if (session.hello.need() != Hello.Need.NEWCOMER
+          || session.clock.silentUs(nowUs) > LinkBudget.TICK_US) {
+        paces.openWindow(session);
+      }
       ReportNotices.askWhileWaiting(session, nowUs);
     }
   }
