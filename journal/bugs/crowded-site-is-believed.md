@@ -7,5 +7,6 @@
 **Fix.** Only a backlog of base layers now counts as crowded, which left 7 of the 22. And a player stops believing it when the slack is down to a round trip and 750 ms, which left 1, on a core that is 138 times slower. A viewer that has stalled believes it again, so that a collapse gets no more load.
 
 Afterwards 3 of 225 fresh stormy schedules missed a deadline, from seed 91,002,000. Before, 16 of 400 had.
+With [padding](../first-flight.md) too, 5 of the 500 tame ones from seed 92,000,000 missed one deadline each, by 40 to 176 ms. They were not traced: 92,000,050, 92,000,430, 92,000,838, 92,000,916 and 92,000,922. Three have clean links, and 92,000,838 is in mid-play.
 
 **Tests.** Three vectors in `hedge-vectors.json`, for both players.
