@@ -46,16 +46,12 @@ public final class ShowCatalogue implements ControlPart {
 
   @Override
   public void save(DataOutput out) throws IOException {
-    byte[] json = Json.write(all());
-    out.writeInt(json.length);
-    out.write(json);
+    Json.save(all(), out);
   }
 
   @Override
   public void load(DataInput in) throws IOException {
-    byte[] json = new byte[in.readInt()];
-    in.readFully(json);
-    List.of(Json.read(json, ShowEntry[].class)).forEach(this::put);
+    List.of(Json.load(in, ShowEntry[].class)).forEach(this::put);
   }
 
   /** It takes no lock. */

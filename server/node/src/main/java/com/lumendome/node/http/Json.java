@@ -1,6 +1,9 @@
 package com.lumendome.node.http;
 
 import com.lumendome.media.BadInputException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -50,5 +53,19 @@ public final class Json {
     } catch (JacksonException e) {
       throw new BadInputException("the JSON cannot be used: " + e.getOriginalMessage(), e);
     }
+  }
+
+  /** Writes its length first, so that other data may follow. */
+  public static void save(Object value, DataOutput out) throws IOException {
+    byte[] json = write(value);
+    out.writeInt(json.length);
+    out.write(json);
+  }
+
+  /** Reads what {@link #save} wrote. */
+  public static <T> T load(DataInput in, Class<T> type) throws IOException {
+    byte[] json = new byte[in.readInt()];
+    in.readFully(json);
+    return read(json, type);
   }
 }

@@ -89,15 +89,11 @@ public final class MapState implements ControlPart {
 
   @Override
   public void save(DataOutput out) throws IOException {
-    byte[] json = Json.write(editions);
-    out.writeInt(json.length);
-    out.write(json);
+    Json.save(editions, out);
   }
 
   @Override
   public void load(DataInput in) throws IOException {
-    byte[] json = new byte[in.readInt()];
-    in.readFully(json);
-    editions = Json.read(json, Editions.class);
+    editions = Json.load(in, Editions.class);
   }
 }
