@@ -10,3 +10,4 @@ Afterwards 3 of 225 fresh stormy schedules missed a deadline, from seed 91,002,0
 With [padding](../first-flight.md) too, 5 of the 500 tame ones from seed 92,000,000 missed one deadline each, by 40 to 176 ms. They were not traced: 92,000,050, 92,000,430, 92,000,838, 92,000,916 and 92,000,922. Three have clean links, and 92,000,838 is in mid-play.
 
 **Tests.** Three vectors in `hedge-vectors.json`, for both players.
+After later changes only 92,000,050 still failed, with no fix aimed at the others. Six draws of 92,000,838 gave three late starts and no miss in mid-play, so no test shows that one.

@@ -56,7 +56,7 @@ final class Playback {
   private Spans still = Spans.NEVER;
 
   /** A segment was due, and the wait for it ended, because it played or the viewer moved on. */
-  private record Deadline(int segment, long dueUs, long endedUs, Entry entry) {}
+  private record Deadline(int segment, long dueUs, long endedUs, long slackUs, Entry entry) {}
 
   /** A start or a seek: when the viewer asked to play from this segment. */
   private record Entry(long atUs, int segment) {}
@@ -84,10 +84,16 @@ final class Playback {
     still = Spans.of(nowUs, dueUs);
   }
 
-  /** A player reckons the start from its sites' clocks, so it may begin that much out of step. */
   void showing(long startUs) {
-    dueUs += showingUs.isEmpty() && onScreen < 0 ? IN_STEP_US - FRAME_SLACK_US : 0;
     showingUs = OptionalLong.of(startUs);
+  }
+
+  /**
+   * How long the playhead may wait with its base layer in hand. A player reckons a showing's start
+   * from its sites' clocks, so it may begin out of step.
+   */
+  private long slackUs() {
+    return showingUs.isPresent() && deadlines.isEmpty() ? IN_STEP_US : FRAME_SLACK_US;
   }
 
   void play(long nowUs, int segment, long positionUs, long digest) {
@@ -120,7 +126,7 @@ final class Playback {
       if (leadUs > 0) {
         unseen.add(new Unseen(segment - 1, beganUs));
       }
-      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, entry));
+      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, slackUs(), entry));
     }
     onScreen = segment;
     nextPositionUs = (segment + 1L) * SEGMENT_US;
@@ -191,7 +197,7 @@ final class Playback {
     for (Deadline deadline : deadlines) {
       long arrivedUs = baseArrivalUs(deadline.segment);
       long stallUs = deadline.endedUs - deadline.dueUs;
-      if (arrivedUs <= deadline.dueUs && stallUs <= FRAME_SLACK_US) {
+      if (arrivedUs <= deadline.dueUs && stallUs <= deadline.slackUs) {
         findings.kept(BASE_DEADLINE);
         continue;
       }
@@ -242,8 +248,8 @@ final class Playback {
   private void stopWaiting(long nowUs) {
     advance(nowUs);
     long segment = nextPositionUs / SEGMENT_US;
-    if (nowUs > dueUs + FRAME_SLACK_US && segment < show.segments()) {
-      deadlines.add(new Deadline((int) segment, dueUs, nowUs, entry));
+    if (nowUs > dueUs + slackUs() && segment < show.segments()) {
+      deadlines.add(new Deadline((int) segment, dueUs, nowUs, slackUs(), entry));
       dueUs = nowUs;
     }
   }

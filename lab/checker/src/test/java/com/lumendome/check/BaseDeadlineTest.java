@@ -28,6 +28,13 @@ class BaseDeadlineTest extends GoodRecord {
   }
 
   @Test
+  void aShowingsFirstBaseLayerIsDueAtItsStart() {
+    viewerEnds("base 0.1s 0 0", "base 2.001s 0 0\nplay 2.01s 0 0s base(0)\nleave 2.9s\n");
+    viewer("start 0s 2s 0s", "start 0s 2s 0s\nshowing 0s 2s");
+    assertBroken("base_deadline", "came 0.001 s late");
+  }
+
+  @Test
   void acceptsABaseLayerOnTheDot() {
     stallUntil(7);
     assertHeld("base_deadline", 0);
