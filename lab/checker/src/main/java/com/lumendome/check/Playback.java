@@ -137,7 +137,7 @@ final class Playback {
   /** The time that it has lost was a stall, and stays one. */
   private void allowCatchingUp(long startUs, long nowUs, long positionUs) {
     if (positionUs / SEGMENT_US > nextPositionUs / SEGMENT_US
-        && nowUs - dueUs > IN_STEP_US
+        && nowUs - dueUs > slackUs() + FRAME_SLACK_US
         && startUs + positionUs <= nowUs + IN_STEP_US) {
       stopWaiting(nowUs);
       nextPositionUs = positionUs;

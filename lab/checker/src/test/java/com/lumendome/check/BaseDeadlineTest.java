@@ -35,6 +35,13 @@ class BaseDeadlineTest extends GoodRecord {
   }
 
   @Test
+  void aLatecomersFirstFrameMayFallInTheNextSegment() {
+    viewerEnds("play 2s", "play 2.12s 1 1.09s base(1)\nleave 2.9s\n");
+    viewer("start 0s 2s 0s", "start 0s 2s 0.97s\nshowing 0s 1.03s");
+    assertHeld("base_deadline", 0);
+  }
+
+  @Test
   void acceptsABaseLayerOnTheDot() {
     stallUntil(7);
     assertHeld("base_deadline", 0);
