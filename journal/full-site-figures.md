@@ -234,3 +234,12 @@ Far `worst5_db` is within 0.3 dB of the simulator in one run, and **misses** by 
 [rules for narrow buckets](narrow-bucket.md), had all met it. Which of the two differences matters was not tested.
 
 With BBR on every path, as when all are lossy, one run of a full site took 0.85 cores more.
+
+## Distant viewers, at commit `a2b99dc8`
+
+Three alternate runs of each version on 32 idle cores. The host took some CPU from the first pair.
+
+| Version | `worst5_db` | Gbps | Cores | Longest regrant, ms | The same in the site |
+|---|---|---|---|---|---|
+| 0.5.0 | 33.81, 36.15, 35.61 | 9.17, 9.54, 9.49 | 2.12, 1.90, 1.89 | 431, 96, 91 | 401, 89, 201 |
+| New | 36.05, 36.11, 36.01 | 9.59, 9.61, 9.61 | 1.80, 1.69, 1.72 | 98, 96, 88 | 57, 56, 66 |

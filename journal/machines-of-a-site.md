@@ -109,3 +109,6 @@ From the tenth second on, the means were within 0.3 dB, and from the fourteenth 
 
 `machines-lost` on eight cores kept the link through all its faults, and nobody stalled during them. But 607 base layers were late in its first seven seconds, while five cold JVMs and the crowd were short of CPU.
 With both causes mended, and on 14 cores, `machines-lost` and `machines-upgraded` each kept every promise in one run, with no stall. Their `worst5_db` was 33.95 and 35.88, and the slowest resume took 2.3 s.
+
+On 32 idle cores, `four-machines.yaml` at real size kept every promise in three alternate runs of each version. Before the two causes were mended it scored 35.95 to 36.04 dB on 4.6 to 5.7 cores, and after it 36.19 to 36.21 on 3.9 to 4.1.
+One machine had scored 36.25 earlier. So most of the first 3.5 dB came from a test machine that was short of CPU.
