@@ -79,4 +79,19 @@ A crowd now also fails a dial when its files are nearly used up, and the summary
 
 The region was short of CPU once five of its 15 sites had faults. The quarter took 6 minutes and 24 GB. Its mean stayed within 0.4 dB of the simulation in every second. The largest gap was at the site whose packets to its viewers were dropped: 33.6 dB against 36.7.
 
+## The whole peak on one machine
+
+At commit `4a7faa29`, with `--slowdown 14`, it took 11 minutes, 80 GB, and about two thirds of 32 cores. This is one run.
+
+| | Real | Simulated |
+|---|---|---|
+| `worst5_db` | 41.00 | 41.01 |
+| `mean_db` | 43.90 | 43.92 |
+| Viewers that failed over | 6,416 | 6,383 |
+| Their p99 until base layer came, ms | 2,177 | 2,029 |
+| Moves by steering | 2,326 | 1,352 |
+
+Nobody stalled, and all 20,000 of the premiere stayed within 100 ms. The extra moves were not looked into.
+The run's own verdict was 365 broken deadlines, from a mistake that had just been made in the checker: it took a latecomer's first frame for a jump. On the same record, the checker from before that change and the mended one both find every promise held.
+
 **The question that is left** is for separate machines: does the peak keep its picture, and its limits on clearings and regrants, when work takes its true time and the bytes cross a real network?

@@ -137,7 +137,9 @@ public final class Crowd {
   private void cast(List<Viewer> audience, Storefront store, Policy policy) throws IOException {
     // A showing's tickets must wait for its start to be known. One tells the show's id.
     boolean later = scenario.showingAtUs(audience.getFirst()).isPresent();
-    Storefront.Tickets tickets = store.ticketsFor(later ? audience.subList(0, 1) : audience, null);
+    Storefront.Tickets tickets =
+        store.ticketsFor(
+            later ? audience.subList(0, 1) : audience, null, scenario.backend().routed());
     KnownTiles tiles = store.tiles(tickets.show(), scenario, audience);
     known.put(tickets.show(), tiles);
     Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
@@ -174,7 +176,8 @@ public final class Crowd {
       long atUs = scenario.showingAtUs(audience.getValue().getFirst()).orElseThrow();
       try (Storefront store = new Storefront(cluster)) {
         String showing = store.schedule(audience.getKey(), start.plus(atUs, ChronoUnit.MICROS));
-        Storefront.Tickets tickets = store.ticketsFor(audience.getValue(), showing);
+        Storefront.Tickets tickets =
+            store.ticketsFor(audience.getValue(), showing, scenario.backend().routed());
         roles.replaceAll(
             role ->
                 role.withTicket(

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -59,18 +58,20 @@ final class Storefront implements AutoCloseable {
 
   /** Tickets that say nothing of where their viewers are. */
   Tickets tickets(String title, List<String> viewers) throws IOException {
-    return order(title, null, viewers, _ -> null);
+    return order(title, null, viewers, Map.of());
   }
 
-  /** Takes a null showing for tickets to the show alone. */
-  Tickets ticketsFor(List<Scenario.Viewer> audience, @Nullable String showing) throws IOException {
-    Map<String, String> homes =
-        audience.stream().collect(Collectors.toMap(Scenario.Viewer::id, Scenario.Viewer::site));
+  /** Takes a null showing for tickets to the show alone. Only routed viewers are given a place. */
+  Tickets ticketsFor(List<Scenario.Viewer> audience, @Nullable String showing, boolean routed)
+      throws IOException {
+    Map<String, String> addresses =
+        audience.stream()
+            .collect(Collectors.toMap(Scenario.Viewer::id, it -> HomeAddresses.of(it.site())));
     return order(
         audience.getFirst().show(),
         showing,
-        List.copyOf(homes.keySet()),
-        viewer -> HomeAddresses.of(Objects.requireNonNull(homes.get(viewer))));
+        List.copyOf(addresses.keySet()),
+        routed ? addresses : Map.of());
   }
 
   /**
@@ -88,10 +89,7 @@ final class Storefront implements AutoCloseable {
   }
 
   private Tickets order(
-      String title,
-      @Nullable String showing,
-      List<String> viewers,
-      Function<String, @Nullable String> addressOf)
+      String title, @Nullable String showing, List<String> viewers, Map<String, String> addresses)
       throws IOException {
     Map<String, String> tickets = new HashMap<>();
     String show = title;
@@ -106,7 +104,7 @@ final class Storefront implements AutoCloseable {
               null,
               showing,
               null,
-              batch.stream().map(addressOf).toList());
+              addresses.isEmpty() ? null : batch.stream().map(addresses::get).toList());
       TicketOffice.Issued issued =
           ask(
               "tickets to '" + title + "'",
