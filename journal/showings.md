@@ -6,6 +6,7 @@
 
 - **One origin's clock is the showing's.** Sites already followed the origins' clocks for tickets, but ignored the time that a reading travels, which is up to 150 ms.
 - **Bounds, not averages.** Each exchange bounds an offset on both sides. `ClockOffset` keeps the tightest bounds, widens them by 200 parts in a million, and begins anew at a contradiction. A full buffer delays most beats, and one quick beat outweighs them all. The same class serves from origin to site and from site to player.
+- **The first exchange is lopsided.** It spans the whole dial: five trips before the site reads its clock, and one after. Its middle put a player a round trip ahead, which on [separate machines](peak.md) reached 0.2 s, and made a latecomer skip segments that would have come in time. Until a bid is echoed, a player takes a sixth of the span.
 - **No new exchange.** Beats already echo bids with both times, so the site adds only the start on its own clock.
 - **Small errors change the pace by 5%.** To hold the playhead would blank the picture. Past 250 ms it jumps, but only once the buffer reaches the others, since a slow link that seeks after each stall would never play.
 - **A showing never changes,** because its tickets hold its times, and those also decide how long keys and revocations are kept.
@@ -17,4 +18,4 @@
 
 `BrowserFrontDoorIT` requires that a Java player, and Chromium with a clock that is two hours off, come within 50 ms on real processes.
 
-**Limits.** A path that is slower one way puts a player off by half the difference. While the showing's origin is down, sites drift apart as their quartz does. Scenario files have no showings, since the checker knows of no lobby and no jump.
+**Limits.** A path that is slower one way puts a player off by half the difference. While the showing's origin is down, sites drift apart as their quartz does.

@@ -10,6 +10,7 @@ const IN_STEP_MS = 5;
 const NEAR_MS = 250;
 const FAR_MS = 5000;
 const LEAD_MS = 1000;
+const DIAL_TRIPS = 6;
 
 /** Two quartz clocks part by less than one part in so many. */
 const DRIFT = 5000;
@@ -35,6 +36,7 @@ export class ShowingClock {
 
   /** @type {WeakMap<Connection, {clock: ClockOffset, startMs?: number}>} */
   #sites = new WeakMap();
+  #bidEchoed = false;
   #placed = false;
   #over = false;
   #playhead;
@@ -51,7 +53,9 @@ export class ShowingClock {
 
   /** It is negative in the lobby, and NaN with no showing. @param {number} nowMs */
   positionMs(nowMs) {
-    return this.#offset ? nowMs + (this.#offset.leastMs + this.#offset.mostMs) / 2 : Number.NaN;
+    if (!this.#offset) return Number.NaN;
+    const { leastMs, mostMs } = this.#offset;
+    return nowMs + leastMs + (mostMs - leastMs) / (this.#bidEchoed ? 2 : DIAL_TRIPS);
   }
 
   /** @param {Connection} from @param {Message<'beat' | 'showing-start'>} message @param {number} nowMs */
@@ -59,6 +63,7 @@ export class ShowingClock {
     const site = this.#sites.get(from) ?? { clock: new ClockOffset() };
     this.#sites.set(from, site);
     if (message.type === 'beat') {
+      this.#bidEchoed ||= message.echo > 0;
       const sentAtMs = from.sentAtMs(message.echo);
       if (sentAtMs !== undefined) site.clock.liesBetween(Number(message.timeUs) / 1000 - nowMs, Number(message.echoTimeUs) / 1000 - sentAtMs, nowMs);
     } else {

@@ -31,12 +31,16 @@ final class ShowingClock {
    */
   private static final long LEAD_US = 1_000_000;
 
+  /** The one-way trips from a dial to its answer: two each for TCP, TLS and the request. */
+  private static final int DIAL_TRIPS = 6;
+
   private final PlayClock clock;
   private final TileBuffer buffer;
 
   /** Of the showing's position, from the player's time. */
   private @Nullable ClockOffset offset;
 
+  private boolean bidEchoed;
   private boolean placed;
   private boolean over;
 
@@ -50,6 +54,7 @@ final class ShowingClock {
 
   void receive(SiteConnection from, SiteMessage message, long nowUs) {
     if (message instanceof Beat beat) {
+      bidEchoed |= beat.echo() > 0;
       from.sentAtUs(beat.echo())
           .ifPresent(
               sentUs ->
@@ -75,13 +80,13 @@ final class ShowingClock {
   }
 
   long untilStartUs(long nowUs) {
-    return offset == null ? 0 : Math.max(0, -nowUs - offset.likeliestUs());
+    return offset == null ? 0 : Math.max(0, -nowUs - likeliestUs(offset));
   }
 
   /** Call it before the playhead advances. */
   void pace(long nowUs) {
     if (offset != null && !over && placed) {
-      long behindUs = offset.likeliestUs() - clock.leadUs();
+      long behindUs = likeliestUs(offset) - clock.leadUs();
       if (Math.abs(behindUs) > IN_STEP_US) {
         clock.slew(behindUs, SLEW, nowUs);
       }
@@ -93,7 +98,7 @@ final class ShowingClock {
     if (offset == null || over || clock.paused() || !buffer.knowsShow()) {
       return null;
     }
-    long targetUs = nowUs + offset.likeliestUs();
+    long targetUs = nowUs + likeliestUs(offset);
     long endUs = buffer.segments() * Grid.SEGMENT_US;
     long aheadUs = clock.positionUs() - targetUs;
     boolean lost = !placed || aheadUs < -FAR_US || aheadUs > NEAR_US;
@@ -113,5 +118,12 @@ final class ShowingClock {
     long nextUs = (Math.floorDiv(targetUs + LEAD_US, Grid.SEGMENT_US) + 1) * Grid.SEGMENT_US;
     long toUs = targetUs < 0 ? 0 : Math.min(endUs, nextUs);
     return new Jump(toUs, nowUs + toUs - targetUs);
+  }
+
+  /** Bounds that come from a hello span its whole dial, so their middle would be ahead. */
+  private long likeliestUs(ClockOffset bounds) {
+    return bidEchoed
+        ? bounds.likeliestUs()
+        : bounds.leastUs() + (bounds.mostUs() - bounds.leastUs()) / DIAL_TRIPS;
   }
 }

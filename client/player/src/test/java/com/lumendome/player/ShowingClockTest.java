@@ -3,7 +3,9 @@ package com.lumendome.player;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.ShowingStart;
+import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +40,17 @@ class ShowingClockTest {
     site.base(22, 30);
     rig.runTo(2_000);
     assertThat(rig.frame().positionUs()).isEqualTo(22_300_000);
+  }
+
+  @Test
+  void aSlowDialDoesNotPutTheViewerAheadOfTheOthers() {
+    site.beating = false;
+    rig.nowUs = 600_000; // Three round trips of 200 ms.
+    site.say(new Beat(500_000, 0, 500_000, Standing.SEATED, false));
+    site.say(new ShowingStart(800_000)).base(0, 10);
+
+    rig.runTo(900);
+    assertThat(rig.frame().positionUs()).isEqualTo(100_000);
   }
 
   @ParameterizedTest
