@@ -95,3 +95,27 @@ Nobody stalled, and all 20,000 of the premiere stayed within 100 ms. The extra m
 The run's own verdict was 365 broken deadlines, from a mistake that had just been made in the checker: it took a latecomer's first frame for a jump. On the same record, the checker from before that change and the mended one both find every promise held.
 
 **The question that is left** is for separate machines: does the peak keep its picture, and its limits on clearings and regrants, when work takes its true time and the bytes cross a real network?
+
+## On separate machines
+
+**It does not, on the machines that we had.** Each run was played once, at commit `dff5a1db`, by `lumen stage play` at true speed. Each site had a virtual machine of 6 or 8 cores, which also ran an equal share of the viewers.
+Routed viewers play anywhere, so every byte crossed the machines' network, which is made of tunnels that use the machines' own cores. Their hosts had other tenants.
+
+| Scenario | Machines | Byte scale | Gbps | `worst5_db` | Simulated | Regrant p99, ms | Missed deadlines | Late resumes | Out of order |
+|---|---|---|---|---|---|---|---|---|---|
+| `peak-region` | 22 | 0.1 | 10 | 37.55 | 39.01 | 112 | 0 | 0 | 0 |
+| `peak-region` | 22 | 0.2 | 20 | 36.40 | | about 240 | 0 | 0 | 0 |
+| `peak` | 133 | 0.1 | 78 | 34.35 | 41.07 | 288 | 37 | 9 | 13 |
+| `peak` | 133 | 0.03 | 25 | 38.41 | 40.81 | 150 | 194 | 1 | 0 |
+
+Each peak has a million deadlines and 4,500 resumes. No tile was wrong, no link overbooked, and no trace lost. The picture did not sink: in the last ten seconds both means were about 43.2 dB.
+No machine used more than 3.4 cores on average. In the last run the median site's longest clearing was 39 ms, and 40 sites had one of over 50.
+
+- **The network was full at 0.1.** The region had suggested that it would carry that scale, but the whole fleet's regrants took over twice as long. At 0.03 a probe of 31,000 connects between the machines still took 5 ms at the median, 54 ms at p99 and 789 ms at worst.
+- **One machine was starved in the last run.** Its host kept 3.5 cores from it. All 174 viewers whose first base layer came late were in its crowd, and none of the other 39,667. The other 20 misses were not traced. The front door sent its site almost nobody.
+- **The late resumes** that were read took 3.02 to 3.25 s. In those that were traced, a dial to a live site took 0.8 to 2.2 s.
+- **"Out of order" means over 100 ms ahead of the showing,** and no segment was out of turn. Of three viewers that were traced, one was a steady 0.1 s ahead, as if its machine's clock were off. The others showed [a fault in both players](showings.md), which is mended. The fleet was not played again.
+
+**The last run's 2.4 dB are not explained.** The median viewer-second lost 0.3 dB and the fifth percentile 0.6, so it is the worst 2% that fell. The base layer's share of the view was 1.3%, against 0.5% simulated. The excess came while viewers joined, for seven seconds after the crash, and in the last five.
+The first guess was the network's jitter. But a simulation that delayed each viewer's reads by the probe's distribution, drawn anew every 100 ms, lost only 0.12 dB. It left out what is shared by all of a site's paths, and what TCP sees.
+Nor was it the 18 sites that said that they were short of CPU: they lost 3.3 dB, and the others 2.7. Crowds ran up to 734 ms late, and a late player asks for fewer tiles. So the next run should give the crowds machines of their own, on a network that costs no CPU.
