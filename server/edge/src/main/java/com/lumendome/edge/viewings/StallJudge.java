@@ -131,8 +131,9 @@ final class StallJudge {
 
   private long shortfallMs(Playhead at, long nowUs) {
     long leadMs = (long) at.waitMs() + at.baseFrom() * (long) Grid.SEGMENT_MS - at.positionMs();
-    return at.paused()
+    long shortMs = Math.clamp(SHORT_MS - leadMs + (nowUs - playheadAtUs) / 1_000, 0, SHORT_MS);
+    return shortMs == 0 || at.paused() || site.supply(show, at.baseFrom()).pastTheEnd()
         ? 0
-        : Math.clamp(SHORT_MS - leadMs + (nowUs - playheadAtUs) / 1_000, 0, SHORT_MS);
+        : shortMs;
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class StallCausesTest {
   private static final Digest SHOW = new Digest(1, 2, 3, 4);
+  private static final int SEGMENTS = 60;
   private static final Playhead WELL = new Playhead(0, 20_000, 0, 30);
   private static final Playhead STARVED = new Playhead(0, 30_000, 0, 30);
 
@@ -33,7 +34,8 @@ class StallCausesTest {
   private int reports;
   private Experience total = Experience.NONE;
   private BaseSupply.Wait wait = BaseSupply.Wait.NOTHING;
-  private final SiteInsight insight = new SiteInsight((_, _) -> new BaseSupply(wait, 150_000), 0);
+  private final SiteInsight insight =
+      new SiteInsight((_, segment) -> new BaseSupply(wait, 150_000, segment >= SEGMENTS), 0);
   private final Viewings first = site("s1");
   private final Viewings second = site("s2");
   private ViewingTap tap = connect(first, WELL);
@@ -88,6 +90,17 @@ class StallCausesTest {
     arriveStalled();
     assertThat(whole().stalls()).extracting("cause").containsExactly("site");
     assertThat(whole().bytes()).isEqualTo(1_000);
+  }
+
+  @Test
+  void theEndOfTheShowIsNoCauseOfAnEarlierStall() {
+    arriveStalled();
+    bidFor(20, WELL);
+    wait = BaseSupply.Wait.DISK;
+    bidFor(2, new Playhead(0, 59_000, 0, SEGMENTS));
+    report(0, 0);
+    tap.closed();
+    assertThat(whole().stalls()).extracting("cause").containsExactly("site");
   }
 
   @Test

@@ -206,19 +206,21 @@ public final class CacheMachine implements TileSource {
   /** Any thread may ask. It fetches nothing. */
   public BaseSupply baseSupply(Digest id, int segment) {
     CachedShow show = shows.find(id);
-    CachedSegment cached =
-        show != null && segment < show.segments.length() ? show.segments.get(segment) : null;
+    if (show != null && segment >= show.segments.length()) {
+      return new BaseSupply(BaseSupply.Wait.NOTHING, 0, true);
+    }
+    CachedSegment cached = show == null ? null : show.segments.get(segment);
     double bytes = show == null ? 0 : show.catalog().manifest().bitrates().baseBytes();
     if (cached != null
         && (cached.has(Pieces.BASE) || (cached.isReadable(Pieces.BASE) && !cached.baseWasLate))) {
-      return new BaseSupply(BaseSupply.Wait.NOTHING, bytes);
+      return new BaseSupply(BaseSupply.Wait.NOTHING, bytes, false);
     }
     // Without its index in memory, only the cache's thread could tell where this one segment is.
     boolean onDisk =
         cached != null
             ? cached.isOnDisk(Pieces.BASE)
             : heldShares().getOrDefault(id, 0.0) >= NEARLY_ALL || disk.isOnFailingDisk(id);
-    return new BaseSupply(onDisk ? BaseSupply.Wait.DISK : BaseSupply.Wait.SOURCES, bytes);
+    return new BaseSupply(onDisk ? BaseSupply.Wait.DISK : BaseSupply.Wait.SOURCES, bytes, false);
   }
 
   /** For the operator. */
