@@ -112,9 +112,7 @@ def _judge(cluster_file: Path, folder: Path, shows: Path, timeline: bool, sharp:
     evidence = case.read(cluster_file, folder, shows)
     if timeline:
         report.print_timeline(evidence)
-    judges = report.JUDGES + report.for_withdrawals(evidence) + report.for_show_deletes(evidence)
-    judges += report.for_backups(evidence) + report.for_viewings(evidence)
-    judges += report.for_expiry(evidence)
+    judges = report.JUDGES + report.further_judges(evidence)
     if sharp:
         judges.append(service.sharpness)
     return 0 if report.print_verdicts(evidence, judges) else 1

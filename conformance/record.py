@@ -223,6 +223,14 @@ class Revived(NamedTuple):
     key: str
 
 
+class Searched(NamedTuple):
+    """The chunks whose hashes are in a store's files, and whether it said that it had purged."""
+
+    t: int
+    purged: bool
+    keys: list[str]
+
+
 class Listed(NamedTuple):
     """The viewers of whom a site has viewing records. The event's player is the site."""
 
@@ -273,7 +281,7 @@ Event = (
     Joined | Started | Stopped | Left | Asked | Welcomed | Beat | Granted | Head | BasePiece
     | TilePiece | Base | Tile | Garbled | Ended | Uploaded | Receipt | Deleted | Stored | Probed
     | Exported | Operated | Drained | Lagged | Withdrawn | Resold | Steered | ShowDeleted
-    | BackedUp | Restored | Revived | Listed
+    | BackedUp | Restored | Revived | Listed | Searched
 )
 Record = dict[str, list[Event]]
 

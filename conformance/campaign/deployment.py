@@ -3,6 +3,7 @@
 import itertools
 import json
 import subprocess
+import sys
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from conformance import cluster
 from conformance.campaign.plan import NODES, REGIONS, ROUND_TRIPS_MS, SITES, Plan
 from conformance.local import BYTE_SCALE, TITLE
+from conformance.machines import garbler
 from conformance.machines.isolation import tool
 from conformance.machines.machine import Machine
 from conformance.machines.network import Network
@@ -28,8 +30,9 @@ class Deployment:
         }
         self.file = folder / "cluster.yaml"
         self.brief_titles = [f"brief{number}" for number in range(plan.unpublished)]
+        self.flips = folder / "flips"
         self._lumen = lumen
-        self._one_link = plan.one_link
+        self._plan = plan
         self._show_s = int(plan.seconds) + 45
         self._supervisors: dict[str, subprocess.Popen[bytes]] = {}
         self._processes: dict[tuple[str, int], set[int]] = defaultdict(set)
@@ -41,11 +44,16 @@ class Deployment:
         link_mbps = round(viewers / len(SITES) / BOOKED * MBPS_A_VIEWER)
         file = json.loads(cluster.describe(
             SITES, lambda node: f"{self.network.address(node)}:{next(ports)}", link_mbps,
-            BYTE_SCALE, self._one_link,
+            BYTE_SCALE, self._plan.one_link,
         ))
         edges = [edge for site in file["sites"] for edge in site.get("edges", [site])]
         for node in file["origins"] + file["trace_groups"][0]["members"] + edges:
             node["data"] = str(self.machines[node["id"]].disk.folder / "data")
+        if self._plan.garbled:
+            for edge in edges:
+                edge["listen"] = f"0.0.0.0:{garbler.HIDDEN_PORT}"
+        if self._plan.keep_traces_s:
+            file["keep_traces_days"] = round(self._plan.keep_traces_s / 86_400, 6)
         self.file.write_text(json.dumps(file, indent=1))
         self.lumen("keys", "issue", str(self.file))
         self.lumen("keys", "rotate-nodes", str(self.file))
@@ -54,8 +62,9 @@ class Deployment:
             machine.boot()
         for origin in cluster.ORIGINS:
             self.publish("--origin", origin)
-        for title in self.brief_titles:
-            publish = "publish", str(self.file), title, "--seconds", "5"
+        for title in [*self.brief_titles, *self._plan.show_deletes]:
+            seconds = 5 if title in self.brief_titles else self._show_s
+            publish = "publish", str(self.file), title, "--seconds", str(seconds)
             self.lumen(*publish)
             for origin in cluster.ORIGINS:
                 self.lumen(*publish, "--origin", origin)
@@ -70,6 +79,10 @@ class Deployment:
         with self.file.with_name(f"{node}.log").open("ab") as log:
             command = [*self._lumen, "up", str(self.file), node]
             self._supervisors[node] = self.machines[node].run(command, log)
+            if self._plan.garbled and node in SITES:
+                target = cluster.read(self.file)
+                words = map(str, [target.keys, node, target.addresses[node], self.flips])
+                self.machines[node].run([sys.executable, "-m", garbler.__name__, *words], log)
 
     def stop(self, node: str) -> None:
         self._supervisors[node].terminate()

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from conformance.campaign.deployment import Deployment
 from conformance.campaign.plan import NODES, Fault, Plan
 from conformance.client.operator import Operator
-from conformance.cluster import ORIGINS
+from conformance.cluster import ORIGINS, STORES
 from conformance.machines.machine import Machine
 from conformance.machines.network import VIEWERS
 from conformance.record import Drained, Event, Operated, now
@@ -27,6 +27,7 @@ class Faults:
         self._operator = operator
         self._plan = plan
         self._log = log
+        self._replaced: set[str] = set()
 
     def apply(self) -> None:
         with ThreadPoolExecutor(len(self._plan.faults) + 1) as threads:
@@ -34,6 +35,10 @@ class Faults:
 
     def _apply(self, fault: Fault) -> None:
         time.sleep(fault.at_s)
+        if losers := {*fault.old, *fault.empty} & set(STORES):
+            # Nothing is promised of a second disk that goes before the first has caught up.
+            self._operator.await_ready(sorted(self._replaced - losers), patience_s=0)
+            self._replaced = losers
         self._log(f"t={now()} begins {fault}\n")
         machines = [self._deployment.machines[node] for node in fault.nodes]
         until = time.monotonic() + fault.for_s

@@ -66,6 +66,10 @@ class Plan:
     unpublished: int = 0
     crowded: bool = False
     one_link: bool = False
+    garbled: bool = False
+    deleted: int = 40
+    show_deletes: dict[str, float] = field(default_factory=dict)
+    keep_traces_s: float = 0
 
     def __post_init__(self) -> None:
         if unknown := set(self.clock_rates) - set(NODES):

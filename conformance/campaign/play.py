@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from conformance import cluster
-from conformance.campaign import plan
+from conformance.campaign import plan, remains
 from conformance.campaign.deployment import Deployment
 from conformance.campaign.faults import Faults
 from conformance.client import export
@@ -22,12 +22,12 @@ from conformance.client.audience import Audience
 from conformance.client.operator import Operator
 from conformance.client.outcast import Withdrawals
 from conformance.client.probes import Probes
+from conformance.client.show_delete import ShowDeletes
 from conformance.local import TITLE
 from conformance.machines import isolation
-from conformance.record import Operated, Recorder, now
+from conformance.record import Operated, Recorder, now, read
 
 VIEWERS_A_PROCESS = 90
-LEAVERS = 40
 SPARE_S = 300
 
 
@@ -48,13 +48,16 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     Probes(operator, recorder, TITLE, "probe").run()
     processes = -(-viewers // VIEWERS_A_PROCESS)
     audience = Audience(
-        operator.cluster, record, TITLE, viewers, faults_plan.seconds, processes, LEAVERS,
+        operator.cluster, record, TITLE, viewers, faults_plan.seconds, processes,
+        faults_plan.deleted,
         Withdrawals(lumen, deployment.file, faults_plan.revoked, deployment.brief_titles),
-        faults_plan.crowded,
+        faults_plan.crowded, ShowDeletes(lumen, deployment.file, faults_plan.show_deletes),
     )
     with (folder / "faults.log").open("w") as log, _playing(audience):
         faults = Faults(deployment, operator, faults_plan, log.write)
         faults.apply()
+    if faults_plan.garbled and not deployment.flips.read_bytes():
+        raise OSError("no media passed between the sites, so none was garbled")
     health = [_health(deployment, operator, node) for node in plan.NODES]
     for outcome in [*faults.outcomes, *health]:
         recorder.add("operator", outcome)
@@ -62,7 +65,14 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     deployment.lumen("traces", "export", str(deployment.file), "--out", str(scratch / "export"))
     for chunk in export.read(scratch / "export"):
         recorder.add("export", chunk)
+    operator.read_viewings(recorder)
     recorder.close()
+    if faults_plan.deleted:
+        seen, recorder = read(record), Recorder(record / "disks.jsonl")
+        for store in cluster.STORES:
+            disk = deployment.machines[store].disk.folder
+            recorder.add(store, remains.search(operator, store, disk, seen))
+        recorder.close()
     shutil.copytree(record, folder / "record")
 
 

@@ -14,7 +14,7 @@ from conformance.machines import isolation
 PLANS = Path(__file__).parent.parent / "plans"
 ALL = [
     "control", "sites", "flapping", "backend", "clocks", "upkeep", "deletes", "withdrawals",
-    "steering", "machines", "random-1",
+    "steering", "machines", "owners", "erasure", "random-1",
 ]
 OUTCOMES = {0: "passed", 1: "FAILED", isolation.RUN_FAILED: "DID NOT FINISH"}
 
@@ -69,7 +69,7 @@ def _judge(folder: Path) -> None:
     with (folder / "timeline.txt").open("w") as file, redirect_stdout(file):
         report.print_timeline(evidence)
     with redirect_stdout(io.StringIO()) as verdict:
-        judges = report.CAMPAIGN_JUDGES + report.for_withdrawals(evidence)
+        judges = report.CAMPAIGN_JUDGES + report.further_judges(evidence)
         passed = report.print_verdicts(evidence, judges, must_fail)
     (folder / "verdict.txt").write_text(verdict.getvalue())
     sys.exit(0 if passed else 1)

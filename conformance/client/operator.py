@@ -30,14 +30,15 @@ class Operator:
         return Setting(self.tls, recorder, show, rate)
 
     def request(
-        self, node: str, path: str, bearer: str | None, body: object = None, patience_s: float = 20
+        self, node: str, path: str, bearer: str | None, body: object = None, patience_s: float = 20,
+        method: str = "",
     ) -> tuple[int, bytes]:
-        """A GET, or a POST of the body as JSON."""
+        """By default a GET, or a POST of the body as JSON."""
         address = self.cluster.addresses[node]
         connection = http.client.HTTPSConnection(address, timeout=patience_s, context=self.tls)
         try:
             connection.request(
-                "GET" if body is None else "POST", path,
+                method or ("GET" if body is None else "POST"), path,
                 None if body is None else json.dumps(body),
                 {"Authorization": f"Bearer {bearer}"} if bearer else {},
             )

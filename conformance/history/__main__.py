@@ -8,7 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from conformance.history import events, linear, play, service, stories
+from conformance.history import events, linear, maps, play, service, stories
 from conformance.judge import case, report, timeliness, traces
 from conformance.machines import isolation
 
@@ -33,8 +33,9 @@ def _parser() -> argparse.ArgumentParser:
 def _judge(story: str, folder: Path) -> bool:
     history = events.read(folder / "history.jsonl")
     judges = [linear.revocations, linear.catalogue, service.steps]
+    judges += [linear.schedule, maps.maps] * story.endswith("-plans")
     judges += [service.one_down] * (story == "one-down")
-    judges += [service.two_down] * (story in ("two-down", "lost-disks", "lost-rack"))
+    judges += [service.two_down] * story.startswith(("two-down", "lost-"))
     verdicts = {judge.__name__: judge(history) for judge in judges}
     if verdicts["steps"].held and (folder / "record").exists():
         seen = case.read(folder / "cluster.yaml", folder / "record", folder / "judged")

@@ -10,18 +10,21 @@ import random
 import re
 import ssl
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import Any
 
 from conformance.client import wire
 from conformance.client.websocket import WebSocket
 from conformance.history.events import (
-    ADMITTED, NO_ANSWER, NO_VERDICT, REFUSED, Command, History, Listing, Sale, Showing,
+    ADMITTED, NO_ANSWER, NO_VERDICT, REFUSED, Booking, Command, History, Join, Listing, Sale,
 )
+from conformance.history.linear import LASTING
 from conformance.history.testbed import SITES, Testbed
 from conformance.record import now
 
 TICKET_LIFE_S = 604_800  # longer than any clock is wrong
 PATIENCE_S = 6
+SHOWINGS = "/v1/showings"
 WELCOME, GOODBYE = 1, 12
 READ, PROPOSE, CONFIRM = "/v1/control/read", "/v1/control/propose", "/v1/access/confirm"
 
@@ -39,7 +42,7 @@ class Clients:
     def sell(self, origin: str, viewer: str, title: str, **terms: str) -> Sale:
         order = {"show": title, "viewers": [viewer], "life_s": TICKET_LIFE_S, **terms}
         since, number = now(), next(self._numbers)
-        status, answer = self._ask(origin, "/v1/tickets", self._token, order)
+        status, answer = self.ask(origin, "/v1/tickets", self._token, order)
         show = answer["show"] if status == 200 else answer
         sale = Sale(since, now(), origin, viewer, title, number, status, show)
         self._history.add(sale)
@@ -48,9 +51,31 @@ class Clients:
             self.sold += [sale] * (not terms)
         return sale
 
+    def book(self, origin: str, verb: str, name: str, start_ms: int = 0) -> Booking:
+        since, number = now(), next(self._numbers)
+        starts = datetime.fromtimestamp(start_ms / 1000, UTC).isoformat()
+        method, path, body = {
+            "schedule": ("POST", SHOWINGS, {"show": LASTING[0], "name": name, "starts": starts}),
+            "cancel": ("DELETE", f"{SHOWINGS}/{name}", None),
+            "find": ("GET", SHOWINGS, None),
+            "sell": ("POST", "/v1/tickets", {
+                "showing": name, "viewers": [f"guest{number}"], "life_s": TICKET_LIFE_S,
+            }),
+        }[verb]
+        status, answer = self.ask(origin, path, self._bed.operator.credential, body, method)
+        if status == 200 and verb == "sell":
+            ticket = self._tickets[number] = answer["tickets"][0]
+            start_ms = json.loads(base64.urlsafe_b64decode(ticket.split(".")[1] + "=="))["start_ms"]
+        elif status == 200 and verb == "find":
+            start_ms = sum(listed["start_ms"] for listed in answer if listed["name"] == name)
+        said = "" if status == 200 else answer
+        booking = Booking(since, now(), origin, verb, name, start_ms, number, status, said)
+        self._history.add(booking)
+        return booking
+
     def list_at(self, origin: str) -> None:
         since = now()
-        status, answer = self._ask(origin, "/v1/shows", self._bed.operator.credential)
+        status, answer = self.ask(origin, "/v1/shows", self._bed.operator.credential)
         if status == 200:
             self._listed(since, origin, [(show["title"], show["id"]) for show in answer])
 
@@ -62,14 +87,14 @@ class Clients:
             rows = re.findall(r"^(\w+) +\d+ .* (\w{64})$", said, re.MULTILINE)
             self._listed(since, "command", rows)
 
-    def show(self, site: str, sale: Sale) -> Showing:
+    def show(self, site: str, sale: Sale | Booking) -> Join:
         since = now()
         address = self._bed.operator.cluster.sites[site].url.removeprefix("wss://")
         dial = _dial(address, self._tickets[sale.ticket], self._bed.operator.tls)
         verdict, said = asyncio.run(dial)
-        showing = Showing(since, now(), site, sale.ticket, verdict, said)
-        self._history.add(showing)
-        return showing
+        join = Join(since, now(), site, sale.ticket, verdict, said)
+        self._history.add(join)
+        return join
 
     def revoke(self, viewer: str, title: str = "") -> Command:
         scope = ["--show", title] if title else []
@@ -87,14 +112,14 @@ class Clients:
             "bytes": base64.b64encode(revocation).decode(),
         }
         since = now()
-        status, answer = self._ask(member, PROPOSE, token, {"change": change, "hops": 1})
+        status, answer = self.ask(member, PROPOSE, token, {"change": change, "hops": 1})
         if status == 200 and answer["index"] and not answer["refused"]:
             self._committed = max(self._committed, answer["index"])
             commit = {"index": answer["index"], "shows": []}
-            late = [site for site in SITES if self._ask(site, CONFIRM, token, commit)[0] != 200]
+            late = [site for site in SITES if self.ask(site, CONFIRM, token, commit)[0] != 200]
             answer = "\n".join([f"Revoked {viewer}", *(f"not confirmed by {s}" for s in late)])
         elif status == 200:  # too old to be applied, as after a rebuild
-            found, position = self._ask(member, READ, token, {"hops": 1})
+            found, position = self.ask(member, READ, token, {"hops": 1})
             self._committed = position["index"] if found == 200 else self._committed
         self._history.add(Command(since, now(), "propose", viewer, "", "", status, str(answer)))
 
@@ -119,9 +144,11 @@ class Clients:
         shows = {title: [show for name, show in rows if name == title] for title, _ in rows}
         self._history.add(Listing(since, now(), source, shows))
 
-    def _ask(self, node: str, path: str, token: str, body: object = None) -> tuple[int, Any]:
+    def ask(
+        self, node: str, path: str, token: str, body: object = None, method: str = ""
+    ) -> tuple[int, Any]:
         try:
-            status, answer = self._bed.operator.request(node, path, token, body, PATIENCE_S)
+            status, answer = self._bed.operator.request(node, path, token, body, PATIENCE_S, method)
         except (OSError, http.client.HTTPException) as error:
             return NO_ANSWER, str(error)
         return status, json.loads(answer) if status == 200 else answer.decode().strip()

@@ -31,7 +31,7 @@ class Listing(NamedTuple):
     shows: dict[str, list[str]]
 
 
-class Showing(NamedTuple):
+class Join(NamedTuple):
     """A ticket was shown to a site."""
 
     since: int
@@ -58,6 +58,45 @@ class Command(NamedTuple):
     said: str
 
 
+class Booking(NamedTuple):
+    """A call about the showing `name`, whose verb is schedule, cancel, find or sell.
+
+    `start_ms` is the start that was asked for or answered, or 0. `ticket` numbers the call.
+    """
+
+    since: int
+    until: int
+    origin: str
+    verb: str
+    name: str
+    start_ms: int
+    ticket: int
+    status: int
+    said: str
+
+
+class MapApplied(NamedTuple):
+    """`map apply` ran on a file that was to become this version. `mark` is in no other file."""
+
+    since: int
+    until: int
+    version: int
+    mark: int
+    status: int
+    said: str
+
+
+class MapSeen(NamedTuple):
+    """The map that a node ran on, and whether it had just said that it was ready."""
+
+    since: int
+    until: int
+    node: str
+    ready: bool
+    version: int
+    mark: int
+
+
 class Outage(NamedTuple):
     """Throughout it, `members_down` members were out, and the nodes in `well` were unharmed."""
 
@@ -78,8 +117,8 @@ class Step(NamedTuple):
     said: str
 
 
-Event = Sale | Listing | Showing | Command | Outage | Step
-Kind = TypeVar("Kind", Sale, Listing, Showing, Command, Outage, Step)
+Event = Sale | Listing | Join | Command | Booking | MapApplied | MapSeen | Outage | Step
+Kind = TypeVar("Kind", bound=Event)
 
 
 def only(kind: type[Kind], history: list[Event]) -> list[Kind]:

@@ -1,6 +1,6 @@
-"""Sales, revocations, publishes and unpublishes are linearizable, and sites obey that order.
+"""Sales, revocations, the catalogue and the schedule are linearizable, and sites obey that order.
 
-Each viewer of the lasting shows is one object, and each passing title is another. A history is
+Each viewer of the lasting shows, each passing title and each showing is one object. A history is
 linearizable if that of each object is. A site follows the log and may lag, so its answer is a read
 that may lie in the past, but not before the sale, nor before a change that the site has confirmed.
 """
@@ -10,10 +10,10 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 from conformance.history.events import (
-    ADMITTED, NO_VERDICT, Command, Event, Listing, Sale, Showing, only,
+    ADMITTED, NO_VERDICT, Booking, Command, Event, Join, Listing, Sale, only,
 )
 from conformance.history.outcomes import (
-    BAD_INPUT, COMMITTED, NEVER, UNKNOWN, binds, outcome, shows_named,
+    BAD_INPUT, COMMITTED, NEVER, SAYS_NEVER, UNKNOWN, binds, outcome, shows_named,
 )
 from conformance.history.search import Operation, State, misfit, reading
 from conformance.judge.verdict import Verdict
@@ -24,9 +24,9 @@ OnSale = tuple[tuple[str, float], ...]  # oldest first: a version, and when its 
 
 
 def revocations(history: list[Event]) -> Verdict:
-    verdict, showings = Verdict(), _Showings(history)
+    verdict, joins = Verdict(), _Joins(history)
     commands = [command for command in only(Command, history) if command.viewer]
-    sales = [sale for sale in only(Sale, history) if sale.title in LASTING and showings.of(sale)]
+    sales = [sale for sale in only(Sale, history) if sale.title in LASTING and joins.of(sale)]
     for viewer in sorted({sale.viewer for sale in sales}):
         changes = {
             command: _change(command, _revoke(command.title))
@@ -34,15 +34,15 @@ def revocations(history: list[Event]) -> Verdict:
         }
         operations = list(changes.values())
         for sale in (sale for sale in sales if sale.viewer == viewer):
-            operations += _ticket(sale, showings, changes)
+            operations += _ticket(sale, joins, changes)
         _search(verdict, viewer, frozenset(), operations)
     verdict.figures.update(Counter(map(outcome, commands)))
-    verdict.figures.update(Counter(s.verdict for sale in sales for s in showings.of(sale)))
+    verdict.figures.update(Counter(s.verdict for sale in sales for s in joins.of(sale)))
     return verdict
 
 
 def catalogue(history: list[Event]) -> Verdict:
-    verdict, showings = Verdict(), _Showings(history)
+    verdict, joins = Verdict(), _Joins(history)
     commands = [command for command in only(Command, history) if not command.viewer]
     sales = [sale for sale in only(Sale, history) if sale.status in (200, 404)]
     for title in sorted({command.title for command in commands} | {sale.title for sale in sales}):
@@ -53,43 +53,52 @@ def catalogue(history: list[Event]) -> Verdict:
         operations = list(changes.values())
         operations += [_listed(listing, title) for listing in only(Listing, history)]
         for sale in (sale for sale in sales if sale.title == title):
-            operations += _version_sold(sale, showings, changes)
+            operations += _version_sold(sale, joins, changes)
         _search(verdict, title, (), operations)
     verdict.figures.update(Counter(map(outcome, commands)))
     verdict.figures.update(Counter(f"sales_{sale.status}" for sale in sales))
     return verdict
 
 
-class _Showings:
+def schedule(history: list[Event]) -> Verdict:
+    """The state of a showing's name is its start, or 0. A ticket works while its start stands."""
+    verdict, joins = Verdict(), _Joins(history)
+    bookings = [booking for booking in only(Booking, history) if SAYS_NEVER not in booking.said]
+    for name in sorted({booking.name for booking in bookings}):
+        steps = [step for it in bookings if it.name == name for step in _booked(it, joins)]
+        _search(verdict, name, 0, steps)
+    verdict.figures.update(sorted(Counter(f"{it.verb}_{it.status}" for it in bookings).items()))
+    verdict.figures.update(Counter(s.verdict for it in bookings for s in joins.of(it)))
+    return verdict
+
+
+class _Joins:
     def __init__(self, history: list[Event]) -> None:
         withdrawals = [c for c in only(Command, history) if c.verb != "publish"]
-        sites = {showing.site for showing in only(Showing, history)}
+        sites = {join.site for join in only(Join, history)}
         self._confirmed = {site: [c for c in withdrawals if binds(c, site)] for site in sites}
-        self._by_ticket: dict[int, list[Showing]] = defaultdict(list)
-        for showing in only(Showing, history):
-            if showing.verdict != NO_VERDICT:
-                self._by_ticket[showing.ticket].append(showing)
+        self._by_ticket: dict[int, list[Join]] = defaultdict(list)
+        for join in only(Join, history):
+            if join.verdict != NO_VERDICT:
+                self._by_ticket[join.ticket].append(join)
 
-    def of(self, sale: Sale) -> list[Showing]:
+    def of(self, sale: Sale | Booking) -> list[Join]:
         return self._by_ticket[sale.ticket]
 
     def reads(
-        self, sale: Sale, sold: Operation[State], changes: dict[Command, Operation[State]],
-        works: Callable[[State], bool],
+        self, sale: Sale | Booking, sold: Operation[State],
+        changes: dict[Command, Operation[State]], works: Callable[[State], bool],
     ) -> Iterator[Operation[State]]:
-        for showing in self.of(sale):
-            confirmed = [c.since for c in self._confirmed[showing.site] if c.until < showing.since]
-            after = [sold] + [
-                change for command, change in changes.items()
-                if _obeys(showing, command) and command.show in ("", sale.show)
-            ]
-            fits = works if showing.verdict == ADMITTED else lambda state: not works(state)
+        for join in self.of(sale):
+            confirmed = [c.since for c in self._confirmed[join.site] if c.until < join.since]
+            after = [sold, *(changes[command] for command in changes if _obeys(join, command))]
+            fits = works if join.verdict == ADMITTED else lambda state: not works(state)
             since = max([sale.since, *confirmed])
-            yield reading((showing, sale), since, showing.until, fits, after)
+            yield reading((join, sale), since, join.until, fits, after)
 
 
-def _obeys(showing: Showing, command: Command) -> bool:
-    return command.until < showing.since and binds(command, showing.site)
+def _obeys(join: Join, command: Command) -> bool:
+    return command.until < join.since and binds(command, join.site)
 
 
 def _found_none(command: Command) -> bool:
@@ -109,11 +118,11 @@ def _revoke(title: str) -> Callable[[Live], list[Live]]:
 
 
 def _ticket(
-    sale: Sale, showings: _Showings, changes: dict[Command, Operation[Live]]
+    sale: Sale, joins: _Joins, changes: dict[Command, Operation[Live]]
 ) -> list[Operation[Live]]:
     ticket = sale.ticket, sale.title
     sold: Operation[Live] = Operation(sale, sale.since, sale.until, lambda live: [live | {ticket}])
-    return [sold, *showings.reads(sale, sold, changes, lambda live: ticket in live)]
+    return [sold, *joins.reads(sale, sold, changes, lambda live: ticket in live)]
 
 
 def _ids(state: OnSale) -> set[str]:
@@ -142,7 +151,7 @@ def _listed(listing: Listing, title: str) -> Operation[OnSale]:
 
 
 def _version_sold(
-    sale: Sale, showings: _Showings, changes: dict[Command, Operation[OnSale]]
+    sale: Sale, joins: _Joins, changes: dict[Command, Operation[OnSale]]
 ) -> list[Operation[OnSale]]:
     newest = {sale.show} if sale.status == 200 else set()
     sold: Operation[OnSale] = reading(
@@ -150,8 +159,25 @@ def _version_sold(
     )
     if sale.title in LASTING:
         return [sold]
-    committed = {c: change for c, change in changes.items() if outcome(c) == COMMITTED}
-    return [sold, *showings.reads(sale, sold, committed, lambda state: sale.show in _ids(state))]
+    committed = {
+        command: change for command, change in changes.items()
+        if outcome(command) == COMMITTED and command.show in ("", sale.show)
+    }
+    return [sold, *joins.reads(sale, sold, committed, lambda state: sale.show in _ids(state))]
+
+
+def _booked(call: Booking, joins: _Joins) -> list[Operation[int]]:
+    answered, start = call.status in (200, 400, 404), call.start_ms
+    until = call.until if answered else math.inf
+
+    def change(state: int) -> list[int]:
+        can = state != 0 if call.verb == "cancel" else state in (0, start)
+        return [start if can else state] * (not answered or can == (call.status == 200))
+
+    if call.verb in ("schedule", "cancel"):
+        return [Operation(call, call.since, until, change)]
+    read: Operation[int] = reading(call, call.since, until, lambda state: state == start)
+    return [read, *joins.reads(call, read, {}, lambda state: state == start)] * answered
 
 
 def _search(

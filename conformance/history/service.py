@@ -1,7 +1,7 @@
 """What the cluster still does while members are down, and what the operator's steps achieve."""
 
 from conformance.history.events import (
-    ADMITTED, Command, Event, Outage, Sale, Showing, Step, only,
+    ADMITTED, Command, Event, Join, Outage, Sale, Step, only,
 )
 from conformance.history.outcomes import (
     BAD_INPUT, COMMITTED, FAILED, SAYS_NEVER, SAYS_PERHAPS, binds, outcome,
@@ -71,6 +71,6 @@ def _commands_in(history: list[Event], outage: Outage) -> list[Command]:
     return [c for c in only(Command, history) if c.verb != "propose" and _within(outage, c)]
 
 
-def _joins(history: list[Event], site: str) -> list[Showing]:
+def _joins(history: list[Event], site: str) -> list[Join]:
     tickets = {sale.ticket for sale in only(Sale, history) if REGULAR in sale.viewer}
-    return [s for s in only(Showing, history) if s.site == site and s.ticket in tickets]
+    return [s for s in only(Join, history) if s.site == site and s.ticket in tickets]

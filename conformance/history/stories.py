@@ -10,6 +10,7 @@ from pathlib import Path
 from conformance.cluster import ORIGINS, REGISTRARS, STORES
 from conformance.history.events import ADMITTED, REFUSED, Command
 from conformance.history.linear import LASTING
+from conformance.history.planners import Planners
 from conformance.history.testbed import FOLLOWERS, NODES, SITES, Testbed
 from conformance.history.trial import Trial
 from conformance.history.viewers import Viewers
@@ -27,8 +28,10 @@ def _under_load(trial: Trial, watched: bool = True) -> Iterator[None]:
     trial.skew_clocks()
     trial.found(NODES, SHOW_S if watched else 1)
     viewers = Viewers(trial.bed.file) if watched else None
-    trial.workload.start_customers()
-    trial.workload.start_operators()
+    planners = Planners(trial) if trial.plans else None
+    if not planners:
+        trial.workload.start_customers()
+        trial.workload.start_operators()
     time.sleep(3)
     for node in NODES:
         trial.bed.back_up(node)
@@ -36,6 +39,8 @@ def _under_load(trial: Trial, watched: bool = True) -> Iterator[None]:
     if viewers:
         viewers.leave()
     trial.settle()
+    if planners:
+        planners.settle()
 
 
 def one_down(trial: Trial) -> None:
@@ -119,6 +124,16 @@ def lost_disks(trial: Trial) -> None:
                 _rebuild(trial, silent=SITES[:1] * (lost == 2 and how == "wipe"))
             trial.recover()
             time.sleep(2)
+
+
+def chaos_plans(trial: Trial) -> None:
+    trial.plans = True
+    chaos(trial)
+
+
+def lost_disks_plans(trial: Trial) -> None:
+    trial.plans = True
+    lost_disks(trial)
 
 
 def lost_rack(trial: Trial) -> None:
@@ -242,6 +257,7 @@ def upgrade(trial: Trial, new: Path) -> None:
 STORIES = {
     story.__name__.replace("_", "-"): story
     for story in (
-        one_down, two_down, chaos, chaos_bucket, lost_disks, lost_rack, foreign, waits, amnesia,
+        one_down, two_down, chaos, chaos_bucket, chaos_plans, lost_disks, lost_disks_plans,
+        lost_rack, foreign, waits, amnesia,
     )
 }

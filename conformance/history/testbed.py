@@ -62,10 +62,10 @@ class Testbed:
         ready = f"{BUCKET['endpoint']}/minio/health/cluster"
         tool("curl", "--noproxy", "*", "--fail", "--retry", "6", "--retry-all-errors", ready)
 
-    def command(self, verb: str, *words: str) -> tuple[int, str]:
+    def command(self, verb: str, *words: str, file: Path | None = None) -> tuple[int, str]:
         """The exit status and the output. It yields the processor to the nodes."""
         done = subprocess.run(
-            ["nice", *self._as(OPERATOR), *verb.split(), str(self.file), *words], text=True,
+            ["nice", *self._as(OPERATOR), *verb.split(), str(file or self.file), *words], text=True,
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
             env=self._environment(OPERATOR, self._class_cache), timeout=COMMAND_PATIENCE_S,
         )

@@ -28,6 +28,7 @@ class Trial:
         self.clients = Clients(self.bed, self.history)
         self.ids: dict[tuple[str, int], str] = {}
         self.workload = Workload(self.clients, seed, self.ids)
+        self.plans = False  # whether the load changes showings and the map, in place of shows
 
     def found(self, nodes: list[str], show_s: int) -> None:
         """Starts the cluster. A cluster file elsewhere yields the ids of the versions to come."""
@@ -70,7 +71,8 @@ class Trial:
         return sorted(others, key=lambda member: not self.bed.leads(member))
 
     def skew_clocks(self) -> None:
-        if self.bed.has_bucket:  # which refuses a request that is signed with a wrong time
+        """A bucket would refuse the requests, and an origin a showing that seems to be over."""
+        if self.bed.has_bucket or self.plans:
             return
         offsets = {name: self.random.choice(CLOCK_ERRORS_S) for name in [*NODES, OPERATOR]}
         for name, offset_s in offsets.items():

@@ -36,19 +36,23 @@ class Workload:
 
     def start_customers(self) -> None:
         for origin in ORIGINS:
-            self._repeat(0.2, partial(self._clients.sell, origin, REGULAR, LASTING[0]))
-            self._repeat(0.3, partial(self._buy, origin))
+            self.repeat(0.2, partial(self._clients.sell, origin, REGULAR, LASTING[0]))
+            self.repeat(0.3, partial(self._buy, origin))
         for site in SITES:  # a name for each, since one viewer's connections displace each other
             regular = self._clients.sell(ORIGINS[0], f"{REGULAR} at {site}", LASTING[0])
-            self._repeat(0.5, partial(self._clients.show, site, regular))
-            self._repeat(0.25, partial(self._join, site))
+            self.repeat(0.5, partial(self._clients.show, site, regular))
+            self.repeat(0.25, partial(self._join, site))
 
     def start_operators(self) -> None:
         for change in self.revoke, self.revoke, self.change_title, self.change_title:
-            self._repeat(2, change)
+            self.repeat(2, change)
+        self.repeat(12, self._clients.list_by_command)
+        self.start_proposers()
+
+    def start_proposers(self) -> None:
+        """Sites confirm their changes, which bounds how old a site's later answers may be."""
         for member in REGISTRARS:
-            self._repeat(1, partial(self._propose, member))
-        self._repeat(12, self._clients.list_by_command)
+            self.repeat(1, partial(self._propose, member))
 
     def stop(self) -> None:
         self._stopped.set()
@@ -115,7 +119,7 @@ class Workload:
     def _later(self, act: Callable[..., object], *arguments: object) -> None:
         self._tasks.append(self._threads.submit(act, *arguments))
 
-    def _repeat(self, rest_s: float, act: Callable[[], object]) -> None:
+    def repeat(self, rest_s: float, act: Callable[[], object]) -> None:
         def loop() -> None:
             while not self._stopped.wait(self._random.uniform(0.5, 1.5) * rest_s):
                 act()

@@ -9,7 +9,7 @@ from conformance.judge import (
 from conformance.judge.case import Case
 from conformance.judge.verdict import Verdict
 from conformance.record import (
-    SECOND, Beat, Ended, Granted, Lagged, Listed, Receipt, Steered, Welcomed, Withdrawn,
+    SECOND, Beat, Ended, Granted, Lagged, Listed, Receipt, Searched, Steered, Welcomed, Withdrawn,
 )
 
 Judge = Callable[[Case], Verdict]
@@ -21,27 +21,18 @@ JUDGES: list[Judge] = [
 CAMPAIGN_JUDGES: list[Judge] = [*JUDGES, traces.export, service.operations]
 
 
-def for_withdrawals(case: Case) -> list[Judge]:
-    """Only some runs have them."""
-    made = any(isinstance(event, Withdrawn) for visit in case.visits for event in visit.events)
-    return [access.withdrawals] * made
-
-
-def for_show_deletes(case: Case) -> list[Judge]:
-    return [traces.show_deletes] * bool(traces.last_show_deletes(case))
-
-
-def for_expiry(case: Case) -> list[Judge]:
-    return [traces.expiry] * bool(case.keep_traces)
-
-
-def for_backups(case: Case) -> list[Judge]:
-    return [backups.backups] * bool(backups.attempts(case))
-
-
-def for_viewings(case: Case) -> list[Judge]:
-    read = any(isinstance(e, Listed) for site in case.link_rates for e in case.record.get(site, []))
-    return [service.viewings] * read
+def further_judges(case: Case) -> list[Judge]:
+    """Those for which only some runs have evidence."""
+    kinds = {type(event) for events in case.record.values() for event in events}
+    applies: dict[Judge, object] = {
+        access.withdrawals: Withdrawn in kinds,
+        traces.show_deletes: traces.last_show_deletes(case),
+        backups.backups: backups.attempts(case),
+        service.viewings: Listed in kinds,
+        traces.expiry: case.keep_traces,
+        traces.purge: Searched in kinds,
+    }
+    return [judge for judge in applies if applies[judge]]
 
 
 def print_verdict(name: str, verdict: Verdict) -> None:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from conformance.judge.case import Case
 from conformance.judge.verdict import Verdict
 from conformance.record import (
-    DAY, SECOND, Deleted, Exported, Receipt, ShowDeleted, Stored, Uploaded,
+    DAY, SECOND, Deleted, Exported, Receipt, Searched, ShowDeleted, Stored, Uploaded,
 )
 
 SAVED, REFUSED = 0, 1
@@ -30,9 +30,15 @@ def _read_back_times(case: Case) -> list[int]:
     return [e.t for events in case.record.values() for e in events if isinstance(e, Stored)]
 
 
+def _kept_from(case: Case, read_at: list[int]) -> dict[str, int]:
+    """For each show, the time before which an upload may have expired, or gone with its delete."""
+    young = max(read_at, default=0) - case.keep_traces if case.keep_traces else 0
+    cleared = {show: max(young, delete.t) for show, delete in last_show_deletes(case).items()}
+    return defaultdict(lambda: young, cleared)
+
+
 def traces(case: Case) -> Verdict:
-    holders, cleared = _holders(case), last_show_deletes(case)
-    kept_from = max(_read_back_times(case), default=0) - case.keep_traces if case.keep_traces else 0
+    holders, kept_from = _holders(case), _kept_from(case, _read_back_times(case))
     verdict = Verdict()
     waits = []
     for visit in case.visits:
@@ -52,10 +58,8 @@ def traces(case: Case) -> Verdict:
             elif event.outcome == REFUSED:
                 verdict.expect(False, who, "a good chunk was refused:", event)
             elif event.outcome == SAVED and deleted is None:
-                if visit.joined.show in cleared and uploads[event.key] < cleared[owner[0]].t:
-                    continue  # the show's delete may have taken it
-                if uploads[event.key] < kept_from:
-                    continue  # it may have expired
+                if uploads[event.key] < kept_from[visit.joined.show]:
+                    continue
                 stores = holders[(*owner, event.key)]
                 verdict.expect(len(stores) >= 2, who, f"saved, yet on {sorted(stores)}:", event)
                 waits.append(event.t - uploads[event.key])
@@ -94,6 +98,25 @@ def expiry(case: Case) -> Verdict:
     return verdict
 
 
+def purge(case: Case) -> Verdict:
+    """No file of a store has the hash of a chunk that a delete took."""
+    cleared, verdict, erased = last_show_deletes(case), Verdict(), set[str]()
+    for visit in case.visits:
+        if any(isinstance(event, Deleted) for event in visit.events):
+            erased |= {event.key for event in visit.events if isinstance(event, Uploaded)}
+        elif delete := cleared.get(visit.joined.show):
+            receipts = [event for event in visit.events if isinstance(event, Receipt)]
+            erased |= {it.key for it in receipts if it.outcome == SAVED and it.t < delete.since}
+    for store, events in case.record.items():
+        for search in (event for event in events if isinstance(event, Searched)):
+            verdict.expect(search.purged, store, "never finished its purge")
+            if not (found := set(search.keys)):
+                verdict.cannot_tell(store, "the search found no chunk at all", "")
+            for key in erased:
+                verdict.expect(key not in found, store, "deleted, yet in a file:", key)
+    return verdict
+
+
 def export(case: Case) -> Verdict:
     """The export has every saved chunk, nothing of a deleted viewer, and nothing never sent."""
     exported: dict[tuple[str, str], set[str]] = defaultdict(set)
@@ -102,15 +125,18 @@ def export(case: Case) -> Verdict:
             exported[event.show, event.viewer].add(event.key)
 
     verdict = Verdict()
+    kept_from = _kept_from(case, [event.t for event in case.record.get("export", [])])
     for visit in case.visits:
         who, keys = visit.name, exported.pop((visit.joined.show, visit.joined.viewer), set())
         if any(isinstance(event, Deleted) for event in visit.events):
             verdict.expect(not keys, who, "deleted, yet exported:", len(keys))
             continue
+        uploads = {event.key: event.t for event in visit.events if isinstance(event, Uploaded)}
+        gone = {key for key, t in uploads.items() if t < kept_from[visit.joined.show]}
         for event in visit.events:
-            if isinstance(event, Receipt) and event.outcome == SAVED:
+            if isinstance(event, Receipt) and event.outcome == SAVED and event.key not in gone:
                 verdict.expect(event.key in keys, who, "saved, yet not exported:", event)
-        for key in keys - {event.key for event in visit.events if isinstance(event, Uploaded)}:
+        for key in keys - uploads.keys():
             verdict.expect(False, who, "exported, yet never sent:", key)
     for _, viewer in exported:
         verdict.expect(False, viewer, "exported, yet never seen")

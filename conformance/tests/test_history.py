@@ -6,9 +6,10 @@ import random
 import unittest
 from collections.abc import Callable, Sequence
 
-from conformance.history import linear, service
+from conformance.history import linear, maps, service
 from conformance.history.events import (
-    ADMITTED, NO_VERDICT, REFUSED, Command, Event, Listing, Outage, Sale, Showing, Step,
+    ADMITTED, NO_VERDICT, REFUSED, Booking, Command, Event, Join, Listing, MapApplied, MapSeen,
+    Outage, Sale, Step,
 )
 from conformance.history.search import Operation, misfit, reading
 from conformance.judge.verdict import Verdict
@@ -29,8 +30,8 @@ def sold(t: int, show: str, ticket: int = 1) -> Sale:
     return Sale(t, t + 1, "origin1", "bob", "encore", ticket, 200 if show else 404, show)
 
 
-def shown(t: int, verdict: str, ticket: int = 1, site: str = "s1") -> Showing:
-    return Showing(t, t + 1, site, ticket, verdict, "")
+def shown(t: int, verdict: str, ticket: int = 1, site: str = "s1") -> Join:
+    return Join(t, t + 1, site, ticket, verdict, "")
 
 
 def revoke(t: int, end: tuple[int, str] = DONE, viewer: str = "ann", title: str = "") -> Command:
@@ -45,6 +46,18 @@ def unpublish(t: int, end: tuple[int, str] = (0, f"Unpublished {OLD} (encore).")
     return Command(t, t + 9, "unpublish", "", "encore", "", *end)
 
 
+def booked(t: int, verb: str, start_ms: int = 0, status: int = 200, said: str = "") -> Booking:
+    return Booking(t, t + 1, "origin1", verb, "gala", start_ms, int(verb == "sell"), status, said)
+
+
+def applied(t: int, mark: int, end: tuple[int, str] = (0, "Map 1 is in force")) -> MapApplied:
+    return MapApplied(t, t + 9, 1, mark, *end)
+
+
+def runs_on(t: int, version: int, mark: int, ready: bool = True) -> MapSeen:
+    return MapSeen(t, t + 1, "s1", ready, version, mark)
+
+
 class HistoryCase(unittest.TestCase):
     def check(
         self, judge: Callable[[list[Event]], Verdict], held: bool, cases: dict[str, list[Event]]
@@ -53,6 +66,54 @@ class HistoryCase(unittest.TestCase):
             with self.subTest(name):
                 verdict = judge(history)
                 self.assertEqual((verdict.held, not verdict.violations), (held, held))
+
+
+class ScheduleTest(HistoryCase):
+    SOLD: list[Event] = [booked(0, "schedule", 7), booked(10, "sell", 7)]
+    CANCELLED: list[Event] = [*SOLD, booked(20, "cancel")]
+
+    def test_accepts(self) -> None:
+        self.check(linear.schedule, True, {
+            "a site that lags": [*self.CANCELLED, shown(30, ADMITTED), shown(40, REFUSED)],
+            "a name that is taken": [*self.SOLD, booked(20, "schedule", 8, 400)],
+            "an unknown outcome that takes effect late": [
+                booked(0, "schedule", 7, 503), booked(10, "find"), booked(20, "find", 7),
+            ],
+        })
+
+    def test_rejects(self) -> None:
+        self.check(linear.schedule, False, {
+            "a lost showing": [*self.SOLD, booked(20, "find")],
+            "a lost cancel": [*self.CANCELLED, booked(30, "find", 7)],
+            "a moved showing": [*self.SOLD, booked(20, "schedule", 8)],
+            "a cancel that finds nothing": [*self.SOLD, booked(20, "cancel", 0, 404)],
+            "a good ticket refused": [*self.SOLD, shown(20, REFUSED)],
+            "a site that has confirmed more": [*self.CANCELLED, revoke(30), shown(50, ADMITTED)],
+            "a denied change": [booked(0, "schedule", 7, 503, NEVER[1]), booked(10, "find", 7)],
+        })
+
+
+class MapsTest(HistoryCase):
+    def test_accepts(self) -> None:
+        first, last = applied(0, 7), runs_on(90, 1, 7)
+        self.check(maps.maps, True, {
+            "an old disk that is not ready": [first, runs_on(20, 0, 0, ready=False), last],
+            "a rival that is refused": [first, applied(1, 8, (2, "")), last],
+            "a node that was named": [
+                applied(0, 7, (0, "Map 1 is in force. These do not answer: s1.")),
+                runs_on(20, 0, 0), last,
+            ],
+        })
+
+    def test_rejects(self) -> None:
+        first, last = applied(0, 7), runs_on(90, 1, 7)
+        self.check(maps.maps, False, {
+            "ready on an old map": [first, runs_on(20, 0, 0), last],
+            "two edits of one map": [first, applied(1, 8), last],
+            "two maps of one version": [first, applied(1, 8, PERHAPS), runs_on(5, 1, 8), last],
+            "a denied map": [first, applied(20, 8, NEVER)._replace(version=2), runs_on(40, 2, 8)],
+            "a node that never learns": [first, runs_on(90, 0, 0, ready=False)],
+        })
 
 
 class RevocationsTest(HistoryCase):

@@ -19,12 +19,13 @@ from conformance.judge.one_site import one_site
 from conformance.judge.report import CAMPAIGN_JUDGES as JUDGES, print_verdicts
 from conformance.judge.service import operations, recovery, refusals, sharpness, viewings
 from conformance.judge.timeliness import base_deadline, resume
-from conformance.judge.traces import expiry, export, show_deletes, traces
+from conformance.judge.traces import expiry, export, purge, show_deletes, traces
 from conformance.judge.verdict import Verdict
 from conformance.record import (
     Asked, BackedUp, Base, BasePiece, Beat, Deleted, Drained, Ended, Event, Exported, Garbled,
     Granted, Head, Joined, Left, Listed, Operated, Probed, Receipt, Record, Resold, Restored,
-    Revived, ShowDeleted, Started, Stopped, Stored, Tile, TilePiece, Uploaded, Welcomed, Withdrawn,
+    Revived, Searched, ShowDeleted, Started, Stopped, Stored, Tile, TilePiece, Uploaded, Welcomed,
+    Withdrawn,
 )
 
 MS = 1000
@@ -207,6 +208,27 @@ class JudgesTest(unittest.TestCase):
         self.rejects(traces, "saved, yet on []")
         self.read_back_at(41_101, "a later key")
         self.assertEqual(self.verdict(traces).violations, 0)
+
+    def test_an_export_that_lacks_a_chunk_before_its_time(self) -> None:
+        self.keep_traces = 40_000 * MS
+        self.change([], [Uploaded(5000 * MS, "later")])
+        for ms, violations in (41_100, 1), (41_101, 0):
+            self.record["export"] = [Exported(ms * MS, SHOW, "ann", "later")]
+            self.assertEqual(self.verdict(export).violations, violations)
+
+    def test_a_deleted_chunk_that_stays_in_a_file(self) -> None:
+        self.join("bob", "bob", [Uploaded(1, "bob's"), Deleted(2)])
+        self.record["traces3"] = [Searched(0, True, ["key"])]
+        self.passes(purge)
+        self.record["operator"].append(ShowDeleted(1400 * MS, 1300 * MS, SHOW, 0, ""))
+        self.rejects(purge, "in a file: key")
+        for search, cause in [
+            (Searched(0, True, ["bob's"]), "in a file: bob's"),
+            (Searched(0, False, ["other"]), "never finished"),
+            (Searched(0, True, []), "no chunk at all"),
+        ]:
+            self.record["traces3"] = [search]
+            self.rejects(purge, cause)
 
     def test_a_skipped_segment(self) -> None:
         self.change(LAST_BASE, base(3000, 2, 1))
