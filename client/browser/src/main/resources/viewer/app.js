@@ -76,7 +76,6 @@ function play(viewing, scene, stadium, look, note) {
     fill({ title: document.title, state: document.body.dataset.state });
     controls.show(nowMs);
     showFigures(player, look);
-    display.playback?.volume?.show();
     if (display.playback) fill({ medium: display.playback.description });
   }
 

@@ -55,6 +55,11 @@ export class Sound {
     return this.#context.state !== 'running';
   }
 
+  /** @param {() => void} listener is called when the browser lets the sound begin, or stops it */
+  onBlockedChange(listener) {
+    this.#context.addEventListener('statechange', listener);
+  }
+
   /** It works only after such a touch. */
   unblock() {
     this.#context.resume();

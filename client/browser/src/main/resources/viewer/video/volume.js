@@ -24,6 +24,7 @@ export class VolumeControl {
     // A drag ends in no click. A button's click must still find the sound as its label says.
     addEventListener('pointerup', ({ target }) => target === byId('scene') && sound.unblock());
     for (const type of ['click', 'keydown']) addEventListener(type, () => sound.unblock());
+    sound.onBlockedChange(() => this.show());
     this.show();
   }
 

@@ -173,6 +173,11 @@ final class Browser implements AutoCloseable {
                 .anySatisfy(text -> Assertions.assertThat(text).containsPattern(pattern)));
   }
 
+  /** Waits until no match is displayed. */
+  void awaitGone(String selector) {
+    await(() -> Assertions.assertThat(texts(selector)).as(selector).isEmpty());
+  }
+
   /** Waits until the JavaScript expression is true. */
   void awaitTrue(String expression) {
     await(() -> assertTrue(expression));

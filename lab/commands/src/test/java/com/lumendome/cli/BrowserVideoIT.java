@@ -134,7 +134,7 @@ class BrowserVideoIT {
       assertThat(browser.number("loudness()")).isZero();
       browser.find("#mute[aria-label=Unmute]").click();
       awaitLoudness(0.5);
-      assertThat(browser.texts("#allow-sound")).isEmpty();
+      browser.awaitGone("#allow-sound");
       browser.find("#volume").click(); // In its middle.
       awaitLoudness(0.125);
       keys("m");
