@@ -68,6 +68,7 @@ class BrowserFrontDoorIT {
         Dashboard.start(
             file, Address.loopback(LocalCluster.freePorts(1)), Optional.of(identities.getFirst()));
     browser = new Browser("--enable-unsafe-swiftshader", Browser.trusting(identities));
+    browser.resize(800, 500); // Pixels are drawn by the CPU here.
   }
 
   @AfterAll
@@ -127,7 +128,8 @@ class BrowserFrontDoorIT {
   void aLinkThatNamesOsloPlaysInTokyoForAnAddressThere() throws Exception {
     try (HeadsetPlayer player = viewing(cluster.ticket("cy")).routed().open()) {
       await().atMost(WAIT).until(() -> player.frame().isPresent());
-      assertThat(player.stats().site()).isEqualTo("s2");
+      // A neighbor may win the first dial, and the player then goes home.
+      await().atMost(WAIT).until(() -> player.stats().site(), "s2"::equals);
     }
     WatchLink oslo =
         new WatchLink(ClusterFile.read(folder.resolve("cluster.yaml")), dashboard.link(), "s1");

@@ -52,13 +52,15 @@ class BrowserLostRegionIT {
                 .open()) {
       WatchLink links = new WatchLink(ClusterFile.read(file), dashboard.link(), "s1");
       String bare = links.routed(cluster.ticket("bob")).replaceAll("&(refuge|route)=[^&]*", "");
+      browser.resize(800, 500); // Pixels are drawn by the CPU here.
       browser.open(URI.create(bare));
       browser.awaitTrue("document.body.dataset.state === 'playing'");
       browser.find("#show-figures").click();
       browser.awaitText("#site", "^s1$");
       browser.awaitText("#buffer", "^(9|1[0-9])\\.");
-      await().atMost(WAIT).until(() -> player.stats().bufferedUs() >= 9_000_000);
-      assertThat(player.stats().site()).isEqualTo("s1");
+      await()
+          .atMost(WAIT)
+          .until(player::stats, it -> it.site().equals("s1") && it.bufferedUs() >= 9_000_000);
       long stalledUs = player.stats().stalledUs();
       long pastTheBufferUs = player.stats().positionUs() + 14_000_000;
       List<String> stalls = browser.texts("#stalls");

@@ -195,6 +195,7 @@ class BrowserVideoIT {
     }
     browser.find("#allow-sound").click();
     browser.awaitTrue("failed && loudness() > 0.1");
+    browser.open(URI.create("about:blank")); // Only then has the console said everything.
     assertThat(browser.errors())
         .allMatch(error -> error.contains("no-such-worker") || error.matches(Browser.FAILED_DIAL));
   }
@@ -216,6 +217,7 @@ class BrowserVideoIT {
           () -> assertThat(read(left, gaze, eye).worstTileError()).isLessThan(SHARP_ERROR));
     }
 
+    browser.driver.executeScript(VideoPage.REWIND); // At the film's end, the trigger would replay.
     browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 1)");
     browser.awaitTrue("device.controllers.right.inputSource.gamepad.buttons[0].pressed");
     browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 0)");

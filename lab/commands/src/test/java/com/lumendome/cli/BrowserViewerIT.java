@@ -58,10 +58,10 @@ class BrowserViewerIT {
       window.WebSocket = class extends WebSocket {
         constructor(url) {
           super(window.reroute?.(String(url)) ?? url);
-          window.firstSocket ??= this;
           window.dials = (window.dials ?? 0) + 1;
           this.addEventListener('message', ({data}) => {
             const bytes = new Uint8Array(data);
+            if (bytes[0] === 6) window.granting = this;
             if (bytes[0] === 13) window.standby = this;
             if (this.blank?.includes(bytes[0])) bytes[0] = 8;
             if (bytes[0] === window.tamperWith) bytes[window.tamperAt ?? bytes.length - 1] ^= 1;
@@ -195,6 +195,7 @@ class BrowserViewerIT {
     browser.awaitText(tile(BEHIND_TILE) + ".centre", "5");
 
     browser.driver.executeScript("seek.value = 60.5; seek.dispatchEvent(new Event('change'))");
+    browser.awaitText("#time", "^1:00");
     browser.awaitText(tile(STAGE_TILE), OUT_OF_VIEW);
     browser.awaitText(tile(BEHIND_TILE), "5");
     assertThat(browser.texts(tile(ZENITH_TILE))).containsExactly("0");
@@ -277,11 +278,10 @@ class BrowserViewerIT {
   @Test
   void aSiteThatSpeaksAndSendsNoBaseLayerCostsNoStall() throws Exception {
     watch(link("mo"));
-    browser.awaitText("#site", "^s1$");
-    browser.awaitText("#state", "playing");
+    awaitSharpPlayAtS1();
     // The page takes these for messages of a type that it does not use.
     browser.driver.executeScript(
-        "firstSocket.blank = [arguments[0], arguments[1]]", SEGMENT_HEAD, BASE_PIECE);
+        "granting.blank = [arguments[0], arguments[1]]", SEGMENT_HEAD, BASE_PIECE);
     browser.awaitText("#site", "^s[23] \\(away\\)$");
     browser.awaitText("#buffer", "^([4-9]|1[0-9])\\.");
     assertThat(browser.texts("#state, #stalls")).containsExactly("playing", "0");
@@ -317,7 +317,8 @@ class BrowserViewerIT {
       watch(URI.create(link("kay").toString().replaceFirst("&site.*", "&site=ws://localhost:1")));
     }
     browser.awaitTrue("dials > 1");
-    browser.driver.executeScript("firstSocket.close()");
+    awaitSharpPlayAtS1();
+    browser.driver.executeScript("granting.close()");
     browser.awaitText("#site", "^s[23]");
     double before = browser.number("balanced");
     browser.awaitTrue("balanced > " + before);
@@ -417,6 +418,14 @@ class BrowserViewerIT {
   private static void watch(URI link) {
     browser.open(link);
     browser.find("#show-figures").click();
+  }
+
+  /**
+   * The page's first dial may have been overtaken, so only a sharp tile shows which socket plays.
+   */
+  private static void awaitSharpPlayAtS1() {
+    browser.awaitText("body[data-state=playing] #site", "^s1$");
+    browser.awaitTrue("window.granting?.url.startsWith('" + plain("s1") + "/')");
   }
 
   private static String plain(String site) {

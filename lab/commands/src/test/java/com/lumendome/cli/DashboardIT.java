@@ -33,6 +33,18 @@ class DashboardIT {
         - {at_s: 12, do: crash, target: s2}
       """;
 
+  /** A banner lasts a few seconds, and may come while the test waits for something else. */
+  private static final String NOTE_BANNERS =
+      """
+      const shown = new Set();
+      new MutationObserver(() => {
+        for (const banner of document.querySelectorAll('#banners p')) {
+          if (banner.checkVisibility()) shown.add(banner.textContent);
+        }
+      }).observe(document, {subtree: true, childList: true, characterData: true});
+      window.hadBanner = words => [...shown].some(text => text.includes(words));
+      """;
+
   private static final String IDENTITY = "keys/nodes/s1.pem";
 
   @TempDir Path folder;
@@ -50,6 +62,7 @@ class DashboardIT {
   @Tag("alone")
   void showsTheCrowdAFireworkAndAFailover() throws Exception {
     try (Browser browser = new Browser()) {
+      browser.beforeEachPage(NOTE_BANNERS);
       Path scenario = Files.writeString(folder.resolve("scenario.yaml"), SCENARIO);
       Path out = folder.resolve("out");
       lumen("run", scenario, "--out", out, "--network", "loopback");
@@ -64,11 +77,11 @@ class DashboardIT {
       browser.awaitText("#backends", "Origins2 / 2Registrars3 / 3Trace stores3 / 3");
       browser.awaitText("#rows tr", "^s1 .* [1-9][0-9]+% .* [0-9.]+ ms [0-9]+$");
       browser.awaitText("#map small", "^[1-5]");
-      browser.awaitText("#banners p", "The crowd turned");
+      browser.awaitTrue("hadBanner('The crowd turned')");
       browser.awaitText("#events li", "s2went silent, with [0-9]+ viewers");
-      browser.awaitText("#banners p", "more viewers since s2 went silent");
+      browser.awaitTrue("hadBanner('more viewers since s2 went silent')");
       browser.awaitText("#mosaic .cell", "^s190$");
-      assertThat(browser.texts("#layers span")).containsExactly("s1", "s2");
+      browser.await(() -> assertThat(browser.texts("#layers span")).containsExactly("s1", "s2"));
       browser.awaitText("#totals [data-field=quality]", "^[2-4][0-9].[0-9] dB$");
       browser.screenshot("failover");
       assertThat(browser.errors()).isEmpty();

@@ -53,16 +53,20 @@ class DashboardPageIT {
     browser.awaitText("#events li", "s77went silent, with 400 viewers");
     sites.viewers.put("s78", 2_200);
     browser.awaitText(BANNER, "400 more viewers since s77 went silent");
-    assertThat(String.join("\n", browser.texts("#rows tr").subList(0, 2)))
-        .matches(
-            "s77 silent – – – – – – – – – 0\ns78 \\+400 – – 2,200 / 2,000 0 100% [0-9.]+ [MG] 90% 0.22 4.4 ms 7");
+    browser.await(
+        () ->
+            assertThat(String.join("\n", browser.texts("#rows tr").subList(0, 2)))
+                .matches(
+                    "s77 silent – – – – – – – – – 0\ns78 \\+400 – – 2,200 / 2,000 0 100% [0-9.]+ [MG] 90% 0.22 4.4 ms 7"));
 
     browser.find("#rows [data-site=s3]").click();
     browser.awaitText("#site h2", "s3");
     sites.sights.put("s3", 34);
     browser.awaitText(BANNER, "The crowd turned 1..° to the right");
-    assertThat(browser.texts("#mosaic [data-tone=turning] span")).containsExactly("s3");
-    assertThat(browser.texts("#map .tile:nth-child(35) small")).containsExactly("3.5");
+    browser.await(
+        () -> assertThat(browser.texts("#mosaic [data-tone=turning] span")).containsExactly("s3"));
+    browser.await(
+        () -> assertThat(browser.texts("#map .tile:nth-child(35) small")).containsExactly("3.5"));
     browser.screenshot("120-sites");
 
     browser.awaitText("#events li", "s3saw a firework");
@@ -122,9 +126,12 @@ class DashboardPageIT {
     browser.open(dashboard.link());
     browser.awaitText("#totals [data-field=sites]", "4 / 4");
     browser.awaitText("#rows [data-site=s2] .badge", "12 away");
-    assertThat(browser.texts("#rows [data-site=s2] .badge")).containsExactly("warns", "12 away");
+    browser.await(
+        () ->
+            assertThat(browser.texts("#rows [data-site=s2] .badge"))
+                .containsExactly("warns", "12 away"));
     assertThat(browser.texts("#rows [data-site=s2] [data-field=guests]")).containsExactly("16");
-    assertThat(browser.texts(NAMES)).startsWith("s2");
+    browser.await(() -> assertThat(browser.texts(NAMES)).startsWith("s2"));
     browser.awaitText("#backends [data-tone=warning]", "Trace stores3 / 31 warns");
     browser.find("#mosaic [data-site=s2]").click();
     browser.awaitText("#steering p", "Warning: no <b>registrar</b> answers");
@@ -147,7 +154,8 @@ class DashboardPageIT {
     browser.awaitText("#rows [data-site=s1] .badge", "16 away");
     sites.uncertainStalls = 2;
     browser.await(() -> assertThat(browser.texts("#rows [data-site=s1] .badge")).hasSize(3));
-    assertThat(browser.texts("#layers span")).containsExactlyInAnyOrder("s1", "s2");
+    browser.await(
+        () -> assertThat(browser.texts("#layers span")).containsExactlyInAnyOrder("s1", "s2"));
     assertThat(overflows("html, #fleet .scroll")).isFalse();
   }
 
@@ -202,7 +210,7 @@ class DashboardPageIT {
     browser.find("[data-sort=site]").click();
     browser.driver.navigate().refresh();
     browser.awaitText("#site h2", "s2");
-    assertThat(browser.texts(NAMES)).startsWith("s10", "s9");
+    browser.await(() -> assertThat(browser.texts(NAMES)).startsWith("s10", "s9"));
   }
 
   @Test
@@ -246,7 +254,9 @@ class DashboardPageIT {
       sites.crash(site);
       browser.awaitText("#rows tr:first-child", site + " silent");
     }
-    assertThat(browser.texts("#regions .cell")).startsWith("coast-723/24", "coast-123/24");
+    browser.await(
+        () ->
+            assertThat(browser.texts("#regions .cell")).startsWith("coast-723/24", "coast-123/24"));
     browser.screenshot("240-sites");
     browser.find("#regions [data-region=coast-3]").click();
     browser.await(() -> assertThat(browser.texts(NAMES)).hasSize(24));

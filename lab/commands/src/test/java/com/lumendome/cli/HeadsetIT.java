@@ -224,13 +224,7 @@ class HeadsetIT {
     int right = 32;
     try (HeadsetPlayer player = viewing("ivy", "s1").fieldOfView(10, 10).open()) {
       // The first tile shows that the player has its seat.
-      await(
-          () -> {
-            if (player.stats().positionUs() >= 6_000_000) {
-              player.seek(Duration.ZERO);
-            }
-            return isSharper(player, 0, 30, BEHIND);
-          });
+      awaitSharperInPlay(player, 0, 30, BEHIND);
       player.pause();
       await(() -> player.state() == PlaybackState.PAUSED);
       player.fieldOfView(170, 10);
@@ -265,9 +259,21 @@ class HeadsetIT {
     int right = 32;
     int above = 6;
     try (HeadsetPlayer player = viewing("dan", "s1").fieldOfView(170, 10).open()) {
-      await(() -> isSharper(player, 0, right, above));
-      await(() -> isSharper(player, 90, above, right));
+      awaitSharperInPlay(player, 0, right, above);
+      awaitSharperInPlay(player, 90, above, right);
     }
+  }
+
+  /** The show is short, and a test takes as long as its machine needs. */
+  private static void awaitSharperInPlay(
+      HeadsetPlayer player, double rollDeg, int tile, int other) {
+    await(
+        () -> {
+          if (player.stats().positionUs() >= 6_000_000) {
+            player.seek(Duration.ZERO);
+          }
+          return isSharper(player, rollDeg, tile, other);
+        });
   }
 
   private static boolean isSharper(HeadsetPlayer player, double rollDeg, int tile, int other) {

@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -75,15 +76,15 @@ record Launched(Process process, Path log) implements AutoCloseable {
 
   void awaitOutput(String text) throws InterruptedException {
     Instant deadline = Instant.now().plus(PATIENCE);
-    while (!output().contains(text)) {
-      assertThat(process.isAlive() && Instant.now().isBefore(deadline)).as(this::output).isTrue();
+    while (process.isAlive() && Instant.now().isBefore(deadline) && !output().contains(text)) {
       Thread.sleep(50);
     }
+    assertThat(output()).contains(text);
   }
 
   String output() {
     try {
-      return Files.readString(log);
+      return new String(Files.readAllBytes(log), UTF_8); // It may end in half a character.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

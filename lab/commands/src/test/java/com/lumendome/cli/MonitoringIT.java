@@ -98,6 +98,7 @@ class MonitoringIT {
 
     ViewingRecord record =
         await().until(() -> viewings("--viewer", "ann").getFirst(), it -> it.end().equals("left"));
+    await().until(() -> viewings("--viewer", "bob").getFirst().end().equals("left"));
     assertThat(viewings("--show", "encore"))
         .extracting("viewer")
         .containsExactlyInAnyOrder("ann", "bob");
@@ -143,9 +144,12 @@ class MonitoringIT {
       await().until(() -> !prometheus.instances(down).contains(site));
       cluster.freeze("s2");
       await().until(() -> prometheus.instances(down).contains(site));
-      assertThat(prometheus.get("rules").findValuesAsString("health"))
-          .isNotEmpty()
-          .containsOnly("ok");
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(prometheus.get("rules").findValuesAsString("health"))
+                      .isNotEmpty()
+                      .containsOnly("ok"));
     }
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +15,7 @@ import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
@@ -125,7 +127,7 @@ class OperatorIT {
     until(() -> editsTakenUp("s2") > editsBefore.get());
     // The neighbor can now admit only tickets that were renewed under the new key.
     assertThat(succeed("drain", file, "s1")).contains("s1 has no viewers");
-    assertThat(detail("s2", "viewers")).isEqualTo(VIEWERS);
+    until(() -> detail("s2", "viewers") == VIEWERS);
     assertThat(lumen("status", file).output()).containsPattern("s1 +edge +NOT READY .* draining");
     succeed("drain", file, "s1", "--undo");
 
@@ -177,7 +179,7 @@ class OperatorIT {
     assertThat(succeed("keys", "issue", file)).contains("New certificates: s3");
     until(() -> lumen("status", file).output().contains("11 of 11 nodes are ready"));
     assertThat(succeed("warm", file, "encore", "s3")).contains("1 of 1 sites hold the show");
-    assertThat(status("s2").ignoredEdit()).isNull();
+    until(() -> status("s2").ignoredEdit() == null);
     assertThat(before).allMatch(ProcessHandle::isAlive);
   }
 
@@ -268,7 +270,7 @@ class OperatorIT {
   }
 
   private static void edit(String before, String after) throws IOException {
-    Files.writeString(file, Files.readString(file).replace(before, after));
+    AtomicFiles.write(file, Files.readString(file).replace(before, after).getBytes(UTF_8));
   }
 
   private static void until(Callable<Boolean> condition) {

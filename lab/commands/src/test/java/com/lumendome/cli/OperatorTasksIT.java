@@ -133,6 +133,7 @@ class OperatorTasksIT {
     } finally {
       AtomicFiles.write(file, good.getBytes(UTF_8));
     }
+    awaitAllWell(); // The nodes look at the file only once a second.
   }
 
   @Test
@@ -150,12 +151,16 @@ class OperatorTasksIT {
     assertThat(lumen(0, "restart", "origin1", "s2"))
         .containsSubsequence("origin1 is ready", "s2 is ready");
 
-    lumen(0, "status");
-    assertThat(cluster.up().output())
-        .containsPattern("s2 .*draining 0 viewers, since the operator asks")
-        .containsPattern("s1 .*lost s2")
-        .containsPattern("s1 .*s2 answers again")
-        .contains("origin1 ended with status 0");
+    awaitAllWell();
+    await()
+        .atMost(WAIT)
+        .untilAsserted(
+            () ->
+                assertThat(cluster.up().output())
+                    .containsPattern("s2 .*draining 0 viewers, since the operator asks")
+                    .containsPattern("s1 .*lost s2")
+                    .containsPattern("s1 .*s2 answers again")
+                    .contains("origin1 ended with status 0"));
   }
 
   @Test
@@ -218,6 +223,10 @@ class OperatorTasksIT {
     assertThat(draft.resolve("out/10.0.0.3/nodes").toFile().list()).containsExactly("s3.pem");
     assertThat(draft.resolve("out/10.0.0.3/origin")).doesNotExist();
     assertThat(draft.resolve("out/127.0.0.1/nodes").toFile().list()).hasSize(10);
+  }
+
+  private static void awaitAllWell() {
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "status"));
   }
 
   private static Path machineWith(String token, Path machine) throws IOException {

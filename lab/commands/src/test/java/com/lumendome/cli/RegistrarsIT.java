@@ -2,6 +2,7 @@ package com.lumendome.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.node.MachineLoop;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Registrars as processes, with TLS. */
 @Timeout(120)
 class RegistrarsIT {
+  private static final Duration WAIT = Duration.ofSeconds(30);
+
   @TempDir Path folder;
   private ClusterFile cluster;
 
@@ -60,10 +63,17 @@ class RegistrarsIT {
       claim(second, 2).awaitSeat();
       assertThat(first.loop().call(nowUs -> old.seat().covers(nowUs, nowUs)).join()).isFalse();
       old.await(_ -> old.seat().supersededBy() == 2);
-      assertThat(operator.isReady("registrar1")).isTrue();
-      assertThat(new String(operator.call("registrar2", "GET", "/metrics", new byte[0]), UTF_8))
-          .contains("lumen_registrar_seats 1.0")
-          .containsPattern("lumen_registrar_claims_total\\{outcome=\"superseded\"} [1-9]");
+      await().atMost(WAIT).untilAsserted(() -> assertThat(operator.isReady("registrar1")).isTrue());
+      await()
+          .atMost(WAIT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          new String(
+                              operator.call("registrar2", "GET", "/metrics", new byte[0]), UTF_8))
+                      .contains("lumen_registrar_seats 1.0")
+                      .containsPattern(
+                          "lumen_registrar_claims_total\\{outcome=\"superseded\"} [1-9]"));
     }
   }
 

@@ -39,7 +39,8 @@ class UpIT {
 
       operator.call("s1", "DELETE", "/v1/drain", new byte[0]);
       up.awaitOutput("nodes are ready");
-      assertThat(up.output()).contains("ticket_live_s").doesNotContain("There is no dashboard");
+      up.awaitOutput("ticket_live_s");
+      assertThat(up.output()).doesNotContain("There is no dashboard");
       assertThat(up.process().isAlive()).isTrue();
     }
   }

@@ -10,18 +10,12 @@ import java.util.stream.Stream;
 
 /** What the tests need that open a show called "film" in the browser. */
 final class VideoPage {
-  /**
-   * The film is short, and a test takes as long as its machine needs. The page's state lags, and a
-   * second click would pause.
-   */
+  static final String REWIND = "seek.value = 0; seek.dispatchEvent(new Event('change'));";
+
+  /** The film is short, and a test takes as long as its machine needs. */
   static final String PLAY_IN_A_LOOP =
-      """
-      setInterval(() => {
-        if (document.body?.dataset.state !== 'ended') return;
-        delete document.body.dataset.state;
-        play.click();
-      }, 100)
-      """;
+      "setInterval(() => { if (document.body?.dataset.state === 'ended') { %s } }, 100)"
+          .formatted(REWIND);
 
   private static final Path EMULATOR =
       Path.of("../../client/browser/node_modules/iwer/build/iwer.min.js");
