@@ -61,7 +61,7 @@ final class TicketRush implements Callable<Integer> {
   String cores = "";
 
   @Option(names = "--algorithm", description = "Of the ticket key.")
-  TicketAlgorithm algorithm = TicketAlgorithm.RS256;
+  TicketAlgorithm algorithm = TicketAlgorithm.ES256;
 
   @Override
   public Integer call() throws IOException, InterruptedException {

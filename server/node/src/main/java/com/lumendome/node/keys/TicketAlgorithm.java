@@ -31,12 +31,10 @@ import java.util.Date;
  * only for ES256. See journal/ticket-rush.md.
  */
 public enum TicketAlgorithm {
+  /** The only one that 0.5.0 reads. A cluster made by that version keeps it until told otherwise. */
   RS256,
 
-  /**
-   * It signs thirteen times as fast. It is not the default, since sites of 0.5.0, and storefronts
-   * that check tickets, expect RS256. Use it where one origin must sell over 15,000 a second.
-   */
+  /** That of a new cluster, since it signs thirteen times as fast. */
   ES256;
 
   static TicketAlgorithm of(JWK key) {

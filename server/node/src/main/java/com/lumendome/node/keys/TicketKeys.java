@@ -48,7 +48,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
   }
 
   void create() throws IOException {
-    write(List.of(), List.of(newKey(1, Duration.ZERO, TicketAlgorithm.RS256)));
+    write(List.of(), List.of(newKey(1, Duration.ZERO, TicketAlgorithm.ES256)));
   }
 
   /** Makes the public file again from the origins' folder. */

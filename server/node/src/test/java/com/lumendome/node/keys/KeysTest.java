@@ -30,6 +30,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class KeysTest {
   private static final Digest SHOW = new Digest(1, 2, 3, 4);
@@ -69,16 +71,30 @@ class KeysTest {
   }
 
   @Test
-  void aChangedUnsignedOrMalformedTicketIsRefused() {
+  void aNewClusterSignsWithEs256AndARotationKeepsTheAlgorithm() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> now);
+    ticketKeys.add(Duration.ZERO);
+    ticketKeys.add(Duration.ZERO, TicketAlgorithm.RS256);
+    ticketKeys.add(Duration.ZERO);
+
+    assertThat(keys.ticketKeys().getKeys())
+        .map(key -> TicketAlgorithm.of(key).name())
+        .containsExactly("ES256", "ES256", "RS256", "RS256");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aChangedUnsignedOrMalformedTicketIsRefused(TicketAlgorithm algorithm) throws IOException {
+    new TicketKeys(keys, () -> now).add(Duration.ZERO, algorithm);
     String[] ann = issue("ann").split("\\.", -1);
     String[] bob = issue("bob").split("\\.", -1);
     String header = new String(Base64.getUrlDecoder().decode(ann[0]), UTF_8);
     List<String> bad =
         List.of(
             ann[0] + "." + bob[1] + "." + ann[2],
-            encode(header.replace("RS256", "none")) + "." + ann[1] + ".",
-            encode(header.replace("RS256", "HS256")) + "." + ann[1] + "." + ann[2],
-            encode("{\"alg\":\"RS256\"}") + "." + ann[1] + "." + ann[2],
+            encode(header.replace(algorithm.name(), "none")) + "." + ann[1] + ".",
+            encode(header.replace(algorithm.name(), "HS256")) + "." + ann[1] + "." + ann[2],
+            encode("{\"alg\":\"" + algorithm + "\"}") + "." + ann[1] + "." + ann[2],
             encode("null") + "." + ann[1] + "." + ann[2],
             encode("[]") + "." + ann[1] + "." + ann[2],
             ann[0] + "." + ann[1],

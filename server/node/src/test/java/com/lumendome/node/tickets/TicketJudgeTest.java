@@ -372,6 +372,7 @@ class TicketJudgeTest {
   @Test
   void ticketsAndPassesOutliveAChangeOfAlgorithmEitherWayAndNoneCanBeAltered() throws IOException {
     TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
+    ticketKeys.add(Duration.ZERO, TicketAlgorithm.RS256);
     String rsa = issue("ann", Ticket.OPEN);
     ticketKeys.add(Duration.ZERO, TicketAlgorithm.ES256);
     shareSecrets();
