@@ -208,6 +208,15 @@ class BrowserFrontDoorIT {
     }
   }
 
+  @Test
+  void aRequestForAShowingMayBeRepeatedAtAnotherOrigin() throws IOException {
+    Map<String, Object> plan = Map.of("show", "encore", "name", "twice", "in_s", 900);
+    Showing first = storefront.post("origin1", ShowingOffice.PRIVATE_PATH, plan, Showing.class);
+
+    assertThat(storefront.post("origin2", ShowingOffice.PRIVATE_PATH, plan, Showing.class))
+        .isEqualTo(first);
+  }
+
   @AfterEach
   void leave() {
     browser.open(URI.create("about:blank"));

@@ -12,6 +12,7 @@ import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,9 @@ public record ShowingOffice(
     String origin, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
   public static final String PATH = "/v1/showings";
   public static final String PRIVATE_PATH = "/v1/private-showings";
+
+  /** Four times as long as the command waits for one origin. */
+  private static final Duration REPEATED_WITHIN = Duration.ofMinutes(1);
 
   /**
    * A request for a showing, as it was sent.
@@ -73,7 +77,9 @@ public record ShowingOffice(
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
     Instant now = Instant.now();
     Instant start =
-        plan.inS != null ? now.plusSeconds(plan.inS) : Objects.requireNonNull(plan.starts);
+        plan.inS != null
+            ? startOf(plan.name, now.plusSeconds(plan.inS))
+            : Objects.requireNonNull(plan.starts);
     if (start.isBefore(now.minusSeconds(show.seconds()))) {
       throw new BadInputException("a showing from " + start + " would be over already");
     }
@@ -91,6 +97,15 @@ public record ShowingOffice(
             unlisted);
     commit(Showings.schedule(access.log(), showing, now));
     return Response.json(showing);
+  }
+
+  /** A request that is repeated, as after a lost answer, means the start that it got before. */
+  private Instant startOf(@Nullable String name, Instant byNow) {
+    return Optional.ofNullable(name)
+        .flatMap(access.log().part(Showings.KIND)::named)
+        .map(Showing::start)
+        .filter(earlier -> Duration.between(earlier, byNow).abs().compareTo(REPEATED_WITHIN) <= 0)
+        .orElse(byNow);
   }
 
   private Response cancel(String name) {

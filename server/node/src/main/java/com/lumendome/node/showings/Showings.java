@@ -44,6 +44,7 @@ public final class Showings implements ControlPart {
       Comparator.comparingLong(Showing::startMs).thenComparing(Showing::name);
 
   private final Map<String, Showing> byName = new ConcurrentHashMap<>();
+  private final Map<String, Long> scheduledAt = new ConcurrentHashMap<>();
   private final NavigableSet<Showing> all = new TreeSet<>(BY_START);
   private final NavigableSet<Showing> listed = new ConcurrentSkipListSet<>(BY_START);
 
@@ -59,6 +60,11 @@ public final class Showings implements ControlPart {
     return Optional.ofNullable(byName.get(name));
   }
 
+  /** The log's index at its scheduling. An earlier ticket was for a cancelled one of its name. */
+  public long indexOf(Showing showing) {
+    return scheduledAt.getOrDefault(showing.name(), 0L);
+  }
+
   /** Those that are not private, the earliest first. Sites fetch their shows beforehand. */
   public List<Showing> toPlace() {
     return List.copyOf(listed);
@@ -68,7 +74,7 @@ public final class Showings implements ControlPart {
   public byte[] apply(long index, byte[] bytes) {
     Change change = Json.read(bytes, Change.class);
     if (change.schedule != null) {
-      admit(change.schedule, change.nowMs);
+      admit(change.schedule, index, change.nowMs);
     } else {
       String name = String.valueOf(change.cancel);
       remove(
@@ -83,18 +89,19 @@ public final class Showings implements ControlPart {
     out.writeInt(all.size());
     for (Showing showing : all) {
       out.writeUTF(Json.MAPPER.writeValueAsString(showing));
+      out.writeLong(indexOf(showing));
     }
   }
 
   @Override
   public void load(DataInput in) throws IOException {
     for (int left = in.readInt(); left > 0; left--) {
-      add(Json.read(in.readUTF().getBytes(UTF_8), Showing.class));
+      add(Json.read(in.readUTF().getBytes(UTF_8), Showing.class), in.readLong());
     }
   }
 
   /** To repeat a request changes nothing, through whichever origin it comes. */
-  private void admit(Showing showing, long nowMs) {
+  private void admit(Showing showing, long index, long nowMs) {
     Showing same = byName.get(showing.name());
     if (same != null) {
       if (!same.equals(
@@ -118,10 +125,11 @@ public final class Showings implements ControlPart {
       }
       remove(all.first());
     }
-    add(showing);
+    add(showing, index);
   }
 
-  private void add(Showing showing) {
+  private void add(Showing showing, long index) {
+    scheduledAt.put(showing.name(), index);
     byName.put(showing.name(), showing);
     all.add(showing);
     if (!showing.unlisted()) {
@@ -131,6 +139,7 @@ public final class Showings implements ControlPart {
 
   private void remove(Showing showing) {
     byName.remove(showing.name());
+    scheduledAt.remove(showing.name());
     all.remove(showing);
     listed.remove(showing);
   }

@@ -115,7 +115,8 @@ public record TicketJudge(
     }
     // Read first, since the copy may move on meanwhile.
     boolean heardOfSale = AccessState.serialAt(log.index()) >= soldAtSerial;
-    if (showingOf(ticket).isPresent()) {
+    Optional<Long> scheduledAt = showingOf(ticket).map(log.part(Showings.KIND)::indexOf);
+    if (scheduledAt.isPresent() && AccessState.serialAt(scheduledAt.get()) <= soldAtSerial) {
       return Optional.empty();
     }
     return Optional.of(

@@ -22,6 +22,10 @@ import com.lumendome.node.tickets.AccessChange.OldRevocations;
 import com.lumendome.node.tickets.AccessChange.Revocation;
 import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.Denial.Kind;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -367,6 +371,27 @@ class TicketJudgeTest {
         .join()
         .orThrow();
     assertDenied(ticket, Kind.TICKET, "cancelled");
+  }
+
+  @Test
+  void aCancelledShowingsTicketStaysDeadWhenTheSameIsScheduledAgain() throws IOException {
+    Showing gala = new Showing("gala", SHOW.toString(), 5_000, "origin1", 0, false);
+    Ticket.Extras extras = new Ticket.Extras("", "gala", 5_000, Optional.empty());
+    Showings.schedule(log, gala, atOrigin).join().orThrow();
+    String cancelled = issue("ann", Ticket.OPEN, extras);
+    Showings.cancel(log, "gala").join().orThrow();
+    long index = Showings.schedule(log, gala, atOrigin).join().orThrow().index();
+    String fresh = issue("ann", Ticket.OPEN, extras);
+    Showings.schedule(log, gala, atOrigin).join().orThrow();
+
+    assertDenied(cancelled, Kind.TICKET, "cancelled");
+    assertThat(judge().admit(pass(fresh)).ticket().viewer()).isEqualTo("ann");
+
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    log.part(Showings.KIND).save(new DataOutputStream(snapshot));
+    Showings loaded = new Showings();
+    loaded.load(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+    assertThat(loaded.indexOf(gala)).isEqualTo(index);
   }
 
   @Test
