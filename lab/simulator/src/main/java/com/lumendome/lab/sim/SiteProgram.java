@@ -207,7 +207,7 @@ final class SiteProgram implements Program, SiteLog {
     return gossip.beside(
         machine,
         site()::load,
-        nowUs -> HeldShows.of(held.machine().heldShares(), site().watchedShows(nowUs)));
+        nowUs -> HeldShows.of(held.machine().sharpShares(), site().watchedShows(nowUs)));
   }
 
   SiteMessage.Directions direct(String near, Digest show) {

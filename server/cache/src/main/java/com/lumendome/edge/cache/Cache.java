@@ -184,9 +184,9 @@ public final class Cache implements TileSource, AutoCloseable {
     thread.execute(() -> machine.refuse(unpublished));
   }
 
-  /** The share of each show's base layer that was on disk a second ago. Any thread may ask. */
-  public Map<Digest, Double> heldShares() {
-    return machine.heldShares();
+  /** The share of each show's sharp tiles that was on disk a second ago. Any thread may ask. */
+  public Map<Digest, Double> sharpShares() {
+    return machine.sharpShares();
   }
 
   /** How much each show takes on disk, after a look at the files of these. */

@@ -177,7 +177,7 @@ public final class EdgeServer {
                 .beside(
                     driver,
                     driver.site()::load,
-                    nowUs -> HeldShows.of(cache.heldShares(), driver.site().watchedShows(nowUs))),
+                    nowUs -> HeldShows.of(cache.sharpShares(), driver.site().watchedShows(nowUs))),
             LinkBudget.TICK_US);
     node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));
     node.own(

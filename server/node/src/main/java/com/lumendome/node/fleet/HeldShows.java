@@ -33,7 +33,10 @@ public final class HeldShows {
     fingerprint = Arrays.hashCode(rising);
   }
 
-  /** Takes the share of each show that is on disk. */
+  /**
+   * Takes the share of each show's sharp tiles that is on disk. A base layer does not count, since
+   * sites also fetch it for standbys and for each other, and a popular show would spread to all.
+   */
   public static HeldShows of(Map<Digest, Double> onDisk, Set<Digest> watched) {
     Map<Digest, Double> sums = new HashMap<>(onDisk);
     watched.forEach(show -> sums.put(show, 1.0));

@@ -270,6 +270,11 @@ public final class CacheMachine implements TileSource {
     return disk.heldShares();
   }
 
+  /** See {@link DiskTier#sharpShares}. */
+  public Map<Digest, Double> sharpShares() {
+    return disk.sharpShares();
+  }
+
   /** For a site that is about to stop. */
   public void saveDiskIndexes() {
     disk.saveIndexes();

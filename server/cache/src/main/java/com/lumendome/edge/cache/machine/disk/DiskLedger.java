@@ -28,6 +28,9 @@ public final class DiskLedger {
   /** An extent is judged as if it held at least so many viewers' tiles. */
   public static final int LEAST_VIEWERS = 2;
 
+  /** A viewer has little use for more than so many times the base layer. */
+  private static final double AMPLE_BASE_RATES = 40;
+
   private static final int BLOCK_BYTES = 4_096;
 
   /** What the disk holds of one show. */
@@ -35,6 +38,8 @@ public final class DiskLedger {
     final Map<ExtentName, Extent> extents = new LinkedHashMap<>();
     long bytes;
     int bases;
+    int wholes;
+    long sharpBytes;
   }
 
   private final Map<Digest, Holding> shows = new LinkedHashMap<>();
@@ -87,6 +92,17 @@ public final class DiskLedger {
   Collection<Extent> extentsOf(Digest show) {
     Holding held = shows.get(show);
     return held == null ? List.of() : held.extents.values();
+  }
+
+  /** For how many of those the sharp tiles here would be ample, or are all that there are. */
+  int sharpSegmentsOf(Digest show) {
+    Holding held = shows.get(show);
+    if (held == null) {
+      return 0;
+    }
+    double ampleBytes = AMPLE_BASE_RATES * (held.bytes - held.sharpBytes);
+    int ample = (int) (held.bases * (held.sharpBytes / ampleBytes));
+    return Math.min(held.bases, Math.max(held.wholes, ample));
   }
 
   /** Its rank is not kept up to date. */
@@ -246,6 +262,10 @@ public final class DiskLedger {
 
     if (kind == Kind.BASE || kind == Kind.SEGMENT_FILES) {
       held.bases += sign * Integer.bitCount(extent.filled());
+    }
+    if (kind == Kind.SHARP) {
+      held.wholes += sign * Integer.bitCount(extent.filled());
+      held.sharpBytes += blockBytes;
     }
   }
 

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -118,6 +119,7 @@ public final class DiskTier {
   // Other threads read these.
   private final AtomicLong bytes = new AtomicLong();
   private volatile Map<Digest, Double> heldShares = Map.of();
+  private volatile Map<Digest, Double> sharpShares = Map.of();
   private volatile Set<Digest> onFailingDisks = Set.of();
 
   private long reservedUntilMs;
@@ -167,7 +169,8 @@ public final class DiskTier {
     bytes.set(sum);
     if (time.nowMs() >= sumUpAtMs) {
       sumUpAtMs = time.nowMs() + SUM_UP_EVERY_MS;
-      heldShares = sumUpShares();
+      heldShares = sumUpShares(DiskLedger::basesOf);
+      sharpShares = sumUpShares(DiskLedger::sharpSegmentsOf);
       onFailingDisks =
           disks.stream()
               .filter(it -> it.reader.isFailing())
@@ -222,6 +225,11 @@ public final class DiskTier {
   /** The share of each show's base layer that was there a second ago. Any thread may ask. */
   public Map<Digest, Double> heldShares() {
     return heldShares;
+  }
+
+  /** The same for the sharp tiles that a viewer could use, which are most of a show's bytes. */
+  public Map<Digest, Double> sharpShares() {
+    return sharpShares;
   }
 
   /** As of a second ago. Any thread may ask. */
@@ -428,15 +436,15 @@ public final class DiskTier {
     return best;
   }
 
-  private Map<Digest, Double> sumUpShares() {
+  private Map<Digest, Double> sumUpShares(ToIntBiFunction<DiskLedger, Digest> count) {
     Map<Digest, Double> shares = new LinkedHashMap<>();
     for (Disk disk : disks) {
       for (Digest show : disk.ledger().shows()) {
         Extent files = disk.ledger().find(ExtentName.ofShow(show));
-        int bases = disk.ledger().basesOf(show);
-        if (files != null && bases > 0 && !disk.reader.isFailing()) {
+        int segments = count.applyAsInt(disk.ledger(), show);
+        if (files != null && segments > 0 && !disk.reader.isFailing()) {
           // A catalog is one digest for each segment.
-          double share = Math.min(1, (double) bases * Digest.BYTES / files.bytes());
+          double share = Math.min(1, (double) segments * Digest.BYTES / files.bytes());
           shares.merge(show, share, (a, b) -> Math.min(1, a + b));
         }
       }

@@ -214,6 +214,25 @@ class DiskTierTest {
   }
 
   @Test
+  void aBaseLayerAloneAddsNothingToTheSharpShare() {
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog show = show("two stretches", 2 * 32);
+    for (int segment = 0; segment < 2 * 32; segment++, pass(tier, 25)) {
+      offer(tier, show, segment, Pieces.BASE_LAYER);
+    }
+    pass(tier, 1_000);
+    assertThat(tier.heldShares()).containsEntry(show.manifest().id(), 1.0);
+    assertThat(tier.sharpShares()).isEmpty();
+
+    for (int segment = 0; segment < 32; segment++, pass(tier, 25)) {
+      offer(tier, show, segment, Pieces.ALL);
+    }
+    pass(tier, 1_000);
+
+    assertThat(tier.sharpShares()).containsEntry(show.manifest().id(), 0.5);
+  }
+
+  @Test
   void disksShareAShowEvenly() {
     drives.addAll(List.of(new Drive(), new Drive()));
     DiskTier tier = start(100 * STRETCH_BYTES);
