@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions that fail, and sites that fail by halves. */
 class FleetStoriesTest {
@@ -63,6 +65,24 @@ class FleetStoriesTest {
 
     assertThat(meanDbBetween(before, after, "A"))
         .isGreaterThan(meanDbBetween(before, after, "B") - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B", "C"})
+  void aFreePlaceGoesWithinThreeSecondsToTheLongestWaiter(String freed) throws IOException {
+    Story story = new Story(20).inARow("A", "B", "C").unsteered().admitting(1);
+    // Once no neighbor has room, a site takes as many base layers as fit, which is three.
+    for (String site : List.of("A", "B", "C")) {
+      story.staying(site.equals(freed) ? 15 : 20).viewer(site + 1, site, 0);
+      story.staying(20).viewer(site + 2, site, 1).viewer(site + 3, site, 2);
+    }
+    story.viewer("first", "B", 6).viewer("second", "B", 10).viewer("newcomer", freed, 15);
+
+    story.simulation().check(folder);
+
+    assertThat(Story.lines(folder, "first", "welcome").getFirst().atS()).isBetween(15.0, 18.0);
+    assertThat(Story.sitesOf(folder, "second")).isEmpty();
+    assertThat(Story.sitesOf(folder, "newcomer")).isEmpty();
   }
 
   private static Story greyFromFiveSeconds(int untilS) {

@@ -37,12 +37,14 @@ public final class Story {
   private long seed = 1;
   private long roundTripUs = 20_000;
   private long startUs;
+  private long watchUs;
   private int capacity;
   private int history;
   private int threads = 1;
 
   public Story(double seconds) {
     durationUs = us(seconds);
+    watchUs = durationUs;
   }
 
   public static long us(double seconds) {
@@ -67,7 +69,7 @@ public final class Story {
             "show",
             us(joinS),
             startUs,
-            durationUs,
+            watchUs,
             linkMbps,
             roundTripUs,
             head(viewers.size())));
@@ -99,6 +101,12 @@ public final class Story {
   /** The media position at which the viewers that are added after this start. */
   public Story startingAt(double seconds) {
     startUs = us(seconds);
+    return this;
+  }
+
+  /** The viewers that are added after this leave so long after they join. */
+  public Story staying(double seconds) {
+    watchUs = us(seconds);
     return this;
   }
 
