@@ -71,6 +71,39 @@ In those runs steering's own margin of 8% came on top. It now counts within the 
 
 So the moves meet their aim, for 0.26 dB in a fleet with rate to spare. The fill is 0.42 of the nearest site's, and misses its third, which C had met. The caches changed meanwhile, and C was not played again, so the door's part in that is not known. The premiere was not played again at 0.075; `RoutedRushTest` has a small one.
 
+## What it means to hold a show
+
+The fill had risen to 0.46 of the nearest site's. The first guess was that shows weighed too little, but heavier weights changed almost nothing.
+A log of the choices showed why. The six most popular shows each went to 18 to 24 of the 24 sites, and a site said that it held 0.4 to 0.9 of one before it was sent any of its viewers.
+It told of its *base layers*, which it also fetches for others. It now tells of its sharp bytes, as a share of 40 times the base layer's, or of its whole segments if those are more. Forty is the ample rate, and no other number was tried.
+
+| Churn, seed 4233, one run each | Moves | Fill, Gbps | Worst 5%, dB |
+|---|---|---|---|
+| The nearest site | 1,050 | 0.1829 | 42.73 |
+| By base layers | 19 | 0.0839 | 42.54 |
+| That, and a missing show costs an empty site 3 times, not 1.1 | 52 | 0.0844 | 42.49 |
+| Or it costs a crowded site three times as much | 43 | 0.0863 | 42.51 |
+| Or both, with 5 times | 39 | 0.0801 | 42.37 |
+| Or what is missing counts linearly | 40 | 0.0773 | 42.50 |
+| By stretches that have any sharp tile | 20 | 0.0839 | 42.55 |
+| **By sharp bytes** | 12 | 0.0609 | 42.54 |
+| A new seed, 4391: the nearest site | 989 | 0.1793 | 42.79 |
+| The same, by sharp bytes | 15 | 0.0564 | 42.70 |
+
+So the fill is 0.333 and 0.315 of the nearest site's, which just meets its third, and the origins send a quarter of the bytes. The fill is the sum of the sites' `fill_gbps`.
+
+## The real peak's extra moves
+
+The [real peak](peak.md) made 2,326 moves, and its simulation 1,352. By the real sites' logs, about 1,070 came after the faults, mostly back to sites that had recovered. Another 1,270 came in the first 5 s, from 16 sites, and the viewings' records show that those were the premiere's viewers in its lobby.
+
+No site held the premiere, so the doors opened it at a few, as they should for a rare show. Those took about 130 viewers each in 2 s, while sites beside them took none. Once a neighbor had a viewer of it too, steering's slack fell from ten times to two, and it evened them out.
+The simulation has only about 200 such moves, judging by its guests' seconds.
+
+A cut of 15 sites and 2,500 viewers, over the first 7 s, shows the same in both: 127 moves on real processes, from three sites, and 98 simulated. Why the whole simulated peak has so few was not found.
+They cost no picture, since nobody plays in a lobby. A public showing is placed at every site beforehand.
+
+## Starting
+
 **Cost.** The extra handshake takes the 99th percentile of a start from 0.34 to 0.70 s. A storefront that sells at the moment of play avoids it, by using the sale's list as it is.
 
 **Round trips.** Chromium, behind real delays of 200, 120 and 20 ms to three sites, opened a link for the first and played at the third with no move.

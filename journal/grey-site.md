@@ -18,6 +18,8 @@ The true capacity alone was not enough. At an equal rate a grey site's viewers s
 
 **Not kept.** Steering believes a shortage over 3 s. To let the second factor skip that wait left 9 and 8 viewers there after 10 s, against 12 and 11, but gave 38.88 and 38.91 dB from 25 to 30 s, against 38.91 and 38.99.
 
+In version 0.6.0, from 25 to 35 s of one simulated run, its viewers have 38.72 dB, and those of its neighbors 38.66 and 38.50.
+
 On real processes, 30 s into the same fault, the site's audience saw level 2.48 and the others 2.41, and it kept 2 of its 14 viewers.
 
 **Cost.** The simulator gives the same summary before and after for `cold-join`, `twice-too-many` and a crash among four full sites of one core. That says little, since its edges are short of CPU without skipping ticks for long. Those were not played at full size on real processes.

@@ -32,6 +32,16 @@ With 19,200 viewers on sites of 800 Mbps and another seed, all 4,941 resumed wit
 
 Routed, with 4,800 viewers on 240 sites of 200 Mbps of which 60 die at 20 s of 60, all 1,201 resumed within 2.6 s and nobody stalled. The worst 5% was 35.45 dB; that run was not played without the fault. The living sites ended with 19 to 41 viewers each, and grants came back after 1.6 s at the median. Those two are what is left to gain.
 
+`scenarios/faults/lost-quarter.yaml` is such a run, and was played once with its faults and once without, at commit `dff5a1db`. All 1,226 resumed within 2.5 s, and nobody stalled. **The worst 5% falls by 3.1 dB.**
+
+| Fleet | Without the faults, dB | With them, dB | Grants again, median ms |
+|---|---|---|---|
+| 240 sites in regions of ten | 39.06 | 35.93 | 1,587 |
+| 48 sites in regions of four | 39.19 | 36.89 | 1,176 |
+
+The lost links alone lower the mean by 1.35 dB, from 10 s after the fault to the end. The rest is mostly the wait for grants: 1% of all viewer-seconds are under 34.9 dB. So the aim of 1.5 leaves almost nothing for that wait, which cannot end before the old seat has lapsed.
+To turn to refuges after one silent site, in place of two, changed nothing on 40 sites. At a byte scale of 0.02 the run scores 34.07, so that scale is no stand-in.
+
 On real processes, on a machine that other work shared, the twelve viewers of the ring of five resumed within 0.9 s. A browser whose site and only neighbor froze was at a refuge after 0.6 s.
 
 **A mistake on the way.** A site forgot a former refuge, and learned of it again from its next report. So the list of sites that it vouches for changed many times a second, and each change went to every standby. Such reports are now ignored.

@@ -12,7 +12,7 @@ One thread, one run each, in us:
 | ES256, the JDK | 128 | 435 |
 | **ES256, AWS-LC** | 19 | 51 |
 
-**The choice.** RS256 through AWS-LC is the default, since nothing outside changes. ES256 is an operator's choice at a rotation. One signature for a whole order, with a hash tree, would be cheaper still, but such a ticket is no JWT; it was not built.
+**The choice.** RS256 through AWS-LC was the first default, since nothing outside changes. One signature for a whole order, with a hash tree, would be cheaper still, but such a ticket is no JWT; it was not built.
 Signing had half the cores. It now has all, at nice 10, so that it yields to health checks and tiles.
 
 One real origin on eight cores, with four orders of 5,000 under way. Other work loaded the machine throughout, at a load of 25 to 45 on 32 cores in the last three rows.
@@ -42,6 +42,8 @@ On another, idle machine, with 240 sites and three alternating runs each:
 | **G1** | 21.5 to 23.2 | 817 to 873 | 17 to 23 |
 
 **RS256 misses the 10 s.** On one thread of the first machine, which has AVX-512 IFMA, a ticket takes 276 us to make and 15 us to route. Why the second machine needs three times that was not found out.
-RS256 stays the default, since the manual promises that format to storefronts. An operator who expects such a rush rotates to ES256.
+
+**So a new cluster gets ES256.** Of the 400 us that a ticket may take, an RSA signature is 253 at best, which makes 6.3 s before any other work. An ES256 signature is 19 us, or 0.5 s.
+A cluster that 0.5.0 made keeps RS256, through rotations too, so its tickets, nodes and storefront notice nothing. The cost is at the sites: a check takes 51 us for 36, and each loads AWS-LC as it starts.
 
 **Not done.** Sites check tickets on their handshake threads, as they did.

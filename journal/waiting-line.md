@@ -17,6 +17,8 @@ A viewer of a failed site passes the line, since the reserve is its own. Viewers
 
 Simulated, with three sites of two places each, two waiting viewers and a newcomer, and each of the six places coming free in turn: the longest waiter got it all six times, within 0.29 s. Before, it got two, and the newcomer three.
 
+`FleetStoriesTest` frees a place at each of three sites in turn, and the longest waiter is welcomed after 0.20 to 0.34 s.
+
 Each site has its own line. They agree as far as a viewer has asked all of them in its first seconds.
 
 ## For the show
