@@ -11,4 +11,4 @@ With [padding](../first-flight.md) too, 5 of the 500 tame ones from seed 92,000,
 
 **Tests.** Three vectors in `hedge-vectors.json`, for both players.
 After later changes only 92,000,050 still failed, with no fix aimed at the others. Six draws of 92,000,838 gave three late starts and no miss in mid-play, so no test shows that one.
-At commit `a2b99dc8`, 3 of the 500 tame schedules from seed 97,000,000 missed one deadline each, by 113 to 359 ms: 97,000,374, 97,000,590 and 97,000,594. They were not traced.
+At commit `a2b99dc8`, 3 of the 500 tame schedules from seed 97,000,000 missed one deadline each, by 113 to 359 ms: 97,000,374, 97,000,590 and 97,000,594. They and 92,000,050 are [late starts](fault-in-first-seconds.md#ten-thousand-with-shards-and-machines).

@@ -102,7 +102,7 @@ The figures are schedules that failed, in one run each, and a difference of five
 So no rule of the player's or the site's wins more than a few. Dials that ask would also send a far, slow link two copies. To stop sharp tiles for any caller would let one without a ticket do so.
 
 **The compiler decides.** An edge's first viewer sets off 12 s of compiling, which takes a third to a half of one core just when most viewers join. Without it none of the slow schedules above failed, and of the twelve only 182, 2132, 2496 and 2672 did.
-That is no fix yet. The simulator does not make code slower until it is compiled, so only real edges can show whether a compiler that gives way to handshakes gains more than it costs. That has not been tried.
+That is no fix yet. The simulator does not make code slower until it is compiled, so only real edges can show whether a compiler that gives way to handshakes gains more than it costs. On overloaded ones [it lost](../admission-by-cpu.md#a-core-that-others-take).
 
 ## With refuges
 
@@ -130,3 +130,41 @@ So 8,000,638 had never been mended, and is still open. The test now asks the fir
 Starting the fetch at the hello, and not at the next tick, changed nothing. [Padding](../first-flight.md) has brought it back to 3 late draws of 16.
 
 Seed 4,008,206 must again pass every draw. Seeds 2, 6,002,920 and 71,001,324 are expected to fail in some of eight draws, so that no single draw decides.
+
+## Ten thousand with shards and machines
+
+`lumen simulate --random 10000 --seed 140000000` was played in ten parts at commit `dff5a1db`. Of these schedules 80% have sharded edges, 32% sites of several machines, 29% narrow origins and 49% faults of owners, and 3% have all four.
+None broke promise 1, 2 or 4. Of the 5,000 tame ones, with 75,589 viewers, 54 failed. Three did so in mid-play: [one is mended](cut-off-site-blames-its-cpu.md), and [two are open](second-fault-behind-narrow-origins.md).
+
+In the other 51 the first miss is within 3.3 s of a join, by 0.17 s in the median and 1.1 s at most. Each is counted in the first row that fits its record.
+
+| Kind | Schedules | Examples, less 140,000,000 |
+|---|---|---|
+| The link drops out | 10 | 426, 1764, 8428 |
+| The first site to send takes over 0.5 s from its welcome, behind far or narrow origins | 10 | 3102, 5434, 6534 |
+| The cores are at least 45 times slower | 15 | 1592, 3240, 9032 |
+| The rest, mostly several sites that fail in turn | 16 | 1470, 2350, 3546 |
+
+Seed 97,000,374 is of the third kind, 97,000,590 of the second, and 97,000,594 and 92,000,050 of the last.
+
+Options were compared on 8 new draws each of the first 32 failed schedules, and then on 12 each of the other 22. *Fresh* has 2,500 stormy schedules from seed 150,000,002, whose viewers all join between 3 and 9 s and watch for 3.1 s.
+The figures are plays that failed. No option was kept, and nor was the harness.
+
+| Option | First, of 256 | Others, of 264 | Fresh, of 2,500 |
+|---|---|---|---|
+| Before | 94 | 119 | 33 |
+| A newcomer that has used its five dials gets five more | 94 | | |
+| A dial asks in its hello once the asked sites have left TCP unanswered | 95 | | |
+| Keep two dials beside a site that is short of CPU | 91 | | |
+| Ask three sites at the last ask | 85 | 116 | |
+| Await at most three at the last chance | 86 | 117 | |
+| Dial a standby at the last chance, though a site feeds | 88 | 123 | |
+| The last three together | | 116 | 37 |
+| All six | 76 | | |
+| Take a second copy on any link | | 117 | |
+| That, and from sites that say that they are slow | | 107 | |
+| No compiler | 42 | 48 | 31 |
+
+The guess was that five dials are too few for sites of several machines, since many late viewers had used them up. More dials won nothing. What the other rules won on the first schedules did not hold on the others.
+A second copy from anybody wins a tenth, but would halve a slow link and load sites that are short of CPU, which was not measured. The compiler decides over half of the failed schedules, but few of the fresh ones.
+In `cold-join` on real processes, two runs with the optimising compiler at nice 10 and two without missed no deadline, so they could not tell the two apart.

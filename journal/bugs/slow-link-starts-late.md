@@ -30,4 +30,8 @@ Such a window overflows short queues. With 64 packets, a rush of 40 viewers on a
 
 A second connection for every join would at best act as a window of 20, which is too little. Bytes sent with the handshake, to grow the window sooner, were not tried.
 
+## On a link that falls soon after the start
+
+In one simulated run, a viewer with 50 Mbps for its first 3 s was sent base layers only 1.8 s ahead, at one a second. When its link fell to 0.5 Mbps, it stalled for 0.56 s and 1.4 s. No fix has been tried, and no test shows it.
+
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,9 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   /** What the cache makes of each piece that it gives. */
   UnaryOperator<Payload> cache = bytes -> bytes;
+
+  /** Whether the cache has a segment's base layer, when it is asked with so much slack. */
+  BiPredicate<Integer, Long> fetched = (_, _) -> true;
 
   boolean registrarUp = true;
   boolean storesUp = true;
@@ -319,6 +323,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   public SegmentIndex index(int segment) {
     Objects.checkIndex(segment, SEGMENTS);
     return INDEX;
+  }
+
+  @Override
+  public boolean hasBase(int segment, long slackUs) {
+    return fetched.test(segment, slackUs);
   }
 
   @Override

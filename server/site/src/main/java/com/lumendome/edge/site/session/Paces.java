@@ -90,20 +90,27 @@ public final class Paces {
     if (!session.hedges) {
       return false;
     }
-    Slowness slowness = pace.slowness();
-    if (inCluster && source.lacksSource(session.show)) {
-      slowness = Slowness.NO_SOURCE;
-    } else if (slowness == Slowness.NONE && waitsForCrowdedSources(session)) {
-      slowness = Slowness.SOURCES_CROWDED;
-    }
+    Slowness slowness = slownessFor(session);
     return session.keepPace(
         slowness == pace.slowness() ? pace : new Pace(slowness, pace.calmBidMs(), pace.beatMs()));
   }
 
-  private boolean waitsForCrowdedSources(Session session) {
+  /**
+   * A reason makes a player wait. A site that is cut off has most likely lost a late fetch, so it
+   * gives none for that, even if it is short of CPU too.
+   */
+  private Slowness slownessFor(Session session) {
+    if (inCluster && source.lacksSource(session.show)) {
+      return Slowness.NO_SOURCE;
+    }
     MediaSession stream = session.stream();
-    return areSourcesCrowded()
-        && session.hello.can(Ability.CROWDED)
-        && (stream == null || stream.awaitsFetch());
+    if (pace.slowness() != Slowness.NONE) {
+      return cutOff && stream != null && stream.awaitsFetch() ? Slowness.NONE : pace.slowness();
+    }
+    boolean queued =
+        areSourcesCrowded()
+            && session.hello.can(Ability.CROWDED)
+            && (stream == null || stream.awaitsFetch());
+    return queued ? Slowness.SOURCES_CROWDED : Slowness.NONE;
   }
 }

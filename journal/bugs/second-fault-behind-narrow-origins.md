@@ -1,0 +1,16 @@
+# With one narrow origin left, a site's fault can break promise 3 or 5 in mid-play (open)
+
+**Found by** the project's random schedules: 2 of the 10,000 from seed 140,000,000, at commit `dff5a1db`. In both, one of two narrow origins is gone, and the other can send 1.5 or 2.1 times the base layers.
+Of 16 draws of chance, the first miss came in one and the second in two.
+
+| Seed | What happens |
+|---|---|
+| 140,009,250 | A viewer is being steered. The new site welcomes it, sends nothing and crashes. The viewer plays on at its own site and never stalls, but its next base layer comes 3.53 s after the crash, which breaks promise 5. In two other draws another viewer stalls, for under 0.2 s |
+| 140,005,790 | The viewer's site is cut off again and again, and so is its standby later. Both say that their sources are crowded, which the player believes until 0.86 s are left. The sites that it then dials are cold, on slow cores and 148 ms from the origin. Their first byte comes 1.1 s after the first welcome, and the base layer is 0.55 s late |
+
+**Cause of the first.** After a loss nearby, a site sends every viewer a segment at least every 2 s. But it fetches that segment by the viewer's own deadline, and a crowded origin serves the earliest first.
+To hurry these fetches would put all viewers with full buffers before those who are about to stall, just when a failover adds to the queue. It was not tried.
+
+**Cause of the second.** A cut of under a second is over before a site knows of it, so it cannot tell lost requests from a queue. The player's [last ask](crowded-site-is-believed.md) leaves time for a standby, but not for a dial and a cold fetch. No fix was tried.
+
+**Test.** `LateFetchTest.alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds` is expected to fail, and shows the first. Only its seed shows the second.

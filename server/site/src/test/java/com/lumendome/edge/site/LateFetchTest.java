@@ -1,0 +1,71 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello.Need;
+import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Slowness;
+import com.lumendome.testing.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A viewer in mid-play, whose next base layer has not reached its site. */
+class LateFetchTest {
+  private final SiteRig rig = new SiteRig(new Auction());
+  private Viewer viewer;
+
+  @BeforeEach
+  void aViewerPlays() {
+    rig.abilities = Set.of(Ability.HEDGE);
+    viewer = rig.join("ann", Need.NEWCOMER);
+    rig.run(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, NONE", "false, true, SHORT_OF_CPU", "true, false, SHORT_OF_CPU"})
+  void aSiteBlamesItsCpuUnlessItIsCutOffAndLacksTheBaseLayer(
+      boolean inCluster, boolean hasBase, Slowness says) {
+    rig.registrarUp = inCluster;
+    rig.fetched = (_, _) -> hasBase;
+    rig.site.writesBehind(100_000);
+    rig.run(9_000);
+
+    assertThat(viewer.got(Pace.class).getLast()).isEqualTo(new Pace(says, 500, 400));
+  }
+
+  @Test
+  void itIsFedWithinThreeSecondsOfTheCrashOfWhatMayBeItsSecondSite() {
+    assertFedAfterANeighborCrashes();
+  }
+
+  @Test
+  @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "since the crash")
+  void alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds() {
+    rig.fetched = (_, slackUs) -> slackUs <= 2_000_000;
+    assertFedAfterANeighborCrashes();
+  }
+
+  private void assertFedAfterANeighborCrashes() {
+    rig.site.neighbors(Map.of("s2", "ws://s2"));
+    SiteReport last =
+        SiteReport.of(Condition.WELL, new Offer(Room.NEWCOMERS, 4, 20), List.of("ann"));
+    rig.site.receive("s2", last.encode(), rig.nowUs);
+    viewer.received.clear();
+    rig.run(3_000);
+
+    assertThat(viewer.got(BasePiece.class)).as("base layer since the crash").isNotEmpty();
+  }
+}
