@@ -41,7 +41,7 @@ public final class NodeLauncher {
 
   /**
    * Its pauses last about a tick, and it takes a tenth less CPU than Shenandoah. The buffers of
-   * fetches must be small against a region. See journal/from-origins.md.
+   * fetches must be small against a region. See journal/from-origins.md and edge-pauses.md.
    */
   private static final List<String> EDGE_G1 =
       List.of(
@@ -51,6 +51,13 @@ public final class NodeLauncher {
           // One pause on a busy machine would shrink the young generation to one region.
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=25",
+          // What outlives two pauses is a session or an index. A join would copy each many times.
+          "-XX:MaxTenuringThreshold=1",
+          // Sessions always point to young bids, so a pause has to scan their cards anyway.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-G1UseConcRefinement",
+          // An edge keeps its classes. Looking for dead code stopped it for up to 60 ms in a join.
+          "-XX:-ClassUnloadingWithConcurrentMark",
           // The edge grows the heap as viewers come, and the collector only if it must.
           "-XX:GCTimeRatio=2",
           "-XX:MinHeapFreeRatio=20",
