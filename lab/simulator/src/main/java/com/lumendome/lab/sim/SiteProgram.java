@@ -196,14 +196,17 @@ final class SiteProgram implements Program, SiteLog {
                     .times(conditions.cpuSlowdown())
                 : CpuCosts.writing(linkMbps * conditions.cpuShare()));
     PeerMachine machine = cache.beside(driver(site, cpu, host));
-    return scenario.backend().routed() ? withFrontDoor(machine, cache, host) : machine;
+    boolean gossips =
+        scenario.backend().routed() || Double.isFinite(scenario.backend().originLink().mbps());
+    return gossips ? withFrontDoor(machine, cache, host) : machine;
   }
 
-  /** Only a routed scenario has it, since its messages would change every other's draws. */
+  /** Only for routed viewers or narrow origins, since its messages would change all other draws. */
   private PeerMachine withFrontDoor(PeerMachine machine, SimulatedCache held, Host host) {
     FleetMap map = world.scenario().fleetMap();
     FleetGossip gossip = new FleetGossip(spec.id(), map, host, host.clockUs());
     router = new Router(map, gossip);
+    held.machine().useSharesOnDisk(gossip::shareOnDisk);
     return gossip.beside(
         machine,
         site()::load,

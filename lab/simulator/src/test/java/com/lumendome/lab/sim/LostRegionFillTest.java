@@ -6,7 +6,6 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,11 +31,13 @@ class LostRegionFillTest {
       """;
 
   @Test
-  @KnownBug(journal = "lost-region-stalls-behind-narrow-origins", failsWith = "stalled")
   void onDemandViewersWhoLoseTheirRegionDoNotStall(@TempDir Path folder) throws IOException {
     Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), SCENARIO));
     SimulationSettings settings = new SimulationSettings(new LumenPolicy(), 1, 1);
     Report report = new Simulation(scenario, settings, new Assets()).measure();
     assertThat(report.quality().stallS()).as("stalled").isZero();
+    assertThat(report.origins())
+        .isNotNull()
+        .satisfies(origins -> assertThat(origins.copies()).isLessThan(1.5));
   }
 }

@@ -31,6 +31,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,11 @@ public final class Cache implements TileSource, AutoCloseable {
           sources.add(stores);
           machine.useStores(stores.keySet(), site);
         });
+  }
+
+  /** See {@link CacheMachine#useSharesOnDisk}. It is asked on the cache's thread. */
+  public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
+    thread.execute(() -> machine.useSharesOnDisk(shareOnDisk));
   }
 
   /** Sets how to learn one viewer's share of the link, which decides how few make a crowd. */

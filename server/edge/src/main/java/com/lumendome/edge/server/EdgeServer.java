@@ -123,6 +123,7 @@ public final class EdgeServer {
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     NodeAccess access = NodeAccess.install(node);
     FrontDoor door = new FrontDoor(node);
+    cache.useSharesOnDisk(door.gossip()::shareOnDisk);
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));

@@ -3,6 +3,7 @@ package com.lumendome.node.fleet;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -180,6 +181,12 @@ public final class FleetGossip implements PeerMachine {
     News assumed =
         last != null ? last : new News(new SiteLoad(true, 0, 0), HeldShows.NONE, startedUs);
     return isFresh(assumed, nowUs) ? assumed : null;
+  }
+
+  /** The share of a show's sharp tiles that an edge has last said it has on its disk. */
+  public double shareOnDisk(String edge, Digest show) {
+    News last = news.get(edge);
+    return last == null ? 0 : last.shows.shareOnDisk(HeldShows.key(show));
   }
 
   String self() {

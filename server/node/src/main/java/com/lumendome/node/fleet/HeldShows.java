@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * How much of each show a site has on its disk, where one that is being watched counts as whole.
- * Each is one int, of 28 bits of the id and 4 for the figure.
+ * How much of each show a site has on its disk, and which are being watched there. Each is one int,
+ * of 27 bits of the id, one that says whether it is watched, and 4 for the share on disk.
  */
 public final class HeldShows {
   public static final HeldShows NONE = new HeldShows(new int[0]);
@@ -23,6 +23,8 @@ public final class HeldShows {
   static final double ONLY_WATCHED = 1;
 
   private static final int WHOLE = 15;
+  private static final int WATCHED = 16;
+  private static final int STATE = WATCHED | WHOLE;
 
   private final int[] rising;
   private final int fingerprint;
@@ -45,21 +47,33 @@ public final class HeldShows {
             .sorted(Map.Entry.<Digest, Double>comparingByValue().reversed())
             .limit(MAX)
             .mapToInt(
-                it -> key(it.getKey()) | Math.clamp(Math.round(it.getValue() * WHOLE), 0, WHOLE))
-            .filter(entry -> (entry & WHOLE) > 0)
+                it ->
+                    state(onDisk.getOrDefault(it.getKey(), 0.0), watched.contains(it.getKey()))
+                        | key(it.getKey()))
+            .filter(entry -> (entry & STATE) > 0)
             .toArray());
   }
 
-  static int key(Digest show) {
-    return show.write(ByteBuffer.allocate(Digest.BYTES)).getInt(0) & ~WHOLE;
+  private static int state(double onDisk, boolean watched) {
+    return (watched ? WATCHED : 0) | Math.clamp(Math.round(onDisk * WHOLE), 0, WHOLE);
   }
 
-  /** From 0 to 1, for a show's {@link #key}. */
+  static int key(Digest show) {
+    return show.write(ByteBuffer.allocate(Digest.BYTES)).getInt(0) & ~STATE;
+  }
+
+  /** From 0 to 1, for a show's {@link #key}. One that is being watched counts as whole. */
   double share(int key) {
+    return (stateOf(key) & WATCHED) != 0 ? ONLY_WATCHED : shareOnDisk(key);
+  }
+
+  double shareOnDisk(int key) {
+    return (double) (stateOf(key) & WHOLE) / WHOLE;
+  }
+
+  private int stateOf(int key) {
     int at = -Arrays.binarySearch(rising, key) - 1;
-    return at >= 0 && at < rising.length && (rising[at] & ~WHOLE) == key
-        ? (double) (rising[at] & WHOLE) / WHOLE
-        : 0;
+    return at >= 0 && at < rising.length && (rising[at] & ~STATE) == key ? rising[at] & STATE : 0;
   }
 
   int count() {

@@ -43,6 +43,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,8 +146,13 @@ public final class CacheMachine implements TileSource {
         fleet.hasFillLink() ? SendQueue.usableBytesPerSecond(fleet.self().mbps()) : 0);
   }
 
+  /** Sets how to learn what share of a show another edge has on its disk. */
+  public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
+    remotes.owners.useSharesOnDisk(shareOnDisk);
+  }
+
   /**
-   * The same for stores, which are tried before the origins.
+   * Sets the stores, which are tried before the origins.
    *
    * @param site any number that differs from site to site, which spreads a showing over the stores
    */

@@ -18,6 +18,8 @@ import com.lumendome.node.fill.Urgency;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a site asks of its owner, and what of the store and the origins. */
 class ThroughOwnersTest {
@@ -92,6 +94,38 @@ class ThroughOwnersTest {
 
     rig.pass(10_000);
     assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.5, false", "1, true"})
+  void aSiteThatOwnsNothingIsAskedForABaseLayerOnlyIfItHasThemAll(double share, boolean asked) {
+    letTheNeighborHave(share);
+
+    rig.open().hasBase(9, 0);
+    rig.pass(100);
+
+    assertThat(rig.open().base(9)).isNotNull();
+    assertThat(rig.neighbor.asked.contains(new Wanted.Head(ID, 9))).isEqualTo(asked);
+    assertThat(rig.fromOrigins().contains(new Wanted.Head(ID, 9))).isEqualTo(!asked);
+  }
+
+  @Test
+  void aBaseLayerGoesRoundSuchASiteIfItHangs() {
+    letTheNeighborHave(1);
+    rig.neighbor.readMs = () -> CacheRig.HUNG;
+
+    rig.open().hasBase(9, 0);
+    rig.pass(500);
+
+    assertThat(rig.neighbor.asked).contains(new Wanted.Head(ID, 9));
+    assertThat(rig.open().base(9)).isNotNull();
+  }
+
+  private void letTheNeighborHave(double share) {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(1e9f, 1, 0));
+    rig.cache.useSharesOnDisk((_, _) -> share);
+    rig.pass(2_000);
   }
 
   private void letTheNeighborOwnAll() {

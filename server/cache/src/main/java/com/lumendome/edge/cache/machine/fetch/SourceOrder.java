@@ -16,6 +16,19 @@ final class SourceOrder {
   /** A newcomer's first two base layers are due within this time. */
   private static final long NEWCOMER_MS = 2_500;
 
+  /** What an owner may do wrong, the least first. A fetch leaves it from some point on. */
+  private enum Lapse {
+    /** A fetch that leaves even then does not ask it at all. */
+    NONE,
+    IS_BUSY,
+    FAILS,
+    KEEPS_FAILING;
+
+    boolean isLessThan(Lapse other) {
+      return compareTo(other) < 0;
+    }
+  }
+
   private final Fetch<?> fetch;
   private final Remotes remotes;
   private @Nullable List<Owners.Hop> route;
@@ -51,8 +64,7 @@ final class SourceOrder {
    */
   boolean mayWaitFor(OwnerRank rank, long nowMs) {
     return rank.isAbove(fetch.need.rank())
-        && ((hasTime(nowMs) && (rank == OwnerRank.SITE || !isForFewViewers()))
-            || remotes.isCutOff());
+        && (leavesAt(rank, nowMs) != Lapse.NONE || remotes.isCutOff());
   }
 
   /** Call it when an owner is asked, and at each tick. Owners in a row share one wait. */
@@ -64,20 +76,40 @@ final class SourceOrder {
     mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
   }
 
+  /** How much a fetch bears from an owner depends on what it would cost the origins to leave. */
+  private Lapse leavesAt(OwnerRank rank, long nowMs) {
+    return remotes.areNarrow() ? behindNarrowOrigins(nowMs) : behindWideOrigins(rank, nowMs);
+  }
+
   /**
-   * A base layer leaves its owners while the origins can still bring it in time. Narrow origins
-   * could not if every site did so, and owners then first get as long as a sound one would take.
+   * They could not serve every site that left its owners. An owner mostly fails a warming because
+   * they are overloaded, and they would then never recover.
    */
-  private boolean hasTime(long nowMs) {
-    long slackMs = fetch.need.dueAtMs() - nowMs;
-    if (fetch.sharp || slackMs > NEWCOMER_MS) {
-      return true;
+  private Lapse behindNarrowOrigins(long nowMs) {
+    if (fetch.sharp) {
+      return fetch.need.hasDeadline() ? Lapse.FAILS : Lapse.KEEPS_FAILING;
     }
+    return fetch.isUrgent(nowMs) && hasHadItsTime(nowMs) ? Lapse.NONE : Lapse.IS_BUSY;
+  }
+
+  /**
+   * A base layer leaves while they can still bring it in time. Warming waits, since it is large.
+   */
+  private Lapse behindWideOrigins(OwnerRank rank, long nowMs) {
+    if (rank != OwnerRank.SITE && isForFewViewers()) {
+      return Lapse.NONE;
+    }
+    if (fetch.sharp) {
+      return fetch.need.hasDeadline() || !fetch.waiters.isEmpty() ? Lapse.FAILS : Lapse.IS_BUSY;
+    }
+    return fetch.need.dueAtMs() - nowMs > NEWCOMER_MS ? Lapse.IS_BUSY : Lapse.NONE;
+  }
+
+  /** Whether a sound owner would have answered by now. */
+  private boolean hasHadItsTime(long nowMs) {
     // An owner that was told of a far deadline is not waiting at the head of that backlog.
     long backlogMs = toldDueAtMs - nowMs > 2 * FetchClass.DUE_MS ? 0 : mostBacklogMs;
-    return remotes.areNarrow()
-        && (slackMs > FetchClass.DUE_MS
-            || nowMs - waitsSinceMs < Remotes.PATIENCE_MS + remotes.fetchMs() + backlogMs);
+    return nowMs - waitsSinceMs >= Remotes.PATIENCE_MS + remotes.fetchMs() + backlogMs;
   }
 
   /**
@@ -88,30 +120,26 @@ final class SourceOrder {
         fetch.need.hasDeadline()
             ? !isForCrowd()
             : !fetch.sharp && remotes.owners.hasFewViewers(fetch.wanted.show());
-    return few && !fetch.need.rank().isAbove(OwnerRank.SITE) && !remotes.areNarrow();
+    return few && !fetch.need.rank().isAbove(OwnerRank.SITE);
   }
 
   private boolean isForCrowd() {
     return remotes.owners.hasCrowd(fetch.wanted);
   }
 
-  /**
-   * Whether it asks a site again that has just declined. An owner mostly fails a warming because
-   * the origins are overloaded, and they would never recover if every site then went to them.
-   */
-  boolean staysWith(Remote site, Answer.Reason reason) {
-    return !leavesBusyOwner()
-        && (reason == Answer.Reason.CROWDED_OUT
-            || (reason == Answer.Reason.REFUSED
-                && !fetch.need.hasDeadline()
-                && remotes.areNarrow()
-                && !refusals(site).isLasting()));
+  /** Whether it asks a site again that has just declined. */
+  boolean staysWith(Remote site, Answer.Reason reason, long nowMs) {
+    Lapse lapse =
+        switch (reason) {
+          case CROWDED_OUT -> Lapse.IS_BUSY;
+          case REFUSED -> refusals(site).isLasting() ? Lapse.KEEPS_FAILING : Lapse.FAILS;
+          default -> Lapse.KEEPS_FAILING;
+        };
+    return bears(lapse, site, nowMs);
   }
 
-  /** Whether it goes on from an owner that has no spare room. Warming waits, since it is large. */
-  private boolean leavesBusyOwner() {
-    return !fetch.sharp
-        || (!fetch.need.hasDeadline() && fetch.waiters.isEmpty() && !remotes.areNarrow());
+  private boolean bears(Lapse lapse, Remote site, long nowMs) {
+    return lapse.isLessThan(leavesAt(rankOf(site), nowMs));
   }
 
   /** As what a source would be asked now: the highest office that it has on the way. */
@@ -141,7 +169,8 @@ final class SourceOrder {
   }
 
   private boolean goesRound(Remote owner, long nowMs) {
-    return refusals(owner).holds(nowMs) && (fetch.need.hasDeadline() || leavesBusyOwner());
+    return refusals(owner).holds(nowMs)
+        && (fetch.need.hasDeadline() || !bears(Lapse.IS_BUSY, owner, nowMs));
   }
 
   private List<Owners.Hop> route() {

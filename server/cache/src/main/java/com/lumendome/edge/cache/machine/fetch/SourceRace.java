@@ -464,7 +464,7 @@ public final class SourceRace {
       end(verdict());
     } else if (from != null
         && (from.isSite()
-            ? order.staysWith(from, failed.reason())
+            ? order.staysWith(from, failed.reason(), time.nowMs())
             : failed.reason() == Reason.CROWDED_OUT)) {
       crowdedOut(from, failed);
     } else if (awaited == from || owed.isEmpty()) {

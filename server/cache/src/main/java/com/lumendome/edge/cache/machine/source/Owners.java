@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +46,9 @@ public final class Owners {
 
   /** The machines of a site split shows by the disk's extents. */
   private static final int SEGMENTS_A_MACHINE = ExtentName.SEGMENTS;
+
+  /** The shares of a site's machines are told rounded, and may not add up to one. */
+  private static final double NEARLY_WHOLE = 0.9;
 
   private static final int LAST_RESORTS = 3;
   private static final int ANY_SEGMENT = Integer.MIN_VALUE;
@@ -96,6 +100,9 @@ public final class Owners {
   /** Of this period, whoever is down. Each of a crowd's tiles asks for three. */
   private final Map<Lottery, OwningSite> winners = new HashMap<>();
 
+  /** Of this period: the other sites that have a whole show on disk. */
+  private final Map<Digest, List<OwningSite>> keepers = new HashMap<>();
+
   /** When a crowd last wanted a segment's tiles. */
   private final Map<Long, Long> tilesWantedAtMs = new HashMap<>();
 
@@ -106,6 +113,7 @@ public final class Owners {
   private OwningSite own = new OwningSite("", "", 1, List.of(new OwningEdge("", 1, null)));
   private List<OwningSite> fleet = List.of(own);
   private List<OwningSite> region = fleet;
+  private ToDoubleBiFunction<String, Digest> shareOnDisk = (_, _) -> 0;
 
   // How many viewers have come to each segment, in this period and the last.
   private Map<Long, Integer> arrivals = new HashMap<>();
@@ -137,6 +145,12 @@ public final class Owners {
     own = fleet.getFirst();
     region = fleet.stream().filter(it -> it.region.equals(own.region)).toList();
     winners.clear();
+    keepers.clear();
+  }
+
+  /** Sets how to learn what share of a show another edge has. */
+  public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
+    this.shareOnDisk = shareOnDisk;
   }
 
   /** Whether this edge owns the segment for its site or its region, whoever is down. */
@@ -230,12 +244,28 @@ public final class Owners {
       Stream.of(acting, owner)
           .filter(site -> !isOwn(site))
           .forEach(site -> prepend(hops, site, rank, show, segment));
+      if (rank == OwnerRank.FLEET && piece == Pieces.BASE) {
+        keeper(show, segmentKey).ifPresent(site -> prepend(hops, site, rank, show, segment));
+      }
       if (isOwn(acting)) {
         break;
       }
     }
     prepend(hops, own, OwnerRank.SITE, show, segment);
     return hops;
+  }
+
+  /** A site that has the base layer already is asked before the one that would fetch it. */
+  private Optional<OwningSite> keeper(Digest show, long segmentKey) {
+    List<OwningSite> all =
+        keepers.computeIfAbsent(
+            show, _ -> fleet.stream().filter(it -> !isOwn(it) && keeps(it, show)).toList());
+    return all.isEmpty() ? Optional.empty() : Optional.of(winner(all, segmentKey, false));
+  }
+
+  private boolean keeps(OwningSite site, Digest show) {
+    return site.machines.stream().mapToDouble(it -> shareOnDisk.applyAsDouble(it.name, show)).sum()
+        >= NEARLY_WHOLE;
   }
 
   private static void prepend(
@@ -301,6 +331,7 @@ public final class Owners {
     earlierArrivals = arrivals;
     arrivals = new HashMap<>();
     winners.clear();
+    keepers.clear();
     for (Map<Long, Long> asked : List.of(tilesWantedAtMs, baseWantedAtMs)) {
       asked.values().removeIf(atMs -> time.nowMs() - atMs > CROWD_ELSEWHERE_MS);
     }
