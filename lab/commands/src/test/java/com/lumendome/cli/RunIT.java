@@ -97,8 +97,7 @@ class RunIT {
   void aFullSiteSteersViewersToItsNeighborAndTakesThemBackWhenThatDies() throws Exception {
     write(CrashScenarios.A_FULL_SITES_HOST_DIES);
 
-    // A site that is short of CPU rightly takes no guests, and twelve cold JVMs fill two cores.
-    assertThat(runSlowed(3).exitsWith(0)).contains("moves by steering", "Every promise held.");
+    assertThat(run("loopback").exitsWith(0)).contains("moves by steering", "Every promise held.");
 
     JsonNode report = json("report.json");
     assertThat(report.at("/sites/s2/guest_quality/viewer_seconds").asInt()).isPositive();
@@ -113,9 +112,10 @@ class RunIT {
   @Test
   @Tag("alone")
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     write(CrashScenarios.ONE_SITE_AT_REAL_SIZE);
 
-    try (Launched runner = runSlowed(2)) {
+    try (Launched runner = run("kernel", "--slowdown=2")) {
       runner.awaitOutput("viewers ready");
       Instant beforePlay = Instant.now();
       assertThat(runner.exitsWith(0)).contains("clocks slowed 2 times", "Every promise held.");
@@ -233,11 +233,6 @@ class RunIT {
 
   private Launched run(String network) throws IOException {
     return run(network, "--policy=lumen");
-  }
-
-  private Launched runSlowed(int times) throws IOException {
-    assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
-    return run("kernel", "--slowdown=" + times);
   }
 
   private JsonNode json(String name) {
