@@ -96,7 +96,8 @@ public record ShowingOffice(
             Objects.requireNonNullElse(plan.lobbyS, Showing.USUAL_LOBBY_S),
             unlisted);
     commit(Showings.schedule(access.log(), showing, now));
-    return Response.json(showing);
+    // A repeated request leaves the showing with the first origin's clock.
+    return Response.json(access.log().part(Showings.KIND).named(showing.name()).orElse(showing));
   }
 
   /** A request that is repeated, as after a lost answer, means the start that it got before. */
