@@ -91,7 +91,7 @@ At commit `4a7faa29`, with `--slowdown 14`, it took 11 minutes, 80 GB, and about
 | Their p99 until base layer came, ms | 2,177 | 2,029 |
 | Moves by steering | 2,326 | 1,352 |
 
-Nobody stalled, and all 20,000 of the premiere stayed within 100 ms. The extra moves were not looked into.
+Nobody stalled, and all 20,000 of the premiere stayed within 100 ms. Most extra moves were [in the lobby](front-door.md#the-real-peaks-extra-moves).
 The run's own verdict was 365 broken deadlines, from a mistake that had just been made in the checker: it took a latecomer's first frame for a jump. On the same record, the checker from before that change and the mended one both find every promise held.
 
 **The question that is left** is for separate machines: does the peak keep its picture, and its limits on clearings and regrants, when work takes its true time and the bytes cross a real network?
@@ -111,7 +111,7 @@ Routed viewers play anywhere, so every byte crossed the machines' network, which
 Each peak has a million deadlines and 4,500 resumes. No tile was wrong, no link overbooked, and no trace lost. The picture did not sink: in the last ten seconds both means were about 43.2 dB.
 No machine used more than 3.4 cores on average. In the last run the median site's longest clearing was 39 ms, and 40 sites had one of over 50.
 
-- **The network was full at 0.1.** The region had suggested that it would carry that scale, but the whole fleet's regrants took over twice as long. At 0.03 a probe of 31,000 connects between the machines still took 5 ms at the median, 54 ms at p99 and 789 ms at worst.
+- **The network seemed full at 0.1.** The region had suggested that it would carry that scale, but the whole fleet's regrants took over twice as long. At 0.03 a probe of 31,000 connects between the machines still took 5 ms at the median, 54 ms at p99 and 789 ms at worst.
 - **One machine was starved in the last run.** Its host kept 3.5 cores from it. All 174 viewers whose first base layer came late were in its crowd, and none of the other 39,667. The other 20 misses were not traced. The front door sent its site almost nobody.
 - **The late resumes** that were read took 3.02 to 3.25 s. In those that were traced, a dial to a live site took 0.8 to 2.2 s.
 - **"Out of order" means over 100 ms ahead of the showing,** and no segment was out of turn. Of three viewers that were traced, one was a steady 0.1 s ahead, as if its machine's clock were off. The others showed [a fault in both players](showings.md), which is mended. The fleet was not played again.
