@@ -23,6 +23,8 @@ The README of 0.5.0 itself gave figures of earlier commits. The first version ha
 | One edge of 8,000 viewers | | | 38 Gbps on 9.1 cores |
 | The fleet at real size | | 164 Gbps | see [the manual](../docs/results/performance.md#the-fleet) |
 
+With the [collector's last options](edge-pauses.md), the three rows on 0.6.0's edges became 9.6 Gbps on 1.8 cores, 9.7 on 3.0, and 38.8 on 8.7.
+
 Every figure of one site, with synthetic shows, real video or limited decoders, came within 0.03 dB of the earlier one.
 
 ## Cold caches cost more than they did
