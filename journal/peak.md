@@ -119,3 +119,14 @@ No machine used more than 3.4 cores on average. In the last run the median site'
 **The last run's 2.4 dB are not explained.** The median viewer-second lost 0.3 dB and the fifth percentile 0.6, so it is the worst 2% that fell. The base layer's share of the view was 1.3%, against 0.5% simulated. The excess came while viewers joined, for seven seconds after the crash, and in the last five.
 The first guess was the network's jitter. But a simulation that delayed each viewer's reads by the probe's distribution, drawn anew every 100 ms, lost only 0.12 dB. It left out what is shared by all of a site's paths, and what TCP sees.
 Nor was it the 18 sites that said that they were short of CPU: they lost 3.3 dB, and the others 2.7. Crowds ran up to 734 ms late, and a late player asks for fewer tiles. So the next run should give the crowds machines of their own, on a network that costs no CPU.
+
+## The busiest sites at real size
+
+`./lumen run scenarios/machines/peak-real-size.yaml` has three full sites. It ran on one idle machine of 32 cores, three times for each commit in turn. Every promise held, and nobody stalled.
+
+| Commit | `worst5_db` | Gbps a site | Longest clearing, ms | Longest regrant, ms | MB an edge |
+|---|---|---|---|---|---|
+| `dff5a1db` | 35.42, 36.44, 36.48 | 9.2 to 9.5 | 119, 53, 37 | 827, 199, 269 | 2,883 to 3,404 |
+| `f8ead204` | 36.42, 36.47, 36.48 | 9.4 to 9.5 | 55, 42, 35 | 268, 341, 246 | 3,606 to 4,035 |
+
+The very first run's crowd was short of CPU. **Regrants miss their limit of 100 ms in every run.** The second commit takes a quarter more memory, probably for [the collector's options](edge-pauses.md), which gain nothing here.
