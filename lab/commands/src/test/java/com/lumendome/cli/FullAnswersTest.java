@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.auction.Auction;
-import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
@@ -15,11 +13,8 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Tickets;
-import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.TicketOffice;
-import com.lumendome.seats.RegistrarServer;
-import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -233,18 +228,7 @@ class FullAnswersTest {
 
   private void start(String... ids) throws IOException {
     for (String id : ids) {
-      Role role = cluster.member(id).role();
-      Node node = new Node(file, id, role);
-      nodes.put(id, node);
-      switch (role) {
-        case EDGE -> new EdgeServer(node, new Auction(), null);
-        case TRACES -> TraceServer.start(node);
-        case ORIGIN -> OriginServer.install(node);
-        case REGISTRAR -> RegistrarServer.start(node);
-      }
-      if (role == Role.ORIGIN) {
-        node.start();
-      }
+      nodes.put(id, InProcess.start(file, id, cluster.member(id).role()));
     }
   }
 

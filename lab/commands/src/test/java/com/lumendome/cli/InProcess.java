@@ -2,7 +2,14 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.server.EdgeServer;
+import com.lumendome.node.Node;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.Role;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.seats.RegistrarServer;
+import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,6 +25,21 @@ final class InProcess {
   static void init(Path folder) throws IOException {
     int port = LocalCluster.freePorts(LocalCluster.ports(1));
     lumen(folder, 0, "init", "--port=" + port, "--sites=1", "--byte-scale=0.01");
+  }
+
+  /** Runs a whole node in this process. */
+  static Node start(Path file, String id, Role role) throws IOException {
+    Node node = new Node(file, id, role);
+    switch (role) {
+      case EDGE -> new EdgeServer(node, new Auction(), null);
+      case TRACES -> TraceServer.start(node);
+      case REGISTRAR -> RegistrarServer.start(node);
+      case ORIGIN -> {
+        OriginServer.install(node);
+        node.start();
+      }
+    }
+    return node;
   }
 
   /** Puts the cluster file after the command, and returns all that was printed. */

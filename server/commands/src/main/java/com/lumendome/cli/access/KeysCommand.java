@@ -14,6 +14,7 @@ import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.TicketAlgorithm;
 import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -44,10 +45,9 @@ public final class KeysCommand {
       description =
           "Makes the certificates and credentials that are missing, or all keys if there are none.")
   void issue(@Mixin ClusterArgument clusterFile) throws IOException {
-    spec.commandLine()
-        .getOut()
-        .println("New certificates: " + ids(KeyMaker.issueMissing(clusterFile.readAlone())));
-    sayWhatIsLeft(clusterFile.readAlone());
+    ClusterFile cluster = read(clusterFile);
+    spec.commandLine().getOut().println("New certificates: " + ids(KeyMaker.issueMissing(cluster)));
+    sayWhatIsLeft(cluster);
   }
 
   @Command(
@@ -58,7 +58,7 @@ public final class KeysCommand {
       @Parameters(index = "1..*", paramLabel = "ID", description = "The nodes; by default, all.")
           @Nullable List<String> only)
       throws IOException {
-    ClusterFile cluster = clusterFile.readAlone();
+    ClusterFile cluster = read(clusterFile);
     List<Member> members =
         only == null ? cluster.members() : only.stream().map(cluster::member).toList();
     if (members.stream()
@@ -69,7 +69,7 @@ public final class KeysCommand {
       maker(cluster).issue(member);
     }
     spec.commandLine().getOut().println("New certificates: " + ids(members));
-    sayWhatIsLeft(clusterFile.readAlone());
+    sayWhatIsLeft(cluster);
   }
 
   @Command(
@@ -91,13 +91,14 @@ public final class KeysCommand {
                   "ES256 signs far faster, but no node of 0.5.0 can read its keys. By default, that of the last key.")
           @Nullable TicketAlgorithm algorithm)
       throws IOException {
-    TicketKeys keys = ticketKeys(clusterFile.readAlone());
+    ClusterFile cluster = read(clusterFile);
+    TicketKeys keys = ticketKeys(cluster);
     Duration delay = seconds("--after-s", afterS);
     String id = algorithm == null ? keys.add(delay) : keys.add(delay, algorithm);
     spec.commandLine()
         .getOut()
         .println("Origins sign with ticket key " + id + " " + afterS + " s after it reaches them.");
-    sayWhatIsLeft(clusterFile.readAlone());
+    sayWhatIsLeft(cluster);
   }
 
   @Command(
@@ -112,7 +113,8 @@ public final class KeysCommand {
                   "Only keys that have not signed for this long; by default, ticket_life_s. 0 is for a leaked key: it ends their tickets and viewings at once.")
           @Nullable Integer idleS)
       throws IOException {
-    ClusterFile cluster = clusterFile.readAlone();
+    KnownMap map = clusterFile.readCommitted();
+    ClusterFile cluster = map.cluster();
     Duration idle = seconds("--idle-s", idleS != null ? idleS : cluster.settings().ticketLifeS());
     PrintWriter out = spec.commandLine().getOut();
     if (idle.isZero()) {
@@ -120,6 +122,7 @@ public final class KeysCommand {
       sayWhatIsLeft(cluster);
       return;
     }
+    map.orRefuse("nothing was retired");
     AccessClient.Survey survey;
     try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
       survey = new AccessClient(cluster, client).survey();
@@ -158,11 +161,11 @@ public final class KeysCommand {
               description = "One of ${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}.")
           Privilege privilege)
       throws IOException {
+    ClusterFile cluster = read(clusterFile);
     spec.commandLine()
         .getOut()
-        .println(
-            "The new credential is in " + maker(clusterFile.readAlone()).replaceToken(privilege));
-    sayWhatIsLeft(clusterFile.readAlone());
+        .println("The new credential is in " + maker(cluster).replaceToken(privilege));
+    sayWhatIsLeft(cluster);
   }
 
   @Command(
@@ -179,12 +182,12 @@ public final class KeysCommand {
       throw new BadInputException(
           "stop every registrar of the former first group, then add --former-group-is-stopped");
     }
-    ClusterFile cluster = clusterFile.readAlone();
+    ClusterFile cluster = read(clusterFile);
     FirstRegistrars.adopt(cluster);
     spec.commandLine()
         .getOut()
         .println("The first registrars are " + ids(cluster.registrarGroups().getFirst()) + ".");
-    sayWhatIsLeft(clusterFile.readAlone());
+    sayWhatIsLeft(cluster);
   }
 
   @Command(description = "Copies the keys that some nodes need, and no others, for their machine.")
@@ -198,7 +201,7 @@ public final class KeysCommand {
       @Option(names = "--out", required = true, paramLabel = "FOLDER", description = "Where to.")
           Path out)
       throws IOException {
-    ClusterFile cluster = clusterFile.readAlone();
+    ClusterFile cluster = read(clusterFile);
     if (only != null) {
       export(cluster, only.stream().map(cluster::member).toList(), out);
       return;
@@ -227,6 +230,12 @@ public final class KeysCommand {
           .println(
               "Other machines keep their old keys until you run 'lumen keys export' and copy the new ones there.");
     }
+  }
+
+  private static ClusterFile read(ClusterArgument clusterFile) {
+    ClusterFile cluster = clusterFile.read();
+    clusterFile.sayIfAlone();
+    return cluster;
   }
 
   private static KeyMaker maker(ClusterFile cluster) {

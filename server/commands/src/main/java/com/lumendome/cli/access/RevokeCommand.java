@@ -5,7 +5,6 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
@@ -44,17 +43,18 @@ public final class RevokeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Ticket.checkViewer(viewer);
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     AccessClient.requireUpgradedOrigins(cluster);
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
-        ControlClient log = new ControlClient(cluster)) {
+    try (ControlClient log = new ControlClient(cluster)) {
       List<String> keys =
           show == null
               ? List.of(RevocationKey.of(viewer))
               : new CatalogueClient(log)
                   .ids(show).stream().map(id -> RevocationKey.of(viewer, id)).toList();
       long index = new AccessChange.Revocation(keys).proposeTo(log).join().orThrow().index();
-      AccessClient.Delivery delivery = new AccessClient(cluster, client).confirm(index, List.of());
+      AccessClient.Delivery delivery =
+          AccessClient.confirmEverywhere(
+              clusterFile.readCommitted(), AccessReport.TIMEOUT, index, List.of());
       return AccessReport.print(
           delivery,
           "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."

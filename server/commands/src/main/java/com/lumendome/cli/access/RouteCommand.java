@@ -54,7 +54,7 @@ public final class RouteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     if (near != null && place.location().isPresent()) {
       throw new BadInputException("give --near or --location, not both");
     }

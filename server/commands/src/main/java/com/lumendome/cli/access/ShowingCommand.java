@@ -48,7 +48,7 @@ public final class ShowingCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+      ClusterFile cluster = clusterFile.readOrLastGood();
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
         spec.commandLine().getOut().println(ask(new OriginClient(cluster, client), client).strip());
       } catch (HttpError refusal) {

@@ -78,7 +78,7 @@ public final class TicketCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     BiFunction<String, List<String>, String> form = form(cluster);
     TicketOffice.Order order =
         new TicketOffice.Order(

@@ -54,7 +54,7 @@ public final class DrainCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     List<String> edges = cluster.edgesCalled(site).stream().map(SiteSpec::id).toList();
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(10))) {
       // All at once, or a site's machines would pass their viewers on to each other.

@@ -10,6 +10,7 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.ops.NodePoll;
 import com.lumendome.traces.store.TraceStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -101,8 +103,15 @@ public final class RestartCommand implements Callable<Integer> {
             ? cluster.members()
             : only.stream().flatMap(id -> cluster.membersCalled(id).stream()).distinct().toList();
     if (only.isEmpty()) {
+      List<NodePoll.Answer<NodeStatus>> answers = StatusCommand.ask(cluster);
+      if (!new MapSurvey(answers, Set.of())
+          .idsWhere(map -> map.version() > cluster.mapVersion())
+          .isEmpty()) {
+        throw new IOException(
+            "nothing was restarted, since the cluster has a later map than it gave just now. Repeat this");
+      }
       List<String> unwell =
-          StatusCommand.ask(cluster).stream()
+          answers.stream()
               .filter(answer -> answer.value() == null || answer.value().problem() != null)
               .map(answer -> answer.node().id())
               .toList();

@@ -49,7 +49,8 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
+    clusterFile.sayIfAlone();
     String settings = cluster.settingsDigest();
     List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
     if (!withOtherSettings(answers, settings).isEmpty() || !ignoringAnEdit(answers).isEmpty()) {

@@ -5,17 +5,26 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LastGoodCopy;
-import com.lumendome.node.map.MapClient;
-import java.io.PrintWriter;
+import com.lumendome.node.map.KnownMap;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiFunction;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The first argument of every command that works on a cluster. */
 public final class ClusterArgument {
   @Parameters(index = "0", paramLabel = "CLUSTER.yaml", description = "The cluster file.")
   private Path path;
 
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
   private boolean mistaken;
+  private boolean alone;
+  private final Set<String> said = new HashSet<>();
 
   public Path path() {
     return path;
@@ -23,7 +32,20 @@ public final class ClusterArgument {
 
   /** With the cluster's map, if a node answers with a later one than the file's. */
   public ClusterFile read() {
-    return MapClient.current(readAlone(), path);
+    return learn(readAlone(), KnownMap::newest).cluster();
+  }
+
+  /** Call it after a read, in a command whose answer would mislead if the file were old. */
+  public void sayIfAlone() {
+    if (alone) {
+      say(
+          "going by the file, since no node answers. If the cluster has a later map, run 'lumen map pull' and repeat this");
+    }
+  }
+
+  /** For a command that speaks of every node. It must fail if the result has a doubt. */
+  public KnownMap readCommitted() {
+    return learn(mistaken ? readAloneOrLastGood() : readAlone(), KnownMap::committed);
   }
 
   /** For commands that need no node. */
@@ -31,26 +53,36 @@ public final class ClusterArgument {
     return new LastGoodCopy(path).readAndKeep();
   }
 
-  /** For commands that cannot wait for a typo to be mended. They say so on {@code err}. */
-  public ClusterFile readOrLastGood(PrintWriter err) {
-    ClusterFile own = readAloneOrLastGood(err);
-    ClusterFile current = MapClient.current(own, path);
-    if (current.mapVersion() > own.mapVersion()) {
-      err.printf(
-          "lumen: going by the cluster's map %d, since the file has map %d; see 'lumen map pull'%n",
-          current.mapVersion(), own.mapVersion());
-    }
-    return current;
+  /** For commands that cannot wait for a typo to be mended. They say so. */
+  public ClusterFile readOrLastGood() {
+    return learn(readAloneOrLastGood(), KnownMap::newest).cluster();
   }
 
-  private ClusterFile readAloneOrLastGood(PrintWriter err) {
+  private KnownMap learn(ClusterFile own, BiFunction<ClusterFile, Path, KnownMap> way) {
+    KnownMap map = way.apply(own, path);
+    alone = !map.heard() && map.doubt().isPresent();
+    if (map.cluster().mapVersion() > own.mapVersion()) {
+      say(
+          "going by the cluster's map %d, since the file has map %d; see 'lumen map pull'"
+              .formatted(map.cluster().mapVersion(), own.mapVersion()));
+    }
+    return map;
+  }
+
+  private void say(String note) {
+    if (said.add(note)) {
+      spec.commandLine().getErr().println("lumen: " + note);
+    }
+  }
+
+  private ClusterFile readAloneOrLastGood() {
     try {
       return readAlone();
     } catch (BadInputException mistake) {
       LastGoodCopy copy = new LastGoodCopy(path);
       ClusterFile lastGood = copy.read().orElseThrow(() -> mistake);
-      err.println("lumen: " + Excerpt.of(Causes.describe(mistake)));
-      err.println("lumen: going by " + copy.path() + " instead");
+      say(Excerpt.of(Causes.describe(mistake)));
+      say("going by " + copy.path() + " instead");
       mistaken = true;
       return lastGood;
     }

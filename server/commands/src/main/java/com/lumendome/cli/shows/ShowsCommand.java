@@ -32,7 +32,7 @@ public final class ShowsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     Table table = new Table("TITLE", "SECONDS", "PUBLISHED", "ORIGINS", "ID");
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       OriginClient origins = new OriginClient(cluster, client);

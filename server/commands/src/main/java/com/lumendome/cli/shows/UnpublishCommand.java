@@ -10,6 +10,7 @@ import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import java.io.IOException;
@@ -51,7 +52,7 @@ public final class UnpublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.readOrLastGood(spec.commandLine().getErr());
+    ClusterFile cluster = clusterFile.readOrLastGood();
     AccessClient.requireUpgradedOrigins(cluster);
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
@@ -81,7 +82,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       int status = ExitStatus.OK;
       try {
         if (!done.entries().isEmpty()) {
-          status = report(new AccessClient(cluster, patient), done, look);
+          status = report(clusterFile.readCommitted(), done, look);
         } else if (drafts.join().isEmpty()) {
           List<String> doubts = doubts(look, List.of());
           if (doubts.isEmpty()) {
@@ -96,16 +97,17 @@ public final class UnpublishCommand implements Callable<Integer> {
     }
   }
 
-  private int report(AccessClient nodes, CatalogueClient.Done done, OriginClient.Sightings look) {
+  private int report(KnownMap map, CatalogueClient.Done done, OriginClient.Sightings look) {
     List<String> ids = done.entries().stream().map(ShowEntry::id).toList();
-    AccessClient.Delivery delivery = nodes.confirm(done.index(), ids);
+    AccessClient.Delivery delivery =
+        AccessClient.confirmEverywhere(map, REMOVAL_TIMEOUT, done.index(), ids);
     List<String> lines = new ArrayList<>();
     done.entries().forEach(gone -> lines.add("Unpublished " + gone.id() + named(gone.title())));
     if (look.silent().keySet().stream().anyMatch(delivery.down()::contains)) {
       lines.add(
           "An origin that is down deletes its copy when it starts. If it has one that it never published, check 'lumen shows' then.");
     }
-    if (!nodes.cluster().settings().store().urls().isEmpty()) {
+    if (!map.cluster().settings().store().urls().isEmpty()) {
       lines.add("Caches under show_urls keep their copies until those expire, or you purge them.");
     }
     lines.add("Connections ended: " + delivery.connectionsEnded() + ".");

@@ -10,6 +10,7 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
@@ -67,11 +68,12 @@ final class TracesDeleteCommand implements Callable<Integer> {
     if (viewer != null && viewer.indexOf('\uFFFD') >= 0) {
       throw new BadInputException("the viewer's name did not arrive as UTF-8; set LC_ALL=C.UTF-8");
     }
-    ClusterFile cluster = clusterFile.read();
+    KnownMap map = clusterFile.readCommitted();
+    ClusterFile cluster = map.cluster();
     CompletableFuture<List<String>> removedSites =
         viewer == null
             ? CompletableFuture.completedFuture(List.of())
-            : new RemovedSites(cluster).describe();
+            : new RemovedSites(map).describe();
     try (TraceClient client = new TraceClient(cluster)) {
       if (show != null) {
         for (String id : ids(cluster, client, show)) {

@@ -2,6 +2,7 @@ package com.lumendome.cli.traces;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
 import java.util.List;
@@ -39,8 +40,9 @@ final class TracesForgetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (TraceClient client = new TraceClient(clusterFile.read())) {
-      client.forget(stores, deadSites);
+    KnownMap map = clusterFile.readCommitted();
+    try (TraceClient client = new TraceClient(map.cluster())) {
+      client.forget(stores, deadSites, map);
     }
     spec.commandLine()
         .getOut()

@@ -4,8 +4,8 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.Restore;
 import java.io.IOException;
@@ -53,18 +53,18 @@ final class TracesRestoreCommand implements Callable<Integer> {
   @Option(
       names = "--despite-silent-sites",
       description =
-          "Restores into rebuilt stores although a site does not answer. That undoes any delete which only such a site knows.")
+          "Restores into rebuilt stores although a site does not answer, or the cluster's map cannot be read. That undoes any delete which only such a site knows.")
   boolean despiteSilentSites;
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.read();
+    KnownMap map = clusterFile.readCommitted();
     Backup backup = Backup.open(folder);
     Restore.Outcome outcome;
     try (Progress progress = new Progress("Restoring")) {
       outcome =
           Restore.run(
-              cluster,
+              map,
               backup,
               new Restore.Choices(
                   despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()),
@@ -94,7 +94,7 @@ final class TracesRestoreCommand implements Callable<Integer> {
     out.printf(
         "If the stores have lost their disks, deletes since %s are known only from %s and from the sites.%n",
         backup.summary().began().truncatedTo(ChronoUnit.SECONDS),
-        new Keys(cluster.settings().keys()).deleteLogFolder());
+        new Keys(map.cluster().settings().keys()).deleteLogFolder());
     if (!outcome.silentSites().isEmpty()) {
       out.printf(
           "These sites did not answer, so run it again when they do: %s%n",

@@ -2,35 +2,62 @@ package com.lumendome.cli.viewings;
 
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The sites that have left the cluster file with viewing records, which no command can reach. */
-public record RemovedSites(ClusterFile cluster) {
-  /** A line for each. They are looked for beside the command's own work, as nodes may be silent. */
+public record RemovedSites(KnownMap map) {
+  /**
+   * A line for each, or one that says why they are not known. They are looked for beside the
+   * command's own work, as nodes may be silent.
+   */
   public CompletableFuture<List<String>> describe() {
     return CompletableFuture.supplyAsync(
         () -> {
-          try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-            return new AccessClient(cluster, client)
-                .sitesLeftBehind().stream().map(RemovedSites::advice).toList();
+          try {
+            return ids().stream().map(RemovedSites::advice).toList();
+          } catch (IOException unknown) {
+            return List.of(Causes.describe(unknown));
           }
         },
         Thread::startVirtualThread);
   }
 
-  void forget(String site) {
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
-        ControlClient log = new ControlClient(cluster)) {
-      if (!new AccessClient(cluster, client).sitesLeftBehind().contains(site)) {
+  private List<String> ids() throws IOException {
+    ClusterFile cluster = map.orRefuse("it is not known which sites have viewing records");
+    List<String> present = cluster.sites().stream().map(SiteSpec::id).toList();
+    return map
+        .usedSites()
+        .or(this::askFollowers)
+        .orElseThrow(() -> new IOException("no node says which sites have viewing records"))
+        .stream()
+        .filter(site -> !present.contains(site))
+        .sorted()
+        .toList();
+  }
+
+  private Optional<Set<String>> askFollowers() {
+    try (OperatorClient client = new OperatorClient(map.cluster(), AccessReport.TIMEOUT)) {
+      return new AccessClient(map.cluster(), client).usedSites();
+    }
+  }
+
+  void forget(String site) throws IOException {
+    try (ControlClient log = new ControlClient(map.cluster())) {
+      if (!ids().contains(site)) {
         throw new BadInputException(
-            "no node that answers remembers a site '%s' that has left the cluster file"
-                .formatted(site));
+            "the cluster remembers no site '%s' that has left the cluster file".formatted(site));
       }
       new AccessChange.SiteDisk(site, false).proposeTo(log).join().orThrow();
     }

@@ -9,6 +9,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.map.KnownMap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -75,7 +76,7 @@ public final class ViewingsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (forgotten != null) {
-      new RemovedSites(clusterFile.read()).forget(forgotten);
+      new RemovedSites(clusterFile.readCommitted()).forget(forgotten);
       spec.commandLine().getOut().println("Commands no longer miss " + forgotten + ".");
       return ExitStatus.OK;
     }
@@ -91,8 +92,9 @@ public final class ViewingsCommand implements Callable<Integer> {
     if (query.sinceMs() > query.untilMs()) {
       throw new BadInputException("--since, which is 24h by default, must come before --until");
     }
-    ClusterFile cluster = clusterFile.read();
-    CompletableFuture<List<String>> removed = new RemovedSites(cluster).describe();
+    KnownMap map = clusterFile.readCommitted();
+    ClusterFile cluster = map.cluster();
+    CompletableFuture<List<String>> removed = new RemovedSites(map).describe();
     FoundViewings found;
     try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
       found =

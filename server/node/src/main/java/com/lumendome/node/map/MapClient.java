@@ -6,7 +6,6 @@ import com.lumendome.node.config.KeptMap;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,13 +44,6 @@ public final class MapClient {
     return NodePoll.first(
             MapFeed.sources(cluster), id -> answer.compareAndSet(null, ask(client, id)))
         .map(_ -> answer.get());
-  }
-
-  /** For an operator's tool. It is the file's own if this machine cannot ask, or gets no answer. */
-  public static ClusterFile current(ClusterFile own, Path file) {
-    return withClient(() -> new OperatorClient(own, Privilege.METRICS, SILENCE), own)
-        .map(editions -> own.under(editions.general(), file))
-        .orElse(own);
   }
 
   /** The cluster on which a node of this machine starts. */

@@ -1,6 +1,7 @@
 package com.lumendome.node.map;
 
 import com.lumendome.node.Background;
+import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
@@ -10,19 +11,33 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.tickets.AccessState;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a running node on the cluster's latest map. */
 public final class MapFeed {
   static final String PATH = "/v1/map";
   static final String IN_FORCE = PATH + "/in-force";
+  static final String COMMITTED = PATH + "/committed";
   private static final int ASK_MS = 1_000;
   private static final int MOST_ORIGINS = 3;
+
+  /**
+   * What one copy of the log says after a linearizable read.
+   *
+   * @param nodes those that the answering node counts in, by that map or by a file that wins over
+   *     it
+   * @param usedSites see {@link AccessState#usedSites}. A registrar of 0.6.0 does not tell them
+   */
+  record Committed(MapEdition map, List<String> nodes, @Nullable Set<String> usedSites) {}
 
   private MapFeed() {}
 
@@ -31,6 +46,7 @@ public final class MapFeed {
     serveMapInForce(node);
     log.onChange(() -> known(log).ifPresent(editions -> node.hear(editions.forNode(node.id()))));
     node.routes()
+        .get(COMMITTED, Access.METRICS, _ -> Response.json(committed(node, log)))
         .get(
             PATH,
             Access.NODE_OR_METRICS,
@@ -67,6 +83,23 @@ public final class MapFeed {
 
   private static Optional<MapState.Editions> known(ControlLog log) {
     return log.caughtUp() ? Optional.of(MapState.in(log)) : Optional.empty();
+  }
+
+  private static Committed committed(Node node, ControlLog log) {
+    try {
+      log.read().join();
+    } catch (CompletionException e) {
+      throw new HttpError(503, Causes.describe(e));
+    }
+    // In this order, since a site is on the map before it runs.
+    Set<String> used = Set.copyOf(log.part(AccessState.KIND).usedSites());
+    // A machine that an unconfirmed map has added may be serving already.
+    MapEdition latest = MapState.in(log).latest();
+    ClusterFile cluster = node.cluster().under(latest, node.cluster().settings().data());
+    return new Committed(
+        latest,
+        cluster.members().stream().filter(it -> it.role().isOnTheMap()).map(Member::id).toList(),
+        used);
   }
 
   /** The first map is compared with this, which may come from a file. */

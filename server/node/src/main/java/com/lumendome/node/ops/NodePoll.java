@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,20 @@ public final class NodePoll {
       Thread.currentThread().interrupt();
       return new Answer<>(node, null, "interrupted");
     }
+  }
+
+  /** The first answer that comes. With none, it throws every node's failure. */
+  public static <T> T any(List<Member> nodes, Question<T> question) throws IOException {
+    CompletableFuture<T> first = new CompletableFuture<>();
+    CompletableFuture<List<Answer<Boolean>>> all =
+        CompletableFuture.supplyAsync(
+            () -> ask(nodes, id -> first.complete(question.ask(id))), Thread::startVirtualThread);
+    CompletableFuture.anyOf(first, all).join();
+    if (first.isDone()) {
+      return first.join();
+    }
+    throw new IOException(
+        all.join().stream().map(Answer::failure).collect(Collectors.joining("; ")));
   }
 
   /** The first node whose answer is true. It waits for a silent one only if there is none. */

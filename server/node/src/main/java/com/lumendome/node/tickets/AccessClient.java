@@ -8,6 +8,7 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.tickets.AccessRoutes.Commit;
 import com.lumendome.node.tickets.AccessRoutes.Confirmation;
@@ -100,6 +101,21 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     }
   }
 
+  /**
+   * As {@link #confirm}, at every origin and site that the cluster has.
+   *
+   * @param map read after the commit, so that a node which it lacks has the change before it serves
+   */
+  public static Delivery confirmEverywhere(
+      KnownMap map, Duration silence, long index, List<String> shows) {
+    try (OperatorClient client = new OperatorClient(map.cluster(), silence)) {
+      Delivery known = new AccessClient(map.cluster(), client).confirm(index, shows);
+      List<String> inDoubt = new ArrayList<>(known.inDoubt);
+      map.doubt().ifPresent(doubt -> inDoubt.add("every node: " + doubt));
+      return new Delivery(known.connectionsEnded, known.down, inDoubt, known.left);
+    }
+  }
+
   /** Waits for each origin and site to act on a revocation, or on the unpublishing of the shows. */
   public Delivery confirm(long index, List<String> shows) {
     Commit commit = new Commit(index, shows);
@@ -148,20 +164,12 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         expiries, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing);
   }
 
-  /**
-   * The sites that have run and left the cluster file, and that the operator has not forgotten, by
-   * the newest copy of the log that answers.
-   */
-  public List<String> sitesLeftBehind() {
-    List<String> present = cluster.sites().stream().map(SiteSpec::id).toList();
+  /** See {@link AccessState#usedSites}. It is by the newest origin or site that has caught up. */
+  public Optional<Set<String>> usedSites() {
     return summaries(followers()).values().stream()
+        .filter(Summary::informed)
         .max(Comparator.comparingLong(Summary::index))
-        .map(Summary::usedSites)
-        .orElse(Set.of())
-        .stream()
-        .filter(site -> !present.contains(site))
-        .sorted()
-        .toList();
+        .map(Summary::usedSites);
   }
 
   private List<Member> followers() {

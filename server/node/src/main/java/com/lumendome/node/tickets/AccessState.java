@@ -175,7 +175,7 @@ public final class AccessState implements ControlPart {
   }
 
   /** Those whose disks may hold viewing records, even if the cluster file has dropped them. */
-  synchronized Set<String> usedSites() {
+  public synchronized Set<String> usedSites() {
     return Set.copyOf(usedSites);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.operator.DeletedShows.Verdict;
@@ -108,8 +109,9 @@ public final class Restore {
   private volatile Known known;
   private long banned;
 
-  private Restore(ClusterFile cluster, TraceClient client, Backup backup, Choices choices)
+  private Restore(KnownMap map, TraceClient client, Backup backup, Choices choices)
       throws IOException {
+    ClusterFile cluster = map.cluster();
     despiteDelete = choices.despiteDelete();
     boolean own = client.authority().equals(backup.summary().authority());
     viewers = choices.viewers().or(() -> Optional.of(Viewers.SAME).filter(_ -> own));
@@ -124,17 +126,23 @@ public final class Restore {
             Stream.concat(sites.viewers().ofShows().stream(), client.log().showHistory().stream()));
     known = learn();
     if (!choices.despiteSilentSites()) {
-      checkNoDeleteIsMissed(backup.summary());
+      checkNoDeleteIsMissed(backup.summary(), map);
     }
   }
 
   /** Every group has every delete, so one that has lasted since the backup needs no site. */
-  private void checkNoDeleteIsMissed(Backup.Summary backup) throws IOException {
+  private void checkNoDeleteIsMissed(Backup.Summary backup, KnownMap map) throws IOException {
     Set<Long> then = Objects.requireNonNullElse(backup.lineages(), Set.of());
-    if (!sites.silent().isEmpty() && Collections.disjoint(then, client.lineages())) {
+    Optional<String> unasked =
+        sites.silent().isEmpty()
+            ? map.doubt().map(doubt -> doubt + ". Mend that")
+            : Optional.of(
+                "these sites, which would know them, did not answer: %s. Start them"
+                    .formatted(String.join(", ", sites.silent())));
+    if (unasked.isPresent() && Collections.disjoint(then, client.lineages())) {
       throw new IOException(
-          "nothing was restored. The stores may have lost deletes since the backup, and these sites, which would know them, did not answer: %s. Start them, or add --despite-silent-sites"
-              .formatted(String.join(", ", sites.silent())));
+          "nothing was restored. The stores may have lost deletes since the backup, and %s, or add --despite-silent-sites"
+              .formatted(unasked.get()));
     }
   }
 
@@ -144,8 +152,9 @@ public final class Restore {
    * @param progress is told how many of the backup's chunks are done
    */
   public static Outcome run(
-      ClusterFile cluster, Backup backup, Choices choices, Instant now, LongConsumer progress)
+      KnownMap map, Backup backup, Choices choices, Instant now, LongConsumer progress)
       throws IOException {
+    ClusterFile cluster = map.cluster();
     boolean tooOld =
         cluster
             .settings()
@@ -153,7 +162,7 @@ public final class Restore {
             .filter(keep -> backup.summary().began().plus(keep).isBefore(now))
             .isPresent();
     try (TraceClient client = new TraceClient(cluster)) {
-      Restore restore = new Restore(cluster, client, backup, choices);
+      Restore restore = new Restore(map, client, backup, choices);
       long erased = restore.sendDeletes() + restore.sendNamelessBans();
       SiteDeletes sites = restore.sites;
       if (tooOld) {

@@ -8,6 +8,7 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NotedTraceGroups;
+import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.disk.Layout;
@@ -332,7 +333,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
    *
    * @param deadSites those that need not answer, since the operator knows that they do not run
    */
-  public void forget(List<String> stores, List<String> deadSites) throws IOException {
+  public void forget(List<String> stores, List<String> deadSites, KnownMap map) throws IOException {
     String name = KnownGroups.name(stores);
     if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
       throw new BadInputException("take " + name + " out of the cluster file first");
@@ -352,7 +353,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
             .toList();
     // A group that still runs would say saved to them, even for a viewer who is deleted later.
     if (!mayHaveRun.isEmpty()) {
-      SiteStores.checkUnused(stores, cluster, deadSites);
+      SiteStores.checkUnused(stores, map.orRefuse("nothing was forgotten"), deadSites);
     }
     boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
     byte[] request = Json.write(new ForgetRequest(name));

@@ -1,0 +1,145 @@
+package com.lumendome.node.map;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.NewClusterMark;
+import com.lumendome.node.keys.Privilege;
+import com.lumendome.node.ops.NodePoll;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The cluster as an operator's command must see it. Its map is the committed one if the control log
+ * can be read, or else the newest that any node runs on, or else the file's. Calls block.
+ *
+ * @param heard whether any node has answered
+ * @param doubt why the cluster may have an origin or a site that this lacks. A command that speaks
+ *     of every node must not succeed then
+ * @param usedSites the sites that have run and are not forgotten, if the log has told them
+ */
+public record KnownMap(
+    ClusterFile cluster, boolean heard, Optional<String> doubt, Optional<Set<String>> usedSites) {
+  private static final Duration BRIEFLY = Duration.ofSeconds(2);
+
+  /** A registrar tries to read the log for 3 s, which outlasts an election. */
+  private static final Duration PATIENTLY = Duration.ofSeconds(5);
+
+  /** For a command that goes on in spite of a doubt. */
+  public static KnownMap newest(ClusterFile own, Path file) {
+    return find(own, file, BRIEFLY);
+  }
+
+  /** For a command that fails on a doubt, and so takes longer to clear one. */
+  public static KnownMap committed(ClusterFile own, Path file) {
+    KnownMap map = find(own, file, PATIENTLY);
+    if (map.doubt.isPresent() && map.usedSites.isPresent()) {
+      // The log has answered, and the file may have been saved a moment ago.
+      LockSupport.parkNanos(Node.REFRESH_PERIOD.plusMillis(500).toNanos());
+      return find(own, file, PATIENTLY);
+    }
+    return map;
+  }
+
+  /** The cluster, if there is no doubt. {@code undone} says what the command has not done. */
+  public ClusterFile orRefuse(String undone) throws IOException {
+    if (doubt.isPresent()) {
+      throw new IOException(undone + ", since " + doubt.get());
+    }
+    return cluster;
+  }
+
+  private static KnownMap find(ClusterFile own, Path file, Duration silence) {
+    OperatorClient client;
+    try {
+      client = new OperatorClient(own, Privilege.METRICS, silence);
+    } catch (BadInputException lacksKeys) {
+      // Whoever needs those keys says so.
+      return inDoubt(own, false, lacksKeys);
+    }
+    try (client) {
+      return of(own, file, NodePoll.any(own.registrarGroups().getFirst(), id -> read(client, id)));
+    } catch (IOException unread) {
+      return fromNodes(own, file, unread);
+    }
+  }
+
+  private static MapFeed.Committed read(OperatorClient client, String registrar)
+      throws IOException {
+    try {
+      return client.get(registrar, MapFeed.COMMITTED, MapFeed.Committed.class);
+    } catch (HttpError e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      // It runs 0.6.0. Only the leader answers this read, and then has all that is committed.
+      client.post(registrar, LogCall.READ.path(), new LogCall.Read(0), LogPosition.class);
+      return new MapFeed.Committed(MapClient.ask(client, registrar).latest(), List.of(), null);
+    }
+  }
+
+  /** A file wins a tie, but its edit may not have been applied. */
+  private static KnownMap of(ClusterFile own, Path file, MapFeed.Committed log) {
+    ClusterFile cluster = own.under(log.map(), file);
+    List<String> lacking = new ArrayList<>(log.nodes());
+    cluster.members().forEach(node -> lacking.remove(node.id()));
+    Optional<String> doubt =
+        lacking.isEmpty()
+            ? Optional.empty()
+            : Optional.of(
+                "the cluster has nodes that this file lacks, and that were not asked: %s. Put them into the file, or remove them with 'lumen map apply'"
+                    .formatted(String.join(", ", lacking)));
+    return new KnownMap(cluster, true, doubt, Optional.ofNullable(log.usedSites()));
+  }
+
+  /** The nodes that a newer map adds may run on a newer one still. */
+  private static KnownMap fromNodes(ClusterFile own, Path file, IOException unread) {
+    ClusterFile cluster = own;
+    boolean heard = false;
+    for (int asked = -1; cluster.mapVersion() > asked; ) {
+      asked = cluster.mapVersion();
+      Optional<MapEdition> newest = newestInForce(cluster);
+      heard |= newest.isPresent();
+      cluster = cluster.under(newest.orElse(MapEdition.NONE), file);
+    }
+    return hasNeverHadALog(cluster)
+        ? new KnownMap(cluster, heard, Optional.empty(), Optional.of(Set.of()))
+        : inDoubt(cluster, heard, unread);
+  }
+
+  private static Optional<MapEdition> newestInForce(ClusterFile cluster) {
+    try (OperatorClient client = new OperatorClient(cluster, Privilege.METRICS, BRIEFLY)) {
+      return NodePoll.ask(cluster.members(), id -> MapClient.inForceAt(client, id)).stream()
+          .map(NodePoll.Answer::value)
+          .filter(Objects::nonNull)
+          .max(Comparator.comparingInt(MapEdition::version));
+    }
+  }
+
+  /** Nodes on other machines would have left this one's mark alone. */
+  private static boolean hasNeverHadALog(ClusterFile cluster) {
+    return cluster.mapVersion() == 0
+        && cluster.members().stream().allMatch(node -> node.address().isLoopback())
+        && NewClusterMark.isIn(cluster.settings().keys());
+  }
+
+  private static KnownMap inDoubt(ClusterFile cluster, boolean heard, Exception cause) {
+    String doubt =
+        "the cluster's map cannot be read, so an origin or a site may have been missed (%s)"
+            .formatted(cause.getMessage());
+    return new KnownMap(cluster, heard, Optional.of(doubt), Optional.empty());
+  }
+}
