@@ -121,7 +121,7 @@ public final class OriginServer {
     OriginServer server = new OriginServer(node, storage, access);
     ShowList shows = server.shows;
     server.watch.start();
-    node.readyUnless(server.watch::notYetLooked);
+    node.readyUnless(() -> server.watch.notYetLooked().or(access::notYetUpgraded));
     FrontDoor door = new FrontDoor(node);
     node.loop().start(door.gossip(), GOSSIP_TICK_US);
     new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());

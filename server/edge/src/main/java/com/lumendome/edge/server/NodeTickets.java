@@ -37,9 +37,6 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   /** A site that has just started is likely to catch up within this time, so viewers wait. */
   private static final long START_WAIT_US = 2_000_000;
 
-  /** Long enough for a new cluster to found its log. */
-  private static final long START_US = 10_000_000;
-
   /** A command asks for a count within seconds, and others are never asked for. */
   private static final int COUNTS_KEPT = 4_096;
 
@@ -90,9 +87,9 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     return Optional.of(new SiteMessage.Directions(to.sites(), to.refuges(), to.far(), to.close()));
   }
 
-  /** Whether it has just started, and cannot judge yet. Later that is a warning in its status. */
+  /** Whether it cannot judge yet, and so admits nobody. */
   boolean isCatchingUp() {
-    return !access.informed() && nowUs() - startedUs < START_US;
+    return !access.informed();
   }
 
   /** A site that is not informed can still tell that a ticket is forged, or out of its time. */

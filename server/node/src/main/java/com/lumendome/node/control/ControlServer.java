@@ -2,13 +2,11 @@ package com.lumendome.node.control;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
-import com.lumendome.node.FailingParts;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.history.LogFile;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.replica.LogFollower;
-import com.lumendome.node.control.replica.LogHealth;
 import com.lumendome.node.control.replica.LogMember;
 import com.lumendome.node.control.replica.LogReplica;
 import com.lumendome.node.control.wire.LogCall;
@@ -19,7 +17,6 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.map.MapFeed;
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,10 +31,6 @@ import java.util.function.Function;
 
 /** Runs the control log on a node's sockets and disk, and reports on it. */
 public final class ControlServer extends ThreadHost {
-  private static final String PART = "the control log";
-  private static final String DISK = "the control log's disk";
-  private static final int REPORT_MS = 100;
-
   /** Longer than any asker waits. */
   private static final int ANSWER_S = 60;
 
@@ -49,7 +42,6 @@ public final class ControlServer extends ThreadHost {
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
   private boolean sawCommit;
-  private volatile LogHealth health = new LogHealth(0, false, false, null, false, null);
 
   private ControlServer(Node node) {
     super(node::cluster);
@@ -62,7 +54,7 @@ public final class ControlServer extends ThreadHost {
     ControlServer host = node.own(new ControlServer(node));
     LogHistory found = file.load().history();
     return host.run(
-        new LogFollower(node.id(), host, file, found, ControlParts.all(), host::relays));
+        new LogFollower(node.id(), host, file, found, ControlParts.all(), host::relays), () -> {});
   }
 
   /** For a registrar, before {@link Node#start}. Only those of the first group hold the log. */
@@ -76,13 +68,14 @@ public final class ControlServer extends ThreadHost {
       // A disk from before a change of the group has missed what the group between has done.
       file = open(node, FirstRegistrars.lastChange(node.cluster()).orElse(""));
     } catch (BadInputException | IllegalStateException e) {
-      // Seats need neither the keys' list nor the folder.
-      node.parts().fails(PART, Causes.describe(e));
+      // It still serves seats, which need neither the keys' list nor the folder.
+      node.parts().failsAndStopsNode(LogWatch.PART, Causes.describe(e));
       return Optional.empty();
     }
     ControlServer host = node.own(new ControlServer(node));
     return Optional.of(
-        host.run(new LogMember(node.id(), host, file, file.load(), ControlParts.all())));
+        host.run(
+            new LogMember(node.id(), host, file, file.load(), ControlParts.all()), file::probe));
   }
 
   /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
@@ -118,16 +111,19 @@ public final class ControlServer extends ThreadHost {
     return relays;
   }
 
-  private ControlLog run(LogReplica replica) {
-    Gauge.builder("lumen.control.index", () -> health.index()).register(node.metrics());
-    Gauge.builder("lumen.control.hears.leader", () -> health.hearsLeader() ? 1 : 0)
-        .register(node.metrics());
-    Gauge.builder("lumen.control.leads", () -> health.leads() ? 1 : 0).register(node.metrics());
+  /** Even a {@code probe} that does nothing waits for the writes before it, and so shows a hang. */
+  private ControlLog run(LogReplica replica, DiskWork probe) {
+    LogWatch watch =
+        new LogWatch(
+            node,
+            replica.health(),
+            () -> submit(() -> CompletableFuture.completedFuture(replica.health())),
+            () -> offload(probe));
     replica.onChange(() -> noteCommit(replica));
     MapFeed.followLog(node, replica);
     after(0, () -> noteCommit(replica));
     after(0, replica::start);
-    after(0, () -> keepReporting(replica));
+    node.own(watch).start();
     return replica;
   }
 
@@ -136,25 +132,6 @@ public final class ControlServer extends ThreadHost {
       sawCommit = true;
       NewClusterMark.remove(node.cluster().settings().keys());
     }
-  }
-
-  private void keepReporting(LogReplica replica) {
-    LogHealth now = replica.health();
-    health = now;
-    FailingParts parts = node.parts();
-    if (now.trouble() == null) {
-      parts.works(PART);
-    } else if (now.refuses()) {
-      parts.isSilentAndStopsNode(PART, now.trouble());
-    } else {
-      parts.isSilent(PART, now.trouble());
-    }
-    if (now.diskFailure() == null) {
-      parts.works(DISK);
-    } else {
-      parts.fails(DISK, now.diskFailure());
-    }
-    after(REPORT_MS, () -> keepReporting(replica));
   }
 
   @Override

@@ -29,13 +29,15 @@ public final class AccessUpkeep implements AutoCloseable {
   private final List<Function<AccessState, List<AccessChange>>> duties =
       new CopyOnWriteArrayList<>();
   private final Thread thread = Thread.ofPlatform().name("access").daemon().unstarted(this::run);
+  private final boolean hadOldFile;
   private volatile boolean mergedOwn;
 
   AccessUpkeep(Node node, ControlLog log) {
     this.node = node;
     this.log = log;
     oldFile = new OldAccessMerge(node, log);
-    mergedOwn = !oldFile.isWaiting();
+    hadOldFile = oldFile.isWaiting();
+    mergedOwn = !hadOldFile;
     thread.start();
   }
 
@@ -61,6 +63,10 @@ public final class AccessUpkeep implements AutoCloseable {
   boolean upgraded() {
     int group = node.cluster().registrarGroups().getFirst().size();
     return mergedOwn && 2 * log.part(AccessState.KIND).mergedRegistrars().size() > group;
+  }
+
+  boolean isUpgrading() {
+    return hadOldFile && !upgraded();
   }
 
   @Override

@@ -83,6 +83,13 @@ public final class NodeAccess {
     return upkeep.upgraded();
   }
 
+  /** Why the node is not ready, while the log lacks the revocations of an earlier release. */
+  public Optional<String> notYetUpgraded() {
+    return upkeep.isUpgrading()
+        ? Optional.of("the control log does not yet have the revocations of the earlier release")
+        : Optional.empty();
+  }
+
   /** Whether this node has every change from before it started, whichever release made it. */
   public boolean informed() {
     return log.caughtUp() && upgraded();

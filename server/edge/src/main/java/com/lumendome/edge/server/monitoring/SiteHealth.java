@@ -113,13 +113,17 @@ public final class SiteHealth implements AutoCloseable {
     }
   }
 
-  /** It stays ready: viewers who hold passes need a site, and all sites may be in this state. */
+  /**
+   * Without a clock it stays ready: viewers who hold passes need a site, and all sites may be in
+   * this state.
+   */
   private void lookAtAccess(long nowUs) {
     boolean starting = nowUs - judgedFromUs < START_US;
     if (starting || access.informed()) {
       node.parts().works(NEWS);
     } else {
-      node.parts().isSilent(NEWS, "it has not caught up since it started, and admits nobody");
+      node.parts()
+          .isSilentAndStopsNode(NEWS, "it has not caught up since it started, and admits nobody");
     }
     if (starting || access.hasHeardAnOrigin()) {
       node.parts().works(CLOCK);

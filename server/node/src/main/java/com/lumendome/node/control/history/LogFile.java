@@ -11,6 +11,7 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -88,6 +89,15 @@ public final class LogFile implements LogDisk, AutoCloseable {
     } catch (IOException e) {
       LOG.debug("cannot lock {}", file, e);
       return true;
+    }
+  }
+
+  /** Writes to the disk and changes nothing that is kept. Any thread may call this. */
+  public void probe() throws IOException {
+    FileChannel held = lock;
+    if (held != null) {
+      held.write(ByteBuffer.allocate(1), 0);
+      held.force(false);
     }
   }
 

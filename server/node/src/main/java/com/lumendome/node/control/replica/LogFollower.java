@@ -83,8 +83,9 @@ public final class LogFollower extends LogReplica {
   public LogHealth health() {
     boolean cutOff = via.isEmpty() && host.nowMs() - heardLeaderMs > LogHealth.QUIET_MS;
     String silence = "it hears no leader, so it learns of no revocation or new show";
-    boolean refuses = refusal() != null;
-    String trouble = cutOff && !refuses ? silence : refusal();
+    boolean refuses = refusal() != null || !(caughtUp() || wasLatelyFit());
+    String behind = refuses ? "it has not caught up since it started" : null;
+    String trouble = refusal() != null ? refusal() : cutOff ? silence : behind;
     return new LogHealth(index(), !via.isEmpty(), false, trouble, refuses, saver.failure());
   }
 
@@ -114,6 +115,7 @@ public final class LogFollower extends LogReplica {
     if (!via.isEmpty() || roundIsOver.get()) {
       return;
     }
+    noteFitIfClusterIsNew();
     if (!sources.hasNext()) {
       host.after(REST_MS, () -> seekAgain(roundIsOver));
       return;

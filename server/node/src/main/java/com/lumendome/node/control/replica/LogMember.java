@@ -95,12 +95,14 @@ public final class LogMember extends LogReplica {
   @Override
   public LogHealth health() {
     boolean lasting = knownLeader == null && host.nowMs() - leaderLostMs > LogHealth.QUIET_MS;
-    boolean refuses = voter == null && logExists && trust != DiskTrust.OWN && diskFailure == null;
+    boolean refuses = diskFailure != null || !wasLatelyFit();
+    String trouble =
+        knownLeader == null ? whyNoLeader() : "it has not caught up with " + knownLeader;
     return new LogHealth(
         index(),
         knownLeader != null,
         self.equals(knownLeader),
-        lasting || refuses ? whyNoLeader() : null,
+        lasting || refuses ? trouble : null,
         refuses,
         diskFailure);
   }
@@ -227,6 +229,19 @@ public final class LogMember extends LogReplica {
         diskFailed(e);
       }
     }
+    if (doesItsPart()) {
+      noteFit();
+    }
+  }
+
+  /**
+   * Whether another member may be taken down. One that has joined an empty log only waits for a
+   * second to found it with, as the first does in an upgrade from a release without a log.
+   */
+  private boolean doesItsPart() {
+    return voter != null
+        && (storage.history().last().index() == 0
+            || (knownLeader != null && caughtUp() && !lags()));
   }
 
   private void diskFailed(Throwable failure) {
@@ -279,6 +294,9 @@ public final class LogMember extends LogReplica {
   private CompletableFuture<String> act(
       int mine, LogCensus members, @Nullable LogCensus followers) {
     logExists |= members.where(other -> !other.unused()).count() > 0;
+    if (!logExists) {
+      noteFitIfClusterIsNew();
+    }
     return switch (JoinRule.judge(self, host, members, followers)) {
       case JoinRule.Wait(String why) -> failedFuture(new LogUnavailableException(why));
       case JoinRule.AskFollowers() ->

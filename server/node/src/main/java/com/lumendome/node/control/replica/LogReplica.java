@@ -34,6 +34,7 @@ public abstract class LogReplica implements ControlLog {
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile boolean caughtUp;
   private volatile @Nullable String refusal;
+  private long fitUntilMs = Long.MIN_VALUE;
 
   LogReplica(String self, LogHost host, List<PartKind<?>> kinds, ControlState state) {
     this.self = self;
@@ -46,6 +47,22 @@ public abstract class LogReplica implements ControlLog {
   public abstract void start();
 
   public abstract LogHealth health();
+
+  /** It has just shown that it does its part. That counts for as long as an election may take. */
+  void noteFit() {
+    fitUntilMs = host.nowMs() + LogHealth.QUIET_MS;
+  }
+
+  /** The first nodes of a new cluster have missed nothing, and only wait for the others. */
+  void noteFitIfClusterIsNew() {
+    if (index() == 0 && host.isProvablyNew()) {
+      noteFit();
+    }
+  }
+
+  boolean wasLatelyFit() {
+    return host.nowMs() < fitUntilMs;
+  }
 
   /** A read has found that this member has entries which this copy lacks. */
   void hurry(String member) {}

@@ -36,6 +36,10 @@ final class LogWorld {
 
   final Random random;
   final Map<String, SimulatedDisk> disks = new HashMap<>();
+
+  /** Until they are started, these answer as release 0.5.0 does, which has no log. */
+  final Set<String> withoutLog = new HashSet<>();
+
   List<String> members = MEMBERS;
   boolean provablyNew;
   double lossShare;
@@ -226,7 +230,9 @@ final class LogWorld {
                               answer.complete(call.answer().cast(value));
                             } else {
                               answer.completeExceptionally(
-                                  new HttpError(503, Causes.describe(failure)));
+                                  failure instanceof HttpError error && error.status() == 404
+                                      ? error
+                                      : new HttpError(503, Causes.describe(failure)));
                             }
                           }));
       carry(
@@ -235,7 +241,11 @@ final class LogWorld {
           () -> {
             Run target = running.get(node);
             if (target == null) {
-              reply.accept(null, new IOException("cannot connect"));
+              reply.accept(
+                  null,
+                  withoutLog.contains(node)
+                      ? new HttpError(404, "no such path")
+                      : new IOException("cannot connect"));
             } else {
               target.after(0, () -> target.handlers.get(call).apply(question).whenComplete(reply));
             }
