@@ -39,7 +39,7 @@ export class Controls {
     byId('play').setAttribute('aria-label', state === 'ended' ? 'Replay' : paused ? 'Play' : 'Pause');
     const shownMs = this.#aiming ? bar.valueAsNumber * 1000 : positionMs;
     fill({ time: `${clock(shownMs)} / ${clock(durationMs)}` });
-    bar.disabled = !Number.isFinite(durationMs) || this.#player.showing.leads;
+    bar.disabled = !Number.isFinite(durationMs) || this.#player.showing.leads(nowMs);
     if (!Number.isFinite(durationMs)) return;
     bar.max = String(durationMs / 1000);
     if (!this.#aiming) bar.valueAsNumber = positionMs / 1000;

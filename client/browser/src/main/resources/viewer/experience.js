@@ -85,8 +85,8 @@ export class Reporter {
     const total = {
       startupMs: this.#startupMs,
       playedMs: Math.floor(playhead.playedMs),
-      stalls: playhead.stalls + Number(playhead.startedLate),
-      stalledMs: playhead.stalledMs,
+      stalls: playhead.startUntold ? 0 : playhead.stalls + Number(playhead.startedLate),
+      stalledMs: playhead.startUntold ? 0 : playhead.stalledMs,
       moves: Math.max(0, failover.moves),
       scoredMs,
       quality,

@@ -51,6 +51,7 @@ export class Player {
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
+    this.playhead.startUntold = inShowing ?? false;
     this.#abilities = [...(inShowing ? ['showing'] : []), ...(routed ? ['routed'] : [])];
     this.showing = new ShowingClock(this.playhead);
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
@@ -115,8 +116,8 @@ export class Player {
     playhead.advance(nowMs);
     const jump = this.showing.steer(nowMs);
     if (jump) {
-      this.#moveTo(jump.toMs, nowMs);
-      playhead.startAt(jump.atMs);
+      playhead.jump(jump.toMs, jump.atMs);
+      this.#moved(nowMs);
     }
     if (this.#rested && !playhead.resting) failover.rivalry.resumed();
     this.#rested = playhead.resting;
@@ -144,13 +145,14 @@ export class Player {
 
   /** @param {number} positionMs @param {number} nowMs */
   seek(positionMs, nowMs) {
-    if (!this.showing.leads) this.#moveTo(positionMs, nowMs);
+    if (this.showing.leads(nowMs)) return;
+    this.playhead.seek(positionMs, nowMs);
+    this.#moved(nowMs);
   }
 
-  /** @param {number} positionMs @param {number} nowMs */
-  #moveTo(positionMs, nowMs) {
+  /** @param {number} nowMs */
+  #moved(nowMs) {
     this.trace.cut();
-    this.playhead.seek(positionMs, nowMs);
     this.deadline.sought(nowMs);
     this.failover.rivalry.displaced = false;
   }

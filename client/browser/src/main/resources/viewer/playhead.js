@@ -31,12 +31,24 @@ export class Playhead {
   stalledMs = 0;
   startedLate = false;
 
+  /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
+  startUntold = false;
+
+  /** How far the show has been on screen since the viewer's last seek, be it as a still. */
+  shownMs = 0;
+
+  /** Since the start, or the last seek or jump. */
+  hasMoved = false;
+
   /** A site forgets what it has sent when this changes. */
   epoch = 0;
-  #hasMoved = false;
   #stalled = false;
   #sought = false;
   #movesFromMs;
+  #advancedToMs;
+
+  /** No picture is due before a showing's start. */
+  #dueFromMs = -Infinity;
   #buffer;
 
   /** @param {MediaBuffer} buffer @param {number} positionMs @param {number} nowMs */
@@ -45,6 +57,7 @@ export class Playhead {
     this.positionMs = positionMs;
     buffer.moveTo(this.segment);
     this.#movesFromMs = nowMs + LEAD_MS;
+    this.#advancedToMs = nowMs;
   }
 
   /** The last segment stays on screen at the end. */
@@ -55,8 +68,9 @@ export class Playhead {
   get state() {
     if (this.positionMs >= this.durationMs) return 'ended';
     if (this.paused || this.unseen || this.stopped) return 'paused';
-    if (!this.#hasMoved) return 'loading';
-    return this.#stalled ? 'stalled' : 'playing';
+    if (this.#waitsForShowing) return 'held';
+    if (this.#stalled && this.playedMs > 0) return 'stalled';
+    return this.hasMoved ? 'playing' : 'loading';
   }
 
   get resting() {
@@ -79,43 +93,85 @@ export class Playhead {
   get #awaitsNext() {
     const overdue = this.siteIsShortOfCpu && this.startedLate && !this.#sought;
     const neededMs = overdue ? (this.segment + 2) * SEGMENT_MS - this.positionMs : SEGMENT_MS;
-    return !this.#hasMoved && this.bufferedMs < Math.min(neededMs, this.durationMs - this.positionMs);
+    return !this.hasMoved && this.bufferedMs < Math.min(neededMs, this.durationMs - this.positionMs);
   }
 
   /** @param {number} nowMs */
   advance(nowMs) {
-    if (nowMs <= this.#movesFromMs) return;
-    const mostMs = (nowMs - this.#movesFromMs) / SLEW;
-    const gainMs = Math.max(-mostMs, Math.min(mostMs, this.toGainMs));
+    // A stall that has outlasted a jump ends only when play goes on, or is held.
+    const waitedMs = Math.min(nowMs, this.#movesFromMs) - this.#advancedToMs;
+    this.#advancedToMs = Math.max(this.#advancedToMs, nowMs);
+    if (this.#stalled && waitedMs > 0) this.#stall(this.#waitsForShowing ? 0 : waitedMs);
+    if (nowMs > this.#movesFromMs) this.#move(nowMs - this.#movesFromMs);
+    if (this.hasMoved || (this.bufferedMs > 0 && !this.unseen)) this.shownMs = this.positionMs;
+  }
+
+  /** It has its picture, and is further ahead than any jump would put it. */
+  get #waitsForShowing() {
+    return this.bufferedMs > 0 && this.#movesFromMs - this.#advancedToMs > (this.hasMoved ? 0 : 2 * SEGMENT_MS);
+  }
+
+  /** @param {number} elapsedMs */
+  #move(elapsedMs) {
+    const gainMs = Math.max(-elapsedMs / SLEW, Math.min(elapsedMs / SLEW, this.toGainMs));
     // A page that was frozen goes on from where it was, and skips no segment.
-    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(nowMs - this.#movesFromMs + gainMs, SEGMENT_MS);
+    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(elapsedMs + gainMs, SEGMENT_MS);
     if (dueMs === SEGMENT_MS) this.epoch++; // Its site has guessed otherwise, and may have sent what did not fit.
     const stepMs = Math.min(dueMs, this.bufferedMs);
-    const late = !this.#hasMoved && stepMs === 0 && !this.#sought && !this.resting;
-    this.startedLate ||= late;
-    this.stalledMs += late ? Math.min(nowMs - this.#movesFromMs, SEGMENT_MS) : 0;
     this.playedMs += stepMs;
-    this.#movesFromMs = nowMs;
+    this.#movesFromMs = this.#advancedToMs;
     this.positionMs = Math.min(this.positionMs + dueMs, Math.max(this.positionMs, this.#buffer.baseFrom * SEGMENT_MS));
-    this.#hasMoved ||= stepMs > 0;
-    const stalled = this.#hasMoved && stepMs < dueMs && !this.resting;
-    if (stalled && !this.#stalled) this.stalls++;
-    if (stalled) this.stalledMs += dueMs - stepMs;
-    this.#stalled = stalled;
+    if (stepMs > 0) [this.hasMoved, this.#sought, this.startUntold] = [true, false, false];
+    this.#stall(stepMs > 0 ? dueMs - stepMs : elapsedMs);
     this.#buffer.moveTo(this.segment);
+  }
+
+  /** @param {number} stoodMs for how long the playhead has just stood for want of a picture */
+  #stall(stoodMs) {
+    const lateMs = Math.min(stoodMs, SEGMENT_MS, this.#advancedToMs - this.#dueFromMs);
+    this.#markStalled(lateMs > 0 && !this.#sought && !this.resting);
+    if (this.#stalled) this.stalledMs += lateMs;
+  }
+
+  /** @param {boolean} stalled */
+  #markStalled(stalled) {
+    if (stalled && this.playedMs === 0) this.startedLate = true;
+    else if (stalled && !this.#stalled) this.stalls++;
+    this.#stalled = stalled;
   }
 
   /** @param {number} positionMs @param {number} nowMs */
   seek(positionMs, nowMs) {
+    this.#moveTo(positionMs, nowMs + LEAD_MS);
+    [this.#sought, this.#stalled, this.shownMs] = [true, false, 0];
+  }
+
+  /** A move that the viewer has not asked for. If it interrupts play, that is a stall. @param {number} positionMs @param {number} atMs */
+  jump(positionMs, atMs) {
+    this.#moveTo(positionMs, atMs);
+    this.#sought = false;
+    if (this.playedMs > 0 && atMs > this.#advancedToMs) this.#markStalled(true);
+  }
+
+  /** @param {number} positionMs @param {number} atMs */
+  #moveTo(positionMs, atMs) {
     this.positionMs = Math.max(0, Math.min(positionMs, this.durationMs - 1));
     this.epoch++;
-    this.#hasMoved = false;
-    this.#sought = true;
-    this.#movesFromMs = nowMs + LEAD_MS;
+    this.hasMoved = false;
+    this.#movesFromMs = atMs;
     this.#buffer.moveTo(this.segment);
   }
 
-  /** Moves the start of a playhead that has yet to move. @param {number} atMs */
+  /** Any wait before the start that is first told was no stall. @param {number} atMs @param {number} nowMs */
+  showingStartsAt(atMs, nowMs) {
+    if (this.startUntold) {
+      this.stalledMs = Math.max(0, Math.min(this.stalledMs, nowMs - atMs));
+      this.startedLate = this.#stalled = this.stalledMs > 0;
+    }
+    [this.#dueFromMs, this.startUntold] = [atMs, false];
+  }
+
+  /** The playhead stands still until then. @param {number} atMs */
   startAt(atMs) {
     this.#movesFromMs = atMs;
   }

@@ -69,7 +69,7 @@ export class Receiver {
         this.renewals++;
         return false;
       case 'showing-start':
-        this.#player.showing.take(from, message, nowMs);
+        this.#player.showing.take(from, failover.playing, message, nowMs);
         return true;
       case 'move-to':
         failover.moveTo(from, message.address, nowMs);
@@ -127,7 +127,7 @@ export class Receiver {
     meter.message(from.burst, size, message.type === 'base' || message.type === 'tile', from.address.startsWith('wss'), nowMs);
     switch (message.type) {
       case 'beat': {
-        this.#player.showing.take(from, message, nowMs);
+        this.#player.showing.take(from, failover.playing, message, nowMs);
         const roundTripMs = from.beat(message, nowMs);
         if (playing && roundTripMs !== undefined) meter.roundTrip(roundTripMs);
         if (playing) failover.rivalry.stands(message.standing, nowMs);

@@ -177,6 +177,11 @@ final class Failover {
     return rivalry;
   }
 
+  /** A site has found nothing wrong with the ticket but its time. */
+  void forgetObjections() {
+    objections.clear();
+  }
+
   void leave() {
     leaving = true;
   }

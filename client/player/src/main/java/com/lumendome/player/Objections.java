@@ -44,9 +44,13 @@ final class Objections {
       return objectors.size() >= sites || nowUs - BaseSearch.RESUME_US >= sinceUs ? latest : null;
     }
     if (nowUs - unservedAtUs >= SERVED_US) {
-      sinceUs = NEVER;
-      objectors.clear();
+      clear();
     }
     return null;
+  }
+
+  void clear() {
+    sinceUs = NEVER;
+    objectors.clear();
   }
 }

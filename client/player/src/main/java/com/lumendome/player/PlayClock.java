@@ -14,10 +14,21 @@ final class PlayClock {
   /** The moment that {@code positionUs} belongs to; in the future before a scheduled start. */
   private long atUs;
 
+  private long advancedToUs = Long.MIN_VALUE / 2;
+
+  /** The last position that could be displayed since the viewer's last seek; -1 if none. */
+  private long shownUs = -1;
+
   private boolean paused;
 
   /** Waiting for media after a seek is not a stall. */
   private boolean seeking;
+
+  /** Nor is waiting for it before a showing's start. */
+  private boolean inLobby;
+
+  /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
+  private boolean startUntold;
 
   private boolean siteIsShortOfCpu;
   private long playedUs;
@@ -36,14 +47,15 @@ final class PlayClock {
   }
 
   void advance(long nowUs) {
+    if (stalling && !paused) {
+      // The stall has outlasted a jump or a later start, and ends only with a picture.
+      long untilUs = Math.min(nowUs, isAtShown() ? Math.min(atUs, buffer.readyAtUs()) : atUs);
+      stall(Math.max(0, untilUs - advancedToUs));
+    }
     while (!paused && !ended() && atUs < nowUs) {
       long readyAtUs = Math.min(movesAtUs(), nowUs);
       if (readyAtUs > atUs) {
-        if (!seeking) {
-          stalledUs += readyAtUs - atUs;
-          stalls += stalling ? 0 : 1;
-          stalling = true;
-        }
+        stall(readyAtUs - atUs);
         atUs = readyAtUs;
       } else {
         long stepUs = Math.min(nowUs - atUs, Grid.SEGMENT_US - positionUs % Grid.SEGMENT_US);
@@ -51,15 +63,53 @@ final class PlayClock {
         atUs += stepUs;
         seeking = false;
         playedUs += stepUs;
+        shownUs = positionUs;
         stalling = false;
         buffer.moveTo(segment());
       }
     }
+    advancedToUs = Math.max(advancedToUs, nowUs);
+    shownUs = showing(nowUs) ? positionUs : shownUs;
+    stalling &= !inLobby && !holdsPicture(nowUs);
+  }
+
+  private void stall(long forUs) {
+    if (!seeking && !inLobby) {
+      stalledUs += forUs;
+      stalls += stalling ? 0 : 1;
+      stalling = true;
+    }
+  }
+
+  /** No stall is told of until {@link #hasBeenDueFor}, or until the playhead moves. */
+  void expectShowing() {
+    startUntold = true;
+  }
+
+  /** The first picture was due so long ago at most, so any earlier wait was no stall. */
+  void hasBeenDueFor(long sinceUs) {
+    startUntold = false;
+    stalledUs = Math.min(stalledUs, sinceUs);
+    if (stalledUs == 0) {
+      forgetStalls();
+    }
+  }
+
+  /** No picture has been due yet. */
+  void forgetStalls() {
+    stalledUs = 0;
+    stalls = 0;
+    stalling = false;
+  }
+
+  void inLobby(boolean isIn) {
+    inLobby = isIn;
   }
 
   /** The time until now passes with no play and no stall. */
   void holdUntil(long nowUs) {
     atUs = Math.max(atUs, nowUs);
+    advancedToUs = Math.max(advancedToUs, nowUs);
   }
 
   /** Says whether the playing site may be slow with the next segment. */
@@ -72,7 +122,7 @@ final class PlayClock {
     return positionUs - atUs;
   }
 
-  /** Moves the start of a playhead that has yet to move. */
+  /** The playhead stands still until then. */
   void startAt(long startAtUs) {
     atUs = startAtUs;
   }
@@ -97,10 +147,39 @@ final class PlayClock {
   }
 
   void seek(long toUs, long startAtUs) {
+    moveTo(toUs, startAtUs);
+    seeking = true;
+    shownUs = -1;
+  }
+
+  /** A move that the viewer has not asked for. If it takes the picture away, that is a stall. */
+  void jump(long toUs, long startAtUs) {
+    moveTo(toUs, startAtUs);
+    seeking = false;
+    if (shownUs >= 0 && !paused && startAtUs > advancedToUs) {
+      stall(0);
+    }
+  }
+
+  private void moveTo(long toUs, long startAtUs) {
     positionUs = toUs;
     atUs = startAtUs;
-    seeking = true;
     buffer.moveTo(segment());
+  }
+
+  /** How far the show has been displayed since the viewer's last seek. */
+  long shownUs() {
+    return Math.max(0, shownUs);
+  }
+
+  /** False from a start, a seek or a jump until the first picture. */
+  boolean isAtShown() {
+    return positionUs == shownUs;
+  }
+
+  /** Whether the picture stays on screen while the playhead waits for its showing. */
+  boolean holdsPicture(long nowUs) {
+    return atUs > nowUs && isAtShown() && buffer.readyAtUs() <= nowUs;
   }
 
   long positionUs() {
@@ -126,7 +205,9 @@ final class PlayClock {
     } else if (!buffer.knowsShow()) {
       return PlaybackState.CONNECTING;
     }
-    return playedUs > 0 && !seeking ? PlaybackState.STALLED : PlaybackState.WAITING;
+    return playedUs > 0 && !seeking && !holdsPicture(nowUs)
+        ? PlaybackState.STALLED
+        : PlaybackState.WAITING;
   }
 
   /** How long until a scheduled start. */
@@ -147,15 +228,19 @@ final class PlayClock {
   }
 
   int stalls() {
-    return stalls;
+    return isInDoubt() ? 0 : stalls;
   }
 
   boolean stalling() {
-    return stalling;
+    return stalling && !isInDoubt();
   }
 
   long stalledUs() {
-    return stalledUs;
+    return isInDoubt() ? 0 : stalledUs;
+  }
+
+  private boolean isInDoubt() {
+    return startUntold && playedUs == 0;
   }
 
   /**

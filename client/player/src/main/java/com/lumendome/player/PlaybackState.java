@@ -4,7 +4,10 @@ package com.lumendome.player;
 public enum PlaybackState {
   /** No site has admitted the player yet. */
   CONNECTING,
-  /** For the scheduled start, or for the first picture at the start or after a seek. */
+  /**
+   * For the scheduled start, or for the first picture at the start or after a seek. A player that
+   * is ahead of its showing waits too, and keeps its picture.
+   */
   WAITING,
   PLAYING,
   PAUSED,

@@ -105,6 +105,22 @@ public final class Player {
     this.homeSearch = newHomeSearch();
   }
 
+  /**
+   * Says, before the first tick, that the ticket is for a showing. No stall is then told of until a
+   * site has said when that starts.
+   */
+  public void expectShowing() {
+    clock.expectShowing();
+  }
+
+  /**
+   * Says, before the first tick, that the first picture has no deadline. The wait for it is like
+   * that after a seek.
+   */
+  public void joinLate(long nowUs) {
+    clock.seek(clock.positionUs(), nowUs);
+  }
+
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
   public void tick(long nowUs) {
     if (closed) {
@@ -117,7 +133,8 @@ public final class Player {
     }
     ShowingClock.Jump jump = showing.steer(nowUs);
     if (jump != null) {
-      moveTo(jump.positionUs(), jump.atUs(), nowUs);
+      clock.jump(jump.positionUs(), jump.atUs());
+      moved(nowUs);
     }
     if (clock.ended()) {
       uploader.cut();
@@ -165,7 +182,8 @@ public final class Player {
   /** What to display now; null before the start, in a stall, after the end, and once closed. */
   public @Nullable Frame frame(long nowUs) {
     advance(nowUs);
-    List<Tile> tiles = !closed && clock.showing(nowUs) ? buffer.displayable(nowUs) : null;
+    boolean onScreen = clock.showing(nowUs) || clock.holdsPicture(nowUs);
+    List<Tile> tiles = !closed && onScreen ? buffer.displayable(nowUs) : null;
     return tiles == null ? null : new Frame(clock.positionUs(), clock.segment(), tiles);
   }
 
@@ -195,8 +213,8 @@ public final class Player {
   }
 
   /**
-   * Takes a ticket of the same viewer and show, and connects anew with it while the buffer plays. A
-   * site renews only the ticket that a connection has shown.
+   * Takes a ticket of the same viewer, show and showing, and connects anew with it while the buffer
+   * plays. A site renews only the ticket that a connection has shown.
    */
   public void replaceTicket(String ticket, long nowUs) {
     receiver.replaceTicket(ticket);
@@ -246,16 +264,16 @@ public final class Player {
    */
   public void seek(long positionUs, long startAtUs, long nowUs) {
     checkedPosition(positionUs);
-    if (closed || showing.leads()) {
+    if (closed || showing.leads(nowUs)) {
       return;
     }
     advance(nowUs);
-    moveTo(positionUs, startAtUs, nowUs);
+    clock.seek(positionUs, Math.max(startAtUs, nowUs));
+    moved(nowUs);
     tick(nowUs);
   }
 
-  private void moveTo(long positionUs, long startAtUs, long nowUs) {
-    clock.seek(positionUs, Math.max(startAtUs, nowUs));
+  private void moved(long nowUs) {
     uploader.cut();
     bidding.sought();
     deadline.sought(nowUs);
@@ -310,9 +328,10 @@ public final class Player {
     connection.heard(message, nowUs);
     reporter.receive(connection, message);
     if (scheduled) {
-      showing.receive(connection, message, nowUs);
+      showing.receive(connection, failover.playing(), message, nowUs);
     }
-    if (receiver.take(connection, message, bytes, nowUs)) {
+    if (receiver.take(connection, message, bytes, nowUs)
+        || message instanceof SiteMessage.ShowingStart) {
       tick(nowUs);
     }
   }
@@ -388,7 +407,9 @@ public final class Player {
               + Math.min(
                   untilOpenUs + random.nextLong(0, OPENING_SPREAD_US),
                   random.nextLong(RECHECK_US, 2 * RECHECK_US));
-      clock.holdUntil(earlyUntilUs + Grid.SEGMENT_US);
+      clock.startAt(Math.max(nowUs + clock.waitUs(nowUs), earlyUntilUs + Grid.SEGMENT_US));
+      clock.forgetStalls();
+      failover.forgetObjections();
       whyEarly = goodbye.cause();
       reporter.restart();
       homeSearch = newHomeSearch();

@@ -1,6 +1,5 @@
 package com.lumendome.player;
 
-import com.lumendome.media.ClockOffset;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
@@ -9,15 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the playhead where the showing is. It reckons that from sites' beats, and never reads the
- * device's wall clock. It does nothing for a ticket with no showing, or once that is over. See
- * journal/showings.md.
+ * device's wall clock. It does nothing for a ticket with no showing, or while that is over. Any
+ * reckoning may be corrected, so none is final, and none takes the playhead below what has been
+ * displayed. See journal/showings.md.
  */
 final class ShowingClock {
   /** A smaller error is left alone, so that the pace is even nearly all of the time. */
   private static final long IN_STEP_US = 5_000;
 
   /**
-   * Up to this error, the pace changes by one part in {@link #SLEW}. Past it, the playhead jumps.
+   * Up to this error, the pace changes by one part in {@link #SLEW}. Past it, the playhead jumps
+   * ahead, or waits.
    */
   private static final long NEAR_US = 250_000;
 
@@ -31,18 +32,13 @@ final class ShowingClock {
    */
   private static final long LEAD_US = 1_000_000;
 
-  /** The one-way trips from a dial to its answer: two each for TCP, TLS and the request. */
-  private static final int DIAL_TRIPS = 6;
-
   private final PlayClock clock;
   private final TileBuffer buffer;
 
-  /** Of the showing's position, from the player's time. */
-  private @Nullable ClockOffset offset;
+  /** Of the showing's position. */
+  private ClockLead lead = new ClockLead();
 
-  private boolean bidEchoed;
   private boolean placed;
-  private boolean over;
 
   /** Show this position at that time. */
   record Jump(long positionUs, long atUs) {}
@@ -52,41 +48,52 @@ final class ShowingClock {
     this.buffer = buffer;
   }
 
-  void receive(SiteConnection from, SiteMessage message, long nowUs) {
+  /** Sites learn of a correction at different times, so the playing one's word counts. */
+  void receive(
+      SiteConnection from, @Nullable SiteConnection playing, SiteMessage message, long nowUs) {
+    boolean corrected = false;
     if (message instanceof Beat beat) {
-      bidEchoed |= beat.echo() > 0;
+      int trips = beat.echo() > 0 ? ClockLead.BID_TRIPS : ClockLead.DIAL_TRIPS;
       from.sentAtUs(beat.echo())
           .ifPresent(
               sentUs ->
                   from.siteClock.liesBetween(
-                      beat.siteUs() - nowUs, beat.echoAtUs() - sentUs, nowUs));
+                      beat.siteUs() - nowUs, beat.echoAtUs() - sentUs, trips, nowUs));
     } else if (message instanceof ShowingStart start) {
-      offset = from.showing == null ? offset : null; // The site has corrected itself.
+      corrected = from.showing != null;
       from.showing = start;
     } else {
       return;
     }
-    if (from.showing != null && from.siteClock.isKnown()) {
-      long startUs = from.showing.siteUs();
-      offset = offset == null ? new ClockOffset() : offset;
-      offset.liesBetween(
-          from.siteClock.leastUs() - startUs, from.siteClock.mostUs() - startUs, nowUs);
+    boolean first = !lead.isKnown();
+    if (from.showing != null
+        && from.siteClock.isKnown()
+        && (first || playing == null || playing.equals(from))) {
+      lead = corrected ? new ClockLead() : lead;
+      lead.trails(from.siteClock, from.showing.siteUs(), nowUs);
+      if (first) {
+        clock.hasBeenDueFor(Math.max(0, positionUs(nowUs)));
+      }
     }
   }
 
-  /** Whether the playhead is the showing's, and not the viewer's to move. */
-  boolean leads() {
-    return offset != null && !over;
+  /**
+   * Whether the playhead is the showing's, and not the viewer's to move. A viewer who is in step
+   * may reach the end a little early, and can then seek at once.
+   */
+  boolean leads(long nowUs) {
+    return lead.isKnown() && positionUs(nowUs) < endUs() - NEAR_US;
   }
 
   long untilStartUs(long nowUs) {
-    return offset == null ? 0 : Math.max(0, -nowUs - likeliestUs(offset));
+    return lead.isKnown() ? Math.max(0, -positionUs(nowUs)) : 0;
   }
 
   /** Call it before the playhead advances. */
   void pace(long nowUs) {
-    if (offset != null && !over && placed) {
-      long behindUs = likeliestUs(offset) - clock.leadUs();
+    clock.inLobby(untilStartUs(nowUs) > 0);
+    if (placed && leads(nowUs)) {
+      long behindUs = lead.likeliestUs() - clock.leadUs();
       if (Math.abs(behindUs) > IN_STEP_US) {
         clock.slew(behindUs, SLEW, nowUs);
       }
@@ -95,35 +102,45 @@ final class ShowingClock {
 
   /** Call it after the playhead has advanced. Returns where it must go, if anywhere. */
   @Nullable Jump steer(long nowUs) {
-    if (offset == null || over || clock.paused() || !buffer.knowsShow()) {
+    boolean waits = clock.waitUs(nowUs) > 0;
+    if (!leads(nowUs) || !buffer.knowsShow()) {
+      if (placed && waits && clock.isAtShown()) {
+        clock.startAt(nowUs); // There is nobody left to wait for.
+      }
+      return null;
+    } else if (placed && clock.paused()) {
       return null;
     }
-    long targetUs = nowUs + likeliestUs(offset);
-    long endUs = buffer.segments() * Grid.SEGMENT_US;
+    long targetUs = positionUs(nowUs);
     long aheadUs = clock.positionUs() - targetUs;
-    boolean lost = !placed || aheadUs < -FAR_US || aheadUs > NEAR_US;
+    long floorUs = clock.shownUs();
+    boolean lost = !placed || Math.abs(aheadUs) > FAR_US;
     placed = true;
-    over = targetUs >= endUs;
-    if (aheadUs > 0 && (clock.positionUs() == 0 || (clock.waitUs(nowUs) > 0 && aheadUs < FAR_US))) {
-      clock.startAt(nowUs + aheadUs);
+    if (aheadUs > 0 && (!lost || clock.positionUs() == floorUs)) {
+      if (waits || aheadUs > NEAR_US || !clock.isAtShown()) {
+        clock.startAt(nowUs + aheadUs);
+      }
       return null;
     }
     long inHandUs = buffer.firstMissingBase() * Grid.SEGMENT_US;
-    if (aheadUs < -NEAR_US && !over && inHandUs >= Math.min(endUs, targetUs + LEAD_US)) {
+    if (aheadUs < -NEAR_US && inHandUs >= Math.min(endUs(), targetUs + LEAD_US)) {
       return new Jump(targetUs, nowUs);
     }
-    if (!lost) {
-      return null;
-    }
     long nextUs = (Math.floorDiv(targetUs + LEAD_US, Grid.SEGMENT_US) + 1) * Grid.SEGMENT_US;
-    long toUs = targetUs < 0 ? 0 : Math.min(endUs, nextUs);
-    return new Jump(toUs, nowUs + toUs - targetUs);
+    long toUs = Math.max(floorUs, targetUs < 0 ? 0 : nextUs);
+    if (waits && !lost) {
+      clock.startAt(nowUs);
+    }
+    // An application leaves at the end, so a wrong jump there could not be taken back.
+    return lost && toUs < endUs() ? new Jump(toUs, nowUs + toUs - targetUs) : null;
   }
 
-  /** Bounds that come from a hello span its whole dial, so their middle would be ahead. */
-  private long likeliestUs(ClockOffset bounds) {
-    return bidEchoed
-        ? bounds.likeliestUs()
-        : bounds.leastUs() + (bounds.mostUs() - bounds.leastUs()) / DIAL_TRIPS;
+  /** It is negative in the lobby. */
+  private long positionUs(long nowUs) {
+    return nowUs + lead.likeliestUs();
+  }
+
+  private long endUs() {
+    return buffer.segments() * Grid.SEGMENT_US;
   }
 }

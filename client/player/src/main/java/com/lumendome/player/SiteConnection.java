@@ -1,6 +1,5 @@
 package com.lumendome.player;
 
-import com.lumendome.media.ClockOffset;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
@@ -88,7 +87,7 @@ final class SiteConnection {
   /** Only for a showing, as is {@link #siteClock}. */
   SiteMessage.@Nullable ShowingStart showing;
 
-  final ClockOffset siteClock = new ClockOffset();
+  final ClockLead siteClock = new ClockLead();
 
   /** The playhead that it was last told without a bid, and when. */
   Playhead told;

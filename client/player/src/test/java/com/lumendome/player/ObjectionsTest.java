@@ -61,6 +61,17 @@ class ObjectionsTest {
   }
 
   @Test
+  void norDoesItOutlastTheWaitForATicketThatAnotherSiteFindsOnlyEarly() {
+    PlayerRig rig = new PlayerRig(1, "stale", "well");
+    rig.last().say(REVOKED);
+    rig.last().say(new Goodbye(Reason.BAD_TICKET, 5_000, "opens at noon"));
+    rig.runTo(7_100);
+
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.last().open).isTrue();
+  }
+
+  @Test
   void sitesThatWelcomeAndThenRefuseAreNotVisitedForEver() {
     PlayerRig rig = PlayerRig.playing(1, new Neighbor("near", 9), new Neighbor("down", 9));
     for (int ms = 3_010; ms <= 6_100; ms += 10) {

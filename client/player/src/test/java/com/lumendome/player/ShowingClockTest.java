@@ -1,9 +1,12 @@
 package com.lumendome.player;
 
+import static com.lumendome.media.Grid.DECODE_US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.Beat;
+import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.ShowingStart;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage;
@@ -78,15 +81,136 @@ class ShowingClockTest {
     assertThat(rig.frame().positionUs()).isBetween(3_900_000L, 3_905_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 2_000, 8_000})
+  void aViewerWhomACorrectionPutsAheadKeepsItsPictureUntilTheShowingComes(int stepMs) {
+    site.say(new ShowingStart(1_000_000)).base(0, 10);
+    rig.runTo(6_500);
+    site.say(new ShowingStart(1_000_000 + stepMs * 1_000L));
+    for (int ms = 6_510; ms < 6_500 + stepMs; ms += 10) {
+      rig.runTo(ms);
+      assertThat(rig.frame().positionUs()).isBetween(5_500_000L, 5_510_000L);
+      assertThat(rig.player.state(rig.nowUs)).isEqualTo(PlaybackState.WAITING);
+    }
+
+    rig.runTo(7_000 + stepMs);
+    assertThat(rig.frame().positionUs()).isEqualTo(6_000_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+  }
+
+  @Test
+  void aWrongJumpIsTakenBackAsFarAsTheLastPicture() {
+    site.say(new ShowingStart(1_000_000)).base(0, 10);
+    rig.runTo(6_500);
+    site.say(new ShowingStart(-20_000_000));
+    rig.runTo(6_600);
+    site.say(new ShowingStart(5_000_000));
+    rig.runTo(6_700);
+
+    site.base(5, 10);
+    rig.runTo(7_000);
+    assertThat(rig.frame().positionUs()).isBetween(5_500_000L, 5_511_000L);
+    rig.runTo(11_000);
+    assertThat(rig.frame().positionUs()).isEqualTo(6_000_000);
+    assertThat(rig.player.stats().stalledUs()).isCloseTo(200_000 + DECODE_US, within(10_000L));
+  }
+
+  @Test
+  void aClockThatIsBrieflyPastTheEndDoesNotEndTheShowing() {
+    site.say(new ShowingStart(8_000_000)).base(0, 10);
+    rig.runTo(1_000);
+    site.say(new ShowingStart(-3_600_000_000L));
+    rig.runTo(5_000);
+    assertThat(rig.player.ended()).isFalse();
+
+    site.say(new ShowingStart(8_000_000));
+    rig.runTo(9_000);
+    assertThat(rig.frame().positionUs()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void aSlowDialAtASiteThatDisagreesDoesNotPutTheViewerAheadOfIt() {
+    site.say(new ShowingStart(60_000_000)).base(0, 10);
+    rig.runTo(100);
+    site.say(new Beat(rig.nowUs, 1, rig.nowUs, Standing.SEATED, false));
+    rig.player.replaceTicket("another", rig.nowUs);
+    rig.nowUs += 600_000; // Three round trips of 200 ms.
+    long heardUs = rig.nowUs - 100_000;
+    rig.last().welcome().say(new Beat(heardUs, 0, heardUs, Standing.SEATED, false));
+    rig.last().say(new ShowingStart(50_000_000));
+
+    assertThat(rig.nowUs + rig.player.untilStartUs(rig.nowUs)).isEqualTo(50_000_000);
+  }
+
+  @Test
+  void aSlowWayIntoTheLobbyIsNoStall() {
+    rig.player.expectShowing();
+    site.say(new ReportTaken(0));
+    rig.runTo(4_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+    site.say(new ShowingStart(8_000_000)).base(0, 10);
+    rig.runTo(9_000);
+
+    assertThat(rig.player.stats().stalledUs()).isZero();
+    assertThat(site.sent(ViewerMessage.Report.class))
+        .isNotEmpty()
+        .allMatch(it -> it.total().stalls() == 0);
+  }
+
+  @Test
+  void aLateStartCountsFromTheShowingsStartUntilThePicture() {
+    rig.runTo(4_000);
+    site.say(new ShowingStart(3_500_000));
+    rig.runTo(4_100);
+    site.base(2, 10);
+    rig.runTo(6_000);
+
+    assertThat(rig.frame().positionUs()).isEqualTo(2_500_000);
+    assertThat(rig.player.stats().stalledUs()).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void anOutageCountsInFullThoughThePlayheadJumpsAfterTheOthers() {
+    site.say(new ShowingStart(1_000_000)).base(0, 2);
+    rig.runTo(23_000);
+
+    assertThat(rig.player.stats().positionUs()).isGreaterThan(15_000_000);
+    assertThat(rig.player.stats().stalledUs()).isEqualTo(20_000_000);
+  }
+
+  @Test
+  void aPlayerThatOpensPausedAtAnOldPlaceStartsWithTheOthers() {
+    rig.player.seek(20_000_000, rig.nowUs, rig.nowUs);
+    rig.player.pause(rig.nowUs);
+    site.say(new ShowingStart(3_000_000)).base(20, 25);
+    rig.runTo(1_000);
+    rig.player.resume(rig.nowUs);
+    site.base(0, 10);
+
+    rig.runTo(4_000);
+    assertThat(rig.frame().positionUs()).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void aViewerWhoIsPausedAtTheEndMaySeek() {
+    site.say(new ShowingStart(1_000_000)).base(0, 10);
+    rig.runTo(2_000);
+    rig.player.pause(rig.nowUs);
+    rig.runTo(100_000);
+
+    rig.player.seek(12_000_000, rig.nowUs, rig.nowUs);
+    assertThat(rig.player.positionUs(rig.nowUs)).isEqualTo(12_000_000);
+  }
+
   @Test
   void afterTheEndTheShowIsTheViewersToReplay() {
-    site.say(new ShowingStart(-100_000_000));
-    rig.runTo(100);
-    assertThat(rig.player.ended()).isTrue();
+    site.say(new ShowingStart(-100_000_000)).base(0, 5);
+    rig.runTo(3_500);
+    assertThat(rig.frame().positionUs()).isEqualTo(1_500_000);
 
     rig.player.seek(0, rig.nowUs, rig.nowUs);
     site.base(0, 5);
-    rig.runTo(1_000);
+    rig.runTo(4_000);
     assertThat(rig.frame().segment()).isZero();
   }
 }

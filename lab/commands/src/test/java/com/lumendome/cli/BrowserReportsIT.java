@@ -2,7 +2,6 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,12 +27,8 @@ class BrowserReportsIT {
         }
         return sentAtMs;
         """;
-    try (Browser browser = new Browser();
-        ScriptedSites sites = new ScriptedSites(folder, 1, "s");
-        Dashboard dashboard = Dashboard.start(sites.clusterFile)) {
-      browser.open(dashboard.link().resolve("/viewer/"));
-      assertThat(browser.driver.executeScript("return (async () => {" + script + "})()"))
-          .isEqualTo(List.of(2_000L, 4_000L));
+    try (IdleViewerPage page = new IdleViewerPage(folder)) {
+      assertThat(page.run(script)).isEqualTo(List.of(2_000L, 4_000L));
     }
   }
 }

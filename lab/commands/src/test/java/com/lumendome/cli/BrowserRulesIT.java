@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.lumendome.node.http.Json;
-import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -63,25 +62,11 @@ class BrowserRulesIT {
       const [, near] = dialed;
       """;
 
-  private static ScriptedSites sites;
-  private static Dashboard dashboard;
-  private static Browser browser;
+  @AutoClose private static IdleViewerPage page;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
-    browser = new Browser();
-    sites = new ScriptedSites(folder, 1, "s");
-    dashboard = Dashboard.start(sites.clusterFile);
-    browser.open(dashboard.link().resolve("/viewer/"));
-  }
-
-  @AfterAll
-  static void stop() {
-    try (Browser _ = browser;
-        Dashboard _ = dashboard;
-        ScriptedSites _ = sites) {
-      // Any may not have started.
-    }
+    page = new IdleViewerPage(folder);
   }
 
   static Stream<Named<JsonNode>> vectors() {
@@ -402,6 +387,6 @@ class BrowserRulesIT {
   }
 
   private static @Nullable Object run(String script, Object argument) {
-    return browser.driver.executeScript("return (async () => {" + script + "})()", argument);
+    return page.run(script, argument);
   }
 }

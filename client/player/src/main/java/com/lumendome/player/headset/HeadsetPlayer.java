@@ -98,6 +98,7 @@ public final class HeadsetPlayer implements AutoCloseable {
             viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null,
             viewing.abilities());
     Wiring wiring = new Wiring();
+    boolean late = viewing.delay.isNegative() && !viewing.position.isNegative();
     long startAtUs = nowUs() + Math.max(0, micros(viewing.delay));
     player =
         new Player(
@@ -106,15 +107,18 @@ public final class HeadsetPlayer implements AutoCloseable {
             wiring,
             wiring,
             Randomness.of(new SplittableRandom(new SecureRandom().nextLong())),
-            micros(viewing.position),
+            micros(viewing.position) - (late ? micros(viewing.delay) : 0),
             startAtUs);
+    if (late) {
+      player.joinLate(startAtUs);
+    }
+    if (TicketText.namesShowing(viewing.ticket)) {
+      player.expectShowing();
+    }
     plainAllowed = viewing.sites.get(0).startsWith("ws:");
     snapshot = snapshot(nowUs());
     PlaybackState first = snapshot.state();
     thread.execute(() -> listenerThread.execute(() -> listener.stateChanged(first)));
-    if (viewing.delay.isNegative()) {
-      seek(viewing.position.minus(viewing.delay));
-    }
     thread.scheduleWithFixedDelay(this::cycle, 0, CYCLE_US, TimeUnit.MICROSECONDS);
   }
 
@@ -164,14 +168,16 @@ public final class HeadsetPlayer implements AutoCloseable {
   }
 
   /**
-   * Connects anew with another ticket, of the same viewer and show. Play goes on meanwhile.
+   * Connects anew with another ticket, of the same viewer, show and showing. Play goes on
+   * meanwhile.
    *
    * @throws PlayerException if it is malformed
    */
   public void replaceTicket(String ticket) {
     String trimmed = given(ticket, "a ticket").trim();
     if (!TicketText.sameViewing(trimmed, ticket())) {
-      throw new BadInputException("the new ticket is for another viewer or show");
+      throw new BadInputException(
+          "the new ticket is for another viewer or show, or another showing: open a new player");
     }
     post(nowUs -> player.replaceTicket(trimmed, nowUs));
   }

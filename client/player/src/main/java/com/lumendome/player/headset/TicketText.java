@@ -25,7 +25,8 @@ final class TicketText {
   private static final Pattern OPENS =
       Pattern.compile("[{,]\\s*\"nbf\"\\s*:\\s*(\\d{1,12})\\s*[,}]");
 
-  private static final Pattern SHOWING = Pattern.compile("[{,]\\s*\"(showing)\"\\s*:");
+  private static final Pattern SHOWING =
+      Pattern.compile(VIEWER.pattern().replace("sub", "showing"));
 
   private TicketText() {}
 
@@ -43,7 +44,9 @@ final class TicketText {
   }
 
   static boolean sameViewing(String one, String other) {
-    return show(one).equals(show(other)) && claim(one, VIEWER).equals(claim(other, VIEWER));
+    return show(one).equals(show(other))
+        && claim(one, VIEWER).equals(claim(other, VIEWER))
+        && claim(one, SHOWING).equals(claim(other, SHOWING));
   }
 
   static Optional<Instant> opensAt(String ticket) {

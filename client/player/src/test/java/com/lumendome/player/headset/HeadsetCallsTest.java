@@ -11,18 +11,57 @@ import com.lumendome.player.PlaybackState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An application's calls to a player whose site never answers. */
 class HeadsetCallsTest implements Transport.Socket {
-  private static final String CLAIMS = "{\"sub\":\"ann\",\"show\":\"" + "2".repeat(64) + "\"}";
-  private static final String TICKET =
-      "h." + Base64.getUrlEncoder().withoutPadding().encodeToString(CLAIMS.getBytes(UTF_8)) + ".s";
+  private final Viewing viewing = new Viewing(ticket(""), "wss://127.0.0.1:1");
 
-  private final Viewing viewing = new Viewing(TICKET, "wss://127.0.0.1:1");
+  private static String ticket(String moreClaims) {
+    String claims = "{\"sub\":\"ann\",\"show\":\"" + "2".repeat(64) + "\"" + moreClaims + "}";
+    return "h."
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(claims.getBytes(UTF_8))
+        + ".s";
+  }
+
+  @Test
+  void aTicketIsReplacedOnlyByOneForTheSameShowing() {
+    String gala = ",\"showing\":\"gala\"";
+    try (HeadsetPlayer player =
+        new Viewing(ticket(gala), "wss://127.0.0.1:1").transport((_, _) -> this).open()) {
+      player.replaceTicket(ticket(gala + ",\"exp\":9"));
+      for (String other : List.of("", gala.replace("gala", "matinee"))) {
+        assertThatThrownBy(() -> player.replaceTicket(ticket(other)))
+            .isInstanceOf(BadInputException.class)
+            .hasMessageContaining("another showing");
+      }
+    }
+  }
+
+  @Test
+  void aLatecomerIsAtItsPositionFromTheFirstWithNoStall() throws Exception {
+    CompletableFuture<Void> dialed = new CompletableFuture<>();
+    viewing.startAt(Duration.ofSeconds(2), Duration.ofSeconds(-5));
+    HeadsetPlayer player =
+        viewing
+            .transport(
+                (_, _) -> {
+                  dialed.complete(null);
+                  return this;
+                })
+            .open();
+    try (player) {
+      assertThat(player.stats().positionUs()).isEqualTo(7_000_000);
+      dialed.get(60, SECONDS);
+    }
+
+    assertThat(player.stats().stalledUs()).isZero();
+  }
 
   @Test
   void closeInAListenerDoesItsWorkEvenIfTheExecutorRunsTasksAtOnce() throws Exception {

@@ -1,6 +1,7 @@
 package com.lumendome.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Scenario;
@@ -19,6 +20,7 @@ import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.ShowingStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,15 +28,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Routed players at a showing, on real sites whose clocks all differ, over lossy Wi-Fi. */
 class ShowingStoryTest {
   private static final long START_US = 8_000_000;
-  private static final int SECONDS = 30;
+  private static final long FRAME_US = 33_333;
 
   private static final String SCENARIO =
       """
@@ -59,24 +66,71 @@ class ShowingStoryTest {
   private final List<Long> errorsUs = new ArrayList<>();
   private final Set<String> playingAtTheEnd = new HashSet<>();
 
+  private final Set<String> wentBack = new HashSet<>();
+  private final List<Guest> guests = new ArrayList<>();
+
+  /** From each moment on, how far the showing's clock is fast. */
+  private final NavigableMap<Long, Long> clockErrorsUs = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+
+  private long judgedFromUs;
+  private int seconds = 30;
+  @TempDir Path folder;
+
   @Test
-  void earlyAndLateViewersPlayWithinATenthOfASecondOfEachOtherThroughACrash(@TempDir Path folder)
+  void earlyAndLateViewersPlayWithinATenthOfASecondOfEachOtherThroughACrash() throws IOException {
+    play(SCENARIO);
+
+    assertAllPlayInOrderAndInStep();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void nobodyGoesBackWhileTheClockStepsAndSitesRestartAndAllAreInStepAfterwards(int seed)
       throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    long[] sizesUs = {200_000, 900_000, 4_000_000, 8_000_000, 3_600_000_000L};
+    for (long atUs = 2_000_000; atUs < 28_000_000; atUs += random.nextLong(300_000, 6_000_000)) {
+      clockErrorsUs.put(
+          atUs, sizesUs[random.nextInt(sizesUs.length)] * (random.nextBoolean() ? 1 : -1));
+    }
+    clockErrorsUs.put(28_000_000L, 0L);
+    judgedFromUs = 44_000_000;
+    seconds = 48;
+    play(
+        SCENARIO
+                .replace("4210", "" + seed)
+                .replace("viewers: 60", "viewers: 16")
+                .replace("duration_s: 30", "duration_s: 48")
+            + "  - {at_s: %d, do: restart, target: s1}\n".formatted(random.nextInt(20, 28))
+            + "  - {at_s: %d, do: restart, target: s2}\n".formatted(random.nextInt(4, 16)));
+
+    assertAllPlayInOrderAndInStep();
+    for (Guest guest : guests) {
+      assertThat(guest.player.stats().stalledUs() - guest.stalledAtFirstFrameUs)
+          .as("the stalls of %s", guest.row.id())
+          .isCloseTo(guest.darkFrames * FRAME_US, within(200_000L));
+    }
+  }
+
+  private void play(String text) throws IOException {
     Scenario scenario =
-        ScenarioReader.read(Files.writeString(folder.resolve("showing.yaml"), SCENARIO));
+        ScenarioReader.read(Files.writeString(folder.resolve("showing.yaml"), text));
     World world =
         new World(scenario, new SimulationSettings(new LumenPolicy(), 1, 1), new Assets(), null);
     Lane lane = world.engine().newLane();
     scenario
         .viewers()
         .forEach(row -> lane.at(row.joinUs(), () -> new Guest(world, lane, row).render()));
-
     world.warmUp();
-    world.engine().runUntil(SECONDS * 1_000_000L);
+    world.engine().runUntil(seconds * 1_000_000L);
+    assertThat(guests).hasSameSizeAs(scenario.viewers());
+  }
 
+  private void assertAllPlayInOrderAndInStep() {
     Collections.sort(errorsUs);
     int tail = errorsUs.size() / 200;
-    assertThat(playingAtTheEnd).hasSameSizeAs(scenario.viewers());
+    assertThat(wentBack).isEmpty();
+    assertThat(playingAtTheEnd).hasSameSizeAs(guests);
     assertThat(errorsUs.get(tail)).isGreaterThan(-50_000);
     assertThat(errorsUs.reversed().get(tail)).isLessThan(50_000);
   }
@@ -88,6 +142,9 @@ class ShowingStoryTest {
     private final SplittableRandom random;
     private final NodeClock clock;
     private final Player player;
+    private long shownUs = -1;
+    private long stalledAtFirstFrameUs;
+    private int darkFrames;
 
     Guest(World world, Lane lane, Scenario.Viewer row) {
       this.world = world;
@@ -116,18 +173,45 @@ class ShowingStoryTest {
               Randomness.of(random.split()),
               0,
               nowUs() + 1_000_000);
+      guests.add(this);
     }
 
     void render() {
       player.pose(Pose.FRONT, nowUs());
       Frame frame = player.frame(nowUs());
       if (frame != null) {
-        errorsUs.add(frame.positionUs() - (lane.nowUs() - START_US));
-        if (lane.nowUs() > (SECONDS - 1) * 1_000_000L) {
+        if (frame.positionUs() < shownUs) {
+          wentBack.add(row.id());
+        }
+        stalledAtFirstFrameUs = shownUs < 0 ? player.stats().stalledUs() : stalledAtFirstFrameUs;
+        shownUs = frame.positionUs();
+        if (lane.nowUs() >= judgedFromUs) {
+          errorsUs.add(frame.positionUs() - (lane.nowUs() - START_US));
+        }
+        if (lane.nowUs() > (seconds - 1) * 1_000_000L) {
           playingAtTheEnd.add(row.id());
         }
+      } else if (shownUs >= 0) {
+        darkFrames++;
       }
-      lane.at(lane.nowUs() + 33_333, this::render);
+      lane.at(lane.nowUs() + FRAME_US, this::render);
+    }
+
+    /** Each site hears of a step of the showing's clock with its own lag, of up to a second. */
+    private void tellStart(Dialer.Connection from, String address, ShowingStart truth) {
+      long lagUs = new SplittableRandom(address.hashCode()).nextLong(1_000_000);
+      clockErrorsUs
+          .tailMap(clockErrorsUs.floorKey(lane.nowUs() - lagUs))
+          .forEach(
+              (fromUs, errorUs) -> {
+                Runnable tell =
+                    () -> player.receive(from, new ShowingStart(truth.siteUs() - errorUs), nowUs());
+                if (fromUs + lagUs <= lane.nowUs()) {
+                  tell.run();
+                } else {
+                  lane.at(fromUs + lagUs, tell);
+                }
+              });
     }
 
     @Override
@@ -139,7 +223,15 @@ class ShowingStoryTest {
           new Sockets.Receiver() {
             @Override
             public void received(SiteMessage message, long atUs) {
-              lane.at(atUs, () -> player.receive(made.getFirst(), message, nowUs()));
+              lane.at(
+                  atUs,
+                  () -> {
+                    if (message instanceof ShowingStart start) {
+                      tellStart(made.getFirst(), address, start);
+                    } else {
+                      player.receive(made.getFirst(), message, nowUs());
+                    }
+                  });
             }
 
             @Override
