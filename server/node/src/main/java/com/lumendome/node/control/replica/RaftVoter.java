@@ -43,7 +43,10 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   private static final int ELECTION_STEP_MS = 200;
 
-  /** The library keeps about this many entries in memory. {@link RaftStorage} has the real log. */
+  /**
+   * The library keeps about this many entries in a ring, and overwrites them without a word if it
+   * is handed more at its start. So a longer log gets a larger ring, and is then compacted.
+   */
   private static final int RING_ENTRIES = 20_000;
 
   private static final String READ = "read";
@@ -81,7 +84,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
                     .setLeaderHeartbeatPeriodSecs(HEARTBEAT_MS * SPEED_UP / 1_000)
                     .setLeaderHeartbeatTimeoutSecs(LEADER_SILENCE_MS * SPEED_UP / 1_000)
                     .setLeaderElectionTimeoutMillis(electionMs * SPEED_UP)
-                    .setCommitCountToTakeSnapshot(RING_ENTRIES)
+                    .setCommitCountToTakeSnapshot(
+                        Math.max(RING_ENTRIES, storage.history().entries().size()))
                     .build())
             .setExecutor(this)
             .setTransport(this)
@@ -153,13 +157,19 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
       return;
     }
     afterStep.run();
-    if (!stopped && storage.history().isDueForCompaction(state.at().index())) {
+    if (!stopped && isDueForCompaction()) {
       try {
         storage.compact(state.snapshot());
       } catch (IOException e) {
         onDiskFailure.accept(e);
       }
     }
+  }
+
+  private boolean isDueForCompaction() {
+    long applied = state.at().index();
+    return storage.history().isDueForCompaction(applied)
+        || applied - storage.history().snapshot().at().index() >= RING_ENTRIES;
   }
 
   @Override
