@@ -12,12 +12,19 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.history.DiskTrust;
+import com.lumendome.node.control.history.LogFile;
+import com.lumendome.node.files.Boot;
+import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.RevocationKey;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +100,34 @@ class ControlLogIT {
     revoke("bob");
     assertThat(log.part(AccessState.KIND).revocations()).isEqualTo(2);
     awaitStatus("log of cluster " + id + " is at index 10995");
+  }
+
+  @Test
+  void aMemberTrustsItsDiskThoughAFileWasWrittenBesideItsLog() throws Exception {
+    awaitStatus("registrar2 +registrar +ready");
+    Path file = cluster.dataFolder("registrar2").resolve("control");
+    Files.createFile(file.resolveSibling("access.json.merged"));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> new LogFile(file, "registrar2", Boot.id()).load().trust() == DiskTrust.OWN);
+
+    kill("registrar2");
+    start("registrar2");
+    revoke("bob");
+  }
+
+  @Test
+  void afterARebuildTheKeysThatCouldHaveSignedAreKeptForTheLongestAdvance() throws Exception {
+    start("registrar3");
+    awaitStatus("registrar3 +registrar +ready");
+    lumen("control", "rebuild", "cluster.yaml", "--from", "origin1", "--skip-silent").exitsWith(0);
+    String key = new TicketIssuer(origin.keys(), InstantSource.system()).keyId();
+    long aYearOnS = Instant.now().plus(Duration.ofDays(373)).getEpochSecond();
+
+    start("origin2");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> log.part(AccessState.KIND).use(key).lastExpiryS() >= aYearOnS);
   }
 
   private Outcome propose(String viewer) {

@@ -16,6 +16,7 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.SigningSchedule;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
@@ -106,6 +107,7 @@ public final class TicketOffice {
     TicketOffice office = new TicketOffice(node, access, door, shows);
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
+    access.keepAfterRestore(office::keysUsedSoFar);
     access.routes().reportSigningKeyWith(() -> office.keyId(office.signing));
     node.routes()
         .post(ISSUE_PATH, Access.TICKETS, request -> office.issue(request.json(Order.class)));
@@ -124,6 +126,14 @@ public final class TicketOffice {
     return signer
         .schedule()
         .keyId(MachineLoop.nowUs(), key -> access.state().use(key).lastExpiryS() > 0);
+  }
+
+  private List<String> keysUsedSoFar() {
+    Signing signer = signing;
+    int current = TicketKeys.number(keyId(signer));
+    return signer.passSecrets().keySet().stream()
+        .filter(id -> TicketKeys.number(id) <= current)
+        .toList();
   }
 
   static void checkLife(int lifeS) {
@@ -187,6 +197,7 @@ public final class TicketOffice {
     String keyId = keyId(signer);
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
+    long epoch = access.state().epochOf(serial);
     String cluster = access.log().clusterId();
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
@@ -211,6 +222,7 @@ public final class TicketOffice {
                       false,
                       cluster,
                       null,
+                      epoch,
                       extras);
               return new Sold(signer.issuer().sign(ticket), door.sitesFor(places.get(i), showId));
             });

@@ -10,6 +10,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,7 +54,8 @@ public final class ControlCommand {
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.read();
       String source = from == null ? null : cluster.member(from).id();
-      String member = cluster.registrarIds().getFirst().getFirst();
+      // The one that rebuilds unasked, so that two rebuilds do not halt each other.
+      String member = Collections.min(cluster.registrarIds().getFirst());
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT);
           ControlClient log = new ControlClient(cluster)) {
         spec.commandLine()

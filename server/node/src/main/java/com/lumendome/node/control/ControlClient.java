@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogCaller;
@@ -47,6 +48,11 @@ public final class ControlClient implements Proposer, AutoCloseable {
           @Override
           public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
             throw new UnsupportedOperationException("a command has no port");
+          }
+
+          @Override
+          public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {
+            throw new UnsupportedOperationException("a command has no copy of the log");
           }
         };
     caller = new LogCaller(host, READ_MS);

@@ -34,6 +34,14 @@ public interface ControlLog extends Proposer {
   /** Completes once this copy has reached the index, or fails like {@link #read}. */
   CompletableFuture<Long> await(long index);
 
+  /**
+   * Whether this member started while no member ran the log. It cannot tell that from a restore of
+   * all their disks from images, which loses the last changes.
+   */
+  default boolean startedCold() {
+    return false;
+  }
+
   /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
   void onChange(Runnable listener);
 }

@@ -3,7 +3,10 @@ package com.lumendome.node.control;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogFile;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.replica.LogFollower;
@@ -17,7 +20,9 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.map.MapFeed;
+import com.lumendome.node.map.MapState;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +43,11 @@ public final class ControlServer extends ThreadHost {
   private static final int MOST_WAITING_BYTES = 64 << 20;
 
   private static final int REQUEST_BYTES = 1 << 10;
+
+  /** A node takes up a map within a second, unless it cannot use it. */
+  private static final int MAP_MS = 5_000;
+
+  private static final int MAP_LOOK_MS = 100;
 
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
@@ -78,12 +88,19 @@ public final class ControlServer extends ThreadHost {
             new LogMember(node.id(), host, file, file.load(), ControlParts.all()), file::probe));
   }
 
-  /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
+  /** An edge claims its folder first. */
   private static Path folderOf(Node node) {
     Member self = node.membership().self();
-    Path usual = node.cluster().settings().data().resolve(self.id());
+    return self.role() == Role.EDGE
+        ? node.dataFolder().resolve("control")
+        : folderOf(node.cluster(), self);
+  }
+
+  /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
+  private static Path folderOf(ClusterFile cluster, Member self) {
+    Path usual = cluster.settings().data().resolve(self.id());
     return switch (self.role()) {
-      case EDGE -> node.dataFolder().resolve("control");
+      case EDGE -> cluster.dataFolder(self.id()).resolve("control");
       // Earlier releases let a registrar name another node's folder.
       case REGISTRAR ->
           self.data() == null
@@ -137,6 +154,44 @@ public final class ControlServer extends ThreadHost {
   @Override
   CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
     return node.client().post(to, path, body, timeoutMs);
+  }
+
+  @Override
+  public boolean isProvablyNew() {
+    return super.isProvablyNew() && noFollowerHasACopy(node.cluster());
+  }
+
+  /**
+   * Nodes that ran with read-only keys have left the mark of a new cluster there. So it counts only
+   * if every origin and site is on this machine, where their folders can be seen.
+   */
+  static boolean noFollowerHasACopy(ClusterFile cluster) {
+    return cluster.members().stream()
+        .filter(member -> member.role().isOnTheMap())
+        .allMatch(
+            follower ->
+                follower.address().isLoopback()
+                    && Files.notExists(LogFile.fileIn(folderOf(cluster, follower))));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {
+    node.hear(state.part(MapState.KIND).of(state.at().cluster()).general());
+    CompletableFuture<Boolean> inForce = new CompletableFuture<>();
+    awaitMap(node.lastMapHeard().version(), nowMs() + MAP_MS, inForce);
+    return inForce;
+  }
+
+  private void awaitMap(int version, long untilMs, CompletableFuture<Boolean> inForce) {
+    if (node.cluster().mapVersion() >= version) {
+      inForce.complete(true);
+    } else if (nowMs() < untilMs) {
+      after(MAP_LOOK_MS, () -> awaitMap(version, untilMs, inForce));
+    } else {
+      inForce.completeExceptionally(
+          new LogUnavailableException(
+              "it cannot use the cluster's map " + version + "; see 'lumen status'"));
+    }
   }
 
   @Override

@@ -13,9 +13,18 @@ public final class MemoryLog implements ControlLog {
 
   private final Map<PartKind<?>, ControlPart> parts = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final String clusterId;
   private volatile long index = 1;
   private volatile boolean reachable = true;
   private volatile boolean caughtUp = true;
+
+  public MemoryLog() {
+    this("0123456789abcdef");
+  }
+
+  public MemoryLog(String clusterId) {
+    this.clusterId = clusterId;
+  }
 
   /** While it is not, proposals and reads fail. */
   public void setReachable(boolean reachable) {
@@ -56,7 +65,7 @@ public final class MemoryLog implements ControlLog {
 
   @Override
   public String clusterId() {
-    return "0123456789abcdef";
+    return clusterId;
   }
 
   @Override

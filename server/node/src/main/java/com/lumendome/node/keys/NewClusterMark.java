@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file that is made with a cluster's first keys, and proves that no control log has run on them.
+ * A file that is made with a cluster's first keys, and says that no control log has run on them.
  * The first node that sees a commit deletes it. No export has it, and it is void in a copy of the
  * folder, since a machine that is set up again gets its keys that way.
  */

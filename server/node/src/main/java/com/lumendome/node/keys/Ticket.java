@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
  * @param cluster whose control log gave the serials; empty in a ticket of an earlier release
+ * @param epoch of that log at {@code viewerSerial}; 0 if the ticket does not say
  */
 public record Ticket(
     String viewer,
@@ -33,6 +34,7 @@ public record Ticket(
     boolean lookalikesCount,
     String cluster,
     @Nullable OldSale oldSale,
+    long epoch,
     Extras extras) {
   /**
    * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
@@ -63,7 +65,7 @@ public record Ticket(
     checkViewer(viewer);
   }
 
-  /** With no extras. */
+  /** With no epoch and no extras. */
   public Ticket(
       String viewer,
       Digest show,
@@ -88,6 +90,7 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
+        0,
         Extras.NONE);
   }
 
@@ -106,6 +109,7 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
+        epoch,
         extras);
   }
 

@@ -30,6 +30,7 @@ public final class Tickets {
   static final String VIEWER_SERIAL_CLAIM = "rev";
   static final String SHOW_SERIAL_CLAIM = "pub";
   static final String CLUSTER_CLAIM = "log";
+  static final String EPOCH_CLAIM = "epoch";
   static final String EXACT_NAME_CLAIM = "exact";
   static final String NEAR_CLAIM = "near";
   public static final String SHOWING_CLAIM = "showing";
@@ -155,6 +156,7 @@ public final class Tickets {
           !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
           Objects.requireNonNullElse(claims.getStringClaim(CLUSTER_CLAIM), ""),
           oldSale(claims),
+          Objects.requireNonNullElse(claims.getLongClaim(EPOCH_CLAIM), 0L),
           extras(claims));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.

@@ -57,9 +57,14 @@ public final class MapState implements ControlPart {
   }
 
   public static Editions in(ControlLog log) {
-    Editions now = log.part(KIND).editions;
+    return log.part(KIND).of(log.clusterId());
+  }
+
+  /** The editions, named as this cluster's. */
+  public Editions of(String cluster) {
+    Editions now = editions;
     UnaryOperator<MapEdition> named =
-        it -> new MapEdition(log.clusterId(), it.index(), it.version(), it.packed());
+        it -> new MapEdition(cluster, it.index(), it.version(), it.packed());
     return new Editions(named.apply(now.general), named.apply(now.latest), now.firstFor);
   }
 

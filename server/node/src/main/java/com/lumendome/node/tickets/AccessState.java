@@ -4,6 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.control.ControlPart;
 import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessChange.HourPassed;
@@ -17,9 +18,11 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * The control log's part on who may watch: what a ticket's signature cannot tell. Any thread may
  * read it.
  */
-public final class AccessState implements ControlPart {
+public final class AccessState implements ControlPart, Ancestry.Keeper {
   public static final PartKind<AccessState> KIND = new PartKind<>("access", AccessState::new);
 
   /** What fits in 50 MB of every node's memory. */
@@ -52,12 +55,14 @@ public final class AccessState implements ControlPart {
       Map<String, KeyUse> uses,
       Set<String> usedSites,
       Set<String> mergedRegistrars,
-      Map<String, Long> oldRunStartsMs) {}
+      Map<String, Long> oldRunStartsMs,
+      @Nullable List<Ancestry.EpochSpan> epochs) {}
 
   private final Map<String, KeyUse> uses = new TreeMap<>();
   private final Set<String> usedSites = new TreeSet<>();
   private final Set<String> mergedRegistrars = new TreeSet<>();
   private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
+  private final Ancestry ancestry = new Ancestry();
   private RevocationTable revocations = new RevocationTable();
   private TicketHorizon horizon = TicketHorizon.START;
   private long latestIndex;
@@ -151,6 +156,26 @@ public final class AccessState implements ControlPart {
     return Math.min(Math.max(ticket.viewerSerial(), soldMs), FIRST_SERIAL);
   }
 
+  @Override
+  public Ancestry ancestry() {
+    return ancestry;
+  }
+
+  /** For a sale that has just got this serial. */
+  public long epochOf(long serial) {
+    return ancestry.nameOf(serial - FIRST_SERIAL).epoch();
+  }
+
+  /**
+   * Up to which serial this copy's revocations are known to have come before a sale. That is less
+   * than the sale's {@link #serialOf own} if a restore has lost it, or this copy lags.
+   */
+  long precedingSerial(long epoch, long serial) {
+    return serial <= FIRST_SERIAL
+        ? serial
+        : serialAt(ancestry.sharedUpTo(new Ancestry.EntryName(epoch, serial - FIRST_SERIAL)));
+  }
+
   public synchronized int revocations() {
     return revocations.size();
   }
@@ -197,7 +222,8 @@ public final class AccessState implements ControlPart {
                 uses,
                 usedSites,
                 mergedRegistrars,
-                oldRunStartsMs));
+                oldRunStartsMs,
+                ancestry.spans()));
     out.writeInt(head.length);
     out.write(head);
     revocations.writeTo(out);
@@ -215,6 +241,7 @@ public final class AccessState implements ControlPart {
     usedSites.addAll(head.usedSites);
     mergedRegistrars.addAll(head.mergedRegistrars);
     oldRunStartsMs.putAll(head.oldRunStartsMs);
+    ancestry.addAll(Objects.requireNonNullElse(head.epochs, List.of()));
     revocations = RevocationTable.readFrom(in);
   }
 }

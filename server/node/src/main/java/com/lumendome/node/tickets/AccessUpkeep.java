@@ -43,12 +43,13 @@ public final class AccessUpkeep implements AutoCloseable {
 
   /** For a member of the log, before its node starts. */
   public static void installAtRegistrar(Node node, ControlLog log) {
-    node.own(new AccessUpkeep(node, log))
-        .add(
-            state ->
-                state.mergedRegistrars().contains(node.id())
-                    ? List.of()
-                    : List.of(new RegistrarMerged(node.id())));
+    AccessUpkeep upkeep = node.own(new AccessUpkeep(node, log));
+    upkeep.add(LostSales.keepRevocations(log::startedCold));
+    upkeep.add(
+        state ->
+            state.mergedRegistrars().contains(node.id())
+                ? List.of()
+                : List.of(new RegistrarMerged(node.id())));
   }
 
   /** The duty says what the state lacks. It is always called on the same thread. */

@@ -48,7 +48,7 @@ public final class NodeAccess {
     clocks = node.own(new ClockExchange(node));
     upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(node.membership().isOrigin() ? this::countHours : this::noteDisk);
-    routes = new AccessRoutes(node, log, this::informed, clocks);
+    routes = new AccessRoutes(node, log, () -> informed() && LostSales.keysAreKept(log), clocks);
     node.metrics().gauge("lumen.access.entries", log, _ -> state().revocations());
     node.metrics()
         .gauge("lumen.access.serials", Tags.of("of", "viewers"), log, _ -> state().latestSerial());
@@ -131,6 +131,11 @@ public final class NodeAccess {
           news.keySet().removeIf(id -> !state.use(id).passSecret().isEmpty());
           return news.isEmpty() ? List.of() : List.of(new Sales(news, 0));
         });
+  }
+
+  /** For an origin: the ids of the keys with which it could have sold tickets so far. */
+  public void keepAfterRestore(Supplier<List<String>> keyIds) {
+    upkeep.add(_ -> LostSales.keepKeys(log, keyIds.get(), node.tickets().now()));
   }
 
   public AccessRoutes routes() {

@@ -20,7 +20,9 @@ import java.util.List;
  */
 record TicketHorizon(long hour, long floor, End sold, List<Mark> earlier) {
   /** For tickets of which nothing is known. They open within 366 days, and last 7. */
-  static final long MOST_HOURS = hoursFor(Duration.ofDays(366 + 7));
+  static final Duration LONGEST_TO_EXPIRY = Duration.ofDays(366 + 7);
+
+  static final long MOST_HOURS = hoursFor(LONGEST_TO_EXPIRY);
 
   /** Version 0.2 kept no record of its tickets, which last up to a week. */
   static final TicketHorizon START =

@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
@@ -15,10 +16,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Decides who may watch, from what a node knows. It asks no other node.
+ * Decides who may watch, from what a node knows. It reads the control log only before it would
+ * refuse a ticket whose sale it has not heard of.
  *
  * @param timeAt an origin's wall clock, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
@@ -28,6 +31,9 @@ public record TicketJudge(
     ControlLog log,
     Function<String, Optional<Instant>> timeAt,
     Optional<Instant> slowestTime) {
+  /** A viewer who has waited this long for a read of the log is better off at another site. */
+  private static final int READ_MS = 1_000;
+
   /**
    * A ticket that was let in. It is judged again four times a second, so it keeps what that needs.
    *
@@ -69,24 +75,55 @@ public record TicketJudge(
   public Admitted admit(String text, boolean prefersTwin) {
     Admitted admitted = verify(text, prefersTwin);
     // First what holds on any clock, so that nobody waits for a ticket that will not work.
-    Optional<Denial> objection = objection(admitted).or(() -> untimely(admitted));
+    Optional<Denial> objection =
+        objection(admitted)
+            .flatMap(
+                first ->
+                    first.kind() == Kind.SITE && readsLog()
+                        ? objection(admitted, true)
+                        : Optional.of(first))
+            .or(() -> untimely(admitted));
     if (objection.isPresent()) {
       throw objection.get();
     }
     return admitted;
   }
 
+  private boolean readsLog() {
+    return log.caughtUp()
+        && log.read()
+            .handle((_, failure) -> failure == null)
+            .completeOnTimeout(false, READ_MS, TimeUnit.MILLISECONDS)
+            .join();
+  }
+
   /** Why a viewing must end, other than its time. */
   public Optional<Denial> objection(Admitted admitted) {
+    return objection(admitted, false);
+  }
+
+  /**
+   * The same, where {@code hasRead} says that the log was read after the ticket came. A sale that
+   * this copy lacks even then was lost in a restore.
+   */
+  public Optional<Denial> objection(Admitted admitted, boolean hasRead) {
     Ticket ticket = admitted.ticket;
     if (!tickets.hasKey(ticket.keyId())) {
       return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
     }
+    // Read first, since the copy may move on meanwhile.
+    long heardUpTo = AccessState.serialAt(log.index());
+    String cluster = log.clusterId();
     AccessState state = log.part(AccessState.KIND);
-    long serial = state.serialOf(ticket, log.clusterId());
+    long serial = state.serialOf(ticket, cluster);
+    boolean heardOfSale = hasRead || (!cluster.isEmpty() && serial <= heardUpTo);
     long revoked = state.revocationSerial(admitted.revocationKeys);
-    if (serial < revoked) {
-      return Optional.of(new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked));
+    if (revoked > 0 && state.precedingSerial(ticket.epoch(), serial) < revoked) {
+      return Optional.of(
+          heardOfSale || serial < revoked
+              ? new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked)
+              : new Denial(
+                  Kind.SITE, "this site has not heard of the ticket's sale yet", ticket, revoked));
     }
     // After the revocations, of which the floor takes the place.
     long floor = state.horizon().floor();
@@ -95,10 +132,10 @@ public record TicketJudge(
     }
     ShowEntry show = log.part(ShowCatalogue.KIND).listing(admitted.showId);
     if (!show.unpublished()) {
-      return cancellation(ticket, serial);
+      return cancellation(ticket, serial, heardOfSale && log.caughtUp());
     }
     return Optional.of(
-        ticket.showSerial() <= show.serial()
+        ticket.showSerial() <= show.serial() || (heardOfSale && ticket.epoch() != Ancestry.NO_EPOCH)
             ? new Denial(Kind.SHOW, "the show has been unpublished", ticket)
             : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
   }
@@ -109,12 +146,10 @@ public record TicketJudge(
         .filter(showing -> showing.startMs() == ticket.extras().startMs());
   }
 
-  private Optional<Denial> cancellation(Ticket ticket, long soldAtSerial) {
+  private Optional<Denial> cancellation(Ticket ticket, long soldAtSerial, boolean heardOfSale) {
     if (ticket.extras().showing().isEmpty()) {
       return Optional.empty();
     }
-    // Read first, since the copy may move on meanwhile.
-    boolean heardOfSale = AccessState.serialAt(log.index()) >= soldAtSerial;
     Optional<Long> scheduledAt = showingOf(ticket).map(log.part(Showings.KIND)::indexOf);
     if (scheduledAt.isPresent() && AccessState.serialAt(scheduledAt.get()) <= soldAtSerial) {
       return Optional.empty();

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.http.HttpError;
@@ -14,6 +15,7 @@ import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,7 +103,9 @@ class ControlServerTest {
         assertRefused(cluster, "none", "registrar1", call, 401);
       }
       for (String token : List.of(operatorToken, seller, "none")) {
-        assertRefused(cluster, token, "registrar1", LogCall.RAFT, 403);
+        for (LogCall<?, ?> call : List.of(LogCall.RAFT, LogCall.HALT, LogCall.ADOPT)) {
+          assertRefused(cluster, token, "registrar1", call, 403);
+        }
         for (String node : List.of("registrar1", "origin1", "s1")) {
           assertRefused(cluster, token, node, LogCall.FEED, 403);
           assertRefused(cluster, token, node, LogCall.PIECE, 403);
@@ -117,6 +121,28 @@ class ControlServerTest {
       assertThatThrownBy(() -> proposeNonsense(operator).orThrow())
           .isInstanceOf(LogUnavailableException.class)
           .hasMessageContaining("Nothing was changed");
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  @Test
+  void aMarkThatReadOnlyKeysHaveKeptFoundsNoSecondLog() throws Exception {
+    List<Node> nodes = new ArrayList<>();
+    try (TestCluster cluster = new TestCluster(folder);
+        ControlClient operator = new ControlClient(cluster.file)) {
+      Path afar = folder.resolve("afar.yaml");
+      Files.writeString(
+          afar, Files.readString(cluster.path).replaceFirst("127.0.0.1", "192.0.2.1"));
+      assertThat(ControlServer.noFollowerHasACopy(ClusterFile.read(afar))).isFalse();
+
+      FileUtils.touch(cluster.file.dataFolder("s1").resolve("control/log").toFile());
+      start(cluster, "registrar1", nodes);
+      start(cluster, "registrar2", nodes);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () -> assertThat(proposeNonsense(operator)).asString().contains("founds no log"));
     } finally {
       nodes.forEach(Node::close);
     }

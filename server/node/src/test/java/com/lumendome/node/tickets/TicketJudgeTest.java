@@ -374,6 +374,15 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aSiteWithNoCopyOfTheLogCallsNoShowingCancelled() {
+    String ticket =
+        issue("ann", Ticket.OPEN, new Ticket.Extras("", "gala", 5_000, Optional.empty()));
+    log = new MemoryLog("");
+    log.setCaughtUp(false);
+    assertDenied(ticket, Kind.SITE, "has not heard of the showing");
+  }
+
+  @Test
   void aCancelledShowingsTicketStaysDeadWhenTheSameIsScheduledAgain() throws IOException {
     Showing gala = new Showing("gala", SHOW.toString(), 5_000, "origin1", 0, false);
     Ticket.Extras extras = new Ticket.Extras("", "gala", 5_000, Optional.empty());
@@ -465,6 +474,7 @@ class TicketJudgeTest {
                 false,
                 log.clusterId(),
                 null,
+                0,
                 extras));
   }
 

@@ -39,6 +39,7 @@ public final class ControlState {
 
   private final Map<String, ControlPart> parts = new TreeMap<>();
   private final LinkedHashMap<Long, Applied> recent = new LinkedHashMap<>();
+  private final Ancestry ancestry;
   private long forgottenUpTo;
   private List<String> members;
   private volatile LogPosition at;
@@ -54,6 +55,13 @@ public final class ControlState {
         throw new UncheckedIOException("a snapshot of the control log cannot be read", e);
       }
     }
+    ancestry =
+        parts.values().stream()
+            .filter(Ancestry.Keeper.class::isInstance)
+            .map(part -> ((Ancestry.Keeper) part).ancestry())
+            .findAny()
+            .orElseGet(Ancestry::new);
+    ancestry.reach(at.index());
   }
 
   /** The state after every entry. */
@@ -67,6 +75,24 @@ public final class ControlState {
     return at;
   }
 
+  public Ancestry ancestry() {
+    return ancestry;
+  }
+
+  public Ancestry.EntryName lastEntry() {
+    return ancestry.nameOf(at.index());
+  }
+
+  /**
+   * Jumps to the start of a generation, with an epoch of its own. See {@link Ancestry.EpochSpan}.
+   */
+  public void beginGeneration(long generation, long epoch, List<String> group, boolean dropsRest) {
+    long first = generation * LogPosition.GENERATION;
+    ancestry.add(new Ancestry.EpochSpan(epoch, first, first, dropsRest));
+    members = group;
+    at = new LogPosition(at.cluster(), at.term(), first, epoch);
+  }
+
   @SuppressWarnings("unchecked") // Each kind made its own part.
   public <P extends ControlPart> P part(PartKind<P> kind) {
     return (P) Objects.requireNonNull(parts.get(kind.name()), kind.name());
@@ -75,7 +101,7 @@ public final class ControlState {
   public Applied apply(LoggedChange entry) {
     LogChange change = entry.change();
     Applied applied = new Applied(0, false, new byte[0]);
-    if (change.part().isEmpty()) {
+    if (change.beginsTerm()) {
       members = List.of(new String(change.bytes(), UTF_8).split(","));
     } else if (recent.containsKey(change.id())) {
       applied = recent.get(change.id());
@@ -86,6 +112,7 @@ public final class ControlState {
         forgottenUpTo = recent.pollFirstEntry().getValue().index();
       }
     }
+    ancestry.note(entry);
     // The first entry's random id names the cluster for good.
     String cluster = at.cluster().isEmpty() ? "%016x".formatted(change.id()) : at.cluster();
     at = new LogPosition(cluster, entry.term(), entry.index(), change.id());

@@ -20,4 +20,8 @@ public record LogChange(long id, long after, String part, byte[] bytes) {
   public static LogChange newTerm(long id, List<String> members) {
     return new LogChange(id, 0, "", String.join(",", members).getBytes(UTF_8));
   }
+
+  boolean beginsTerm() {
+    return part.isEmpty();
+  }
 }

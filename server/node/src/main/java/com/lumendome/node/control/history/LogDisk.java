@@ -26,6 +26,12 @@ public interface LogDisk {
   /** Declares that the disk lacks nothing, so that a later start finds it {@link DiskTrust#OWN}. */
   void seal() throws IOException;
 
+  /** Takes that back, as of the next {@link #rewrite}. */
+  void unseal();
+
+  /** Whether something beside the log, such as a file's renaming, has voided the seal. */
+  boolean sealIsBroken();
+
   /** Waits until what was appended would survive a power cut. */
   void sync() throws IOException;
 }

@@ -72,10 +72,14 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   /** A folder that was sealed for another {@code owner} counts as a copy. */
   public LogFile(Path folder, String owner, String boot) {
-    file = folder.resolve("log");
+    file = fileIn(folder);
     sealFile = folder.resolve("seal");
     this.owner = owner;
     this.boot = boot;
+  }
+
+  public static Path fileIn(Path folder) {
+    return folder.resolve("log");
   }
 
   /** False if another process has the folder. One that cannot be written to needs no lock. */
@@ -121,7 +125,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     } catch (IOException e) {
       // A power cut leaves this too, in a record that was never acknowledged.
       LOG.warn("{} is used only up to index {}: {}", file, loaded.last().index(), e.toString());
-      sealedIn = sealedIn == null ? null : "";
+      unseal();
     }
     DiskTrust sealed = own ? DiskTrust.OWN : DiskTrust.UNSURE;
     Found found = new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed);
@@ -219,6 +223,21 @@ public final class LogFile implements LogDisk, AutoCloseable {
     own = true;
     appendSeal(file, sealedIn);
     sync();
+  }
+
+  @Override
+  public void unseal() {
+    own = false;
+    sealedIn = sealedIn == null ? null : "";
+  }
+
+  @Override
+  public boolean sealIsBroken() {
+    try {
+      return own && !era().equals(sealedIn) && Files.exists(file) && Files.exists(sealFile);
+    } catch (IOException gone) {
+      return false;
+    }
   }
 
   @Override

@@ -30,6 +30,9 @@ final class JoinRule {
   private static final String OR_SET_ASIDE =
       ", or set that node's folder aside if it is from another cluster";
 
+  private static final String OR_SKIP =
+      ". If they are gone for good, run 'lumen control rebuild --skip-silent'";
+
   private JoinRule() {}
 
   /**
@@ -38,6 +41,10 @@ final class JoinRule {
    */
   static Verdict judge(
       String self, LogHost host, LogCensus members, @Nullable LogCensus followers) {
+    LogCensus rebuilding = members.where(other -> Boolean.TRUE.equals(other.rebuilding()));
+    if (rebuilding.count() > 0) {
+      return new Wait("it waits for " + rebuilding.names() + " to rebuild the log");
+    }
     LogStanding own = members.of(self);
     LogCensus kin = members.where(other -> !other.last().isForeignTo(own.last()));
     if (kin.clusters() > 1 || (members.clusters() > 1 && kin.count() == 1)) {
@@ -67,32 +74,27 @@ final class JoinRule {
   private static Verdict judgeBy(
       LogCensus followers, String self, LogHost host, LogCensus members) {
     LogStanding best = members.of(members.best());
-    List<String> silentOrigins = followers.silentOf(host.origins());
 
     LogCensus all = members.and(followers.where(other -> !other.last().isForeignTo(best.last())));
     LogStanding newest = all.of(all.best());
-    String first = host.members().getFirst();
-    Verdict renumber = self.equals(first) ? new Renumber() : new Wait("it waits for " + first);
+    List<String> silent =
+        all.silentOf(
+            Stream.of(host.members(), host.origins(), host.sites()).flatMap(List::stream).toList());
+    Verdict renumber = renumberUnless(silent, self, host);
     if (!isOfThisGroup(newest, host)) {
       if (!host.groupWasChanged()) {
         return new Wait(all.best() + " has the log of other registrars" + REBUILD + OR_SET_ASIDE);
       }
-      return silentOrigins.isEmpty()
-          ? renumber
-          : new Wait("it waits for " + String.join(" and ", silentOrigins));
+      return renumber;
     }
     if (newest.last().compareTo(best.last()) > 0) {
       return new Wait(
           all.best() + " has changes that the registrars lack" + REBUILD + OR_SET_ASIDE);
     }
-    List<String> silent =
-        all.silentOf(
-            Stream.of(host.members(), host.origins(), host.sites()).flatMap(List::stream).toList());
+
     if (best.last().index() == 0 && !silent.isEmpty() && !host.isProvablyNew()) {
       return new Wait(
-          "it founds no log while "
-              + String.join(", ", silent)
-              + " may hold one. If they are gone for good, run 'lumen control rebuild --skip-silent'");
+          "it founds no log while " + String.join(", ", silent) + " may hold one" + OR_SKIP);
     }
     LogCensus lost = members.where(other -> other.trust() == DiskTrust.LOST);
     if (best.unused() || lost.count() < 2) {
@@ -102,6 +104,16 @@ final class JoinRule {
     return lost.count() == host.members().size() && lost.where(LogStanding::unused).count() < 2
         ? renumber
         : new Wait("the disks of " + lost.names() + " are empty or copies" + REBUILD);
+  }
+
+  /** Only the operator may pass over a silent node, since it alone may hold a revocation. */
+  private static Verdict renumberUnless(List<String> silent, String self, LogHost host) {
+    if (!silent.isEmpty()) {
+      return new Wait(
+          "it waits for " + String.join(", ", silent) + ", which may have later changes" + OR_SKIP);
+    }
+    String first = host.members().getFirst();
+    return self.equals(first) ? new Renumber() : new Wait("it waits for " + first);
   }
 
   private static boolean isOfThisGroup(LogStanding standing, LogHost host) {

@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
@@ -29,13 +30,22 @@ record LogCensus(Map<String, LogStanding> answers) {
                   (standing, failure) -> {
                     if (failure == null) {
                       answers.put(node, standing);
-                    } else if (failure instanceof HttpError error
-                        && error.status() == NO_SUCH_PATH) {
+                    } else if (isFromEarlierRelease(failure)) {
                       answers.put(node, LogStanding.EMPTY);
                     }
                   });
     }
     return CompletableFuture.allOf(asked).handle((_, _) -> new LogCensus(answers));
+  }
+
+  /** Whether a question failed since the node does not know it. */
+  static boolean isFromEarlierRelease(Throwable failure) {
+    return failure instanceof HttpError error && error.status() == NO_SUCH_PATH;
+  }
+
+  /** Those that know of committed changes which a log of this ancestry would drop. */
+  LogCensus losersTo(Ancestry log) {
+    return where(node -> node.applied() != null && !log.mayReplace(node.applied()));
   }
 
   LogCensus and(LogCensus other) {

@@ -20,8 +20,10 @@ import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -54,6 +56,9 @@ public final class LogFollower extends LogReplica {
   private long heardLeaderMs;
   private boolean downloading;
 
+  /** By source, a snapshot that has turned out to lack entries of this copy. */
+  private final Map<String, LogPosition> forks = new HashMap<>();
+
   /** {@code relays} are the other followers that it may follow. */
   public LogFollower(
       String self,
@@ -70,7 +75,10 @@ public final class LogFollower extends LogReplica {
     saver = new LogSaver(host, disk, () -> history);
     feed = new LogFeed(host, () -> history.snapshot(), this::page);
     host.serve(
-        LogCall.STANDING, _ -> completedFuture(LogStanding.of(history, 0, DiskTrust.UNSURE, null)));
+        LogCall.STANDING,
+        _ ->
+            completedFuture(
+                LogStanding.of(history, 0, DiskTrust.UNSURE, null, state.lastEntry(), false)));
     host.serve(LogCall.READ, asked -> readThroughSource(asked.hops()));
   }
 
@@ -147,8 +155,10 @@ public final class LogFollower extends LogReplica {
         && host.nowMs() - startedMs >= PATIENCE_MS;
   }
 
-  private static boolean fits(FeedPage page) {
-    return page.fit() != FeedPage.Fit.FOREIGN && page.fit() != FeedPage.Fit.FORKED;
+  private boolean fits(FeedPage page) {
+    return page.fit() != FeedPage.Fit.FOREIGN
+        && page.fit() != FeedPage.Fit.FORKED
+        && !forks.containsValue(page.snapshot());
   }
 
   private boolean leadsToLeader(FeedPage page) {
@@ -188,10 +198,12 @@ public final class LogFollower extends LogReplica {
               boolean live = !page.via().isEmpty();
               if (!fits(page) && live && asked.equals(state.at())) {
                 refuse(page.snapshot());
-              } else if (page.fit() == FeedPage.Fit.BEHIND && (live || page.vouches())) {
+              } else if (page.fit() == FeedPage.Fit.BEHIND
+                  && fits(page)
+                  && (live || page.vouches())) {
                 download(source, page);
               } else if (!page.entries().isEmpty() && (live || page.vouches())) {
-                apply(page.entries());
+                apply(asked, page.entries());
               }
               return page;
             });
@@ -205,28 +217,38 @@ public final class LogFollower extends LogReplica {
               (snapshot, failure) -> {
                 downloading = false;
                 if (failure == null) {
-                  Background.guarded(() -> install(snapshot)).run();
+                  Background.guarded(() -> install(source, snapshot)).run();
                 }
               });
     }
   }
 
-  private void install(LogSnapshot snapshot) {
-    if (snapshot.at().index() > index() && !snapshot.at().isForeignTo(state.at())) {
+  private void install(String source, LogSnapshot snapshot) {
+    if (snapshot.at().index() <= index() || snapshot.at().isForeignTo(state.at())) {
+      return;
+    }
+    ControlState next = new ControlState(kinds, snapshot);
+    if (next.ancestry().mayReplace(state.lastEntry())) {
       accept();
-      state = new ControlState(kinds, snapshot);
+      forks.clear();
+      state = next;
       history = new LogHistory(snapshot);
       changed();
+    } else {
+      forks.put(source, snapshot.at());
     }
   }
 
-  private void apply(List<LoggedChange> entries) {
+  /** This copy may have moved on since it {@code asked}, even along another log. */
+  private void apply(LogPosition asked, List<LoggedChange> entries) {
+    long previousId = asked.id();
     for (LoggedChange entry : entries) {
-      if (entry.index() == index() + 1) {
+      if (entry.index() == index() + 1 && previousId == state.at().id()) {
         accept();
         history.put(entry);
         state.apply(entry);
       }
+      previousId = entry.change().id();
     }
     changed();
     if (history.isDueForCompaction(index())) {

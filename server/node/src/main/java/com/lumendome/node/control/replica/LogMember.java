@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class LogMember extends LogReplica {
   private static final int CENSUS_MS = 700;
   private static final int RETRY_MS = 300;
-  private static final int REBUILD_CENSUS_MS = 3_000;
+  private static final int SEAL_CHECK_MS = 250;
 
   /** The library finds a member's last entry by going back one for each round trip. */
   private static final int FAR_BEHIND = 32;
@@ -55,11 +55,18 @@ public final class LogMember extends LogReplica {
   private final LogDisk disk;
   private final RaftStorage storage;
   private final LogFeed feed;
+  private final LogRebuild rebuild;
   private DiskTrust trust;
   private @Nullable RaftVoter voter;
 
   /** Counts the tries to join, so that a late answer to an earlier one does nothing. */
   private int attempt;
+
+  /** The try that is a rebuild, for which the other members wait. */
+  private int rebuildAttempt = -1;
+
+  private boolean hasVoted;
+  private volatile boolean startedCold;
 
   private String waitsBecause = "it is starting";
   private boolean logExists;
@@ -84,12 +91,21 @@ public final class LogMember extends LogReplica {
     host.serve(LogCall.RAFT, letter -> completedFuture(receive(letter)));
     host.serve(LogCall.READ, this::serveRead);
     host.serve(LogCall.PROPOSE, this::serveProposal);
-    host.serve(LogCall.REBUILD, this::rebuild);
+    rebuild = new LogRebuild(this, host);
+    host.serve(LogCall.REBUILD, rebuild::forOperator);
+    host.serve(LogCall.HALT, _ -> halt());
+    host.serve(LogCall.ADOPT, this::adopt);
   }
 
   @Override
   public void start() {
     joinAfter(0);
+    keepSealed();
+  }
+
+  @Override
+  public boolean startedCold() {
+    return startedCold;
   }
 
   @Override
@@ -112,7 +128,9 @@ public final class LogMember extends LogReplica {
   }
 
   private LogStanding standing() {
-    return LogStanding.of(storage.history(), storage.term(), trust, knownLeader);
+    boolean rebuilding = voter == null && attempt == rebuildAttempt;
+    return LogStanding.of(
+        storage.history(), storage.term(), trust, knownLeader, state.lastEntry(), rebuilding);
   }
 
   private boolean lags() {
@@ -222,12 +240,7 @@ public final class LogMember extends LogReplica {
     }
     // Not sooner: the others must see how many disks were lost until two members have joined.
     if (leader != null && trust != DiskTrust.OWN) {
-      try {
-        disk.seal();
-        trust = DiskTrust.OWN;
-      } catch (IOException e) {
-        diskFailed(e);
-      }
+      seal();
     }
     if (doesItsPart()) {
       noteFit();
@@ -242,6 +255,23 @@ public final class LogMember extends LogReplica {
     return voter != null
         && (storage.history().last().index() == 0
             || (knownLeader != null && caughtUp() && !lags()));
+  }
+
+  private void seal() {
+    try {
+      disk.seal();
+      trust = DiskTrust.OWN;
+    } catch (IOException e) {
+      diskFailed(e);
+    }
+  }
+
+  /** A member that runs knows that its files are its own, whatever happens beside them. */
+  private void keepSealed() {
+    if (voter != null && disk.sealIsBroken()) {
+      seal();
+    }
+    host.after(SEAL_CHECK_MS, this::keepSealed);
   }
 
   private void diskFailed(Throwable failure) {
@@ -274,20 +304,20 @@ public final class LogMember extends LogReplica {
     }
   }
 
-  private void retryIfFailed(int mine, @Nullable Throwable failure) {
+  void retryIfFailed(int mine, @Nullable Throwable failure) {
     if (failure != null && mine == attempt) {
       waitsBecause = Causes.describe(failure);
-      joinAfter(RETRY_MS);
+      joinAfter(mine == rebuildAttempt ? LogHealth.QUIET_MS : RETRY_MS);
     }
   }
 
-  private CompletableFuture<LogCensus> askMembers(int timeoutMs) {
+  CompletableFuture<LogCensus> askMembers(int timeoutMs) {
     List<String> others = host.members().stream().filter(other -> !other.equals(self)).toList();
     return LogCensus.take(host, others, timeoutMs)
         .thenApply(census -> census.and(new LogCensus(Map.of(self, standing()))));
   }
 
-  private List<String> followers() {
+  List<String> followers() {
     return Stream.concat(host.origins().stream(), host.sites().stream()).toList();
   }
 
@@ -302,22 +332,25 @@ public final class LogMember extends LogReplica {
       case JoinRule.AskFollowers() ->
           LogCensus.take(host, followers(), CENSUS_MS)
               .thenCompose(census -> act(mine, members, census));
-      case JoinRule.Renumber() -> rebuild(new LogCall.Rebuild(null, true));
+      case JoinRule.Renumber() -> mine == attempt ? rebuild.unasked() : completedFuture(self);
       case JoinRule.Join() -> {
         LogPosition own = storage.history().last();
         LogCensus kin = members.where(other -> !other.last().isForeignTo(own));
         String best = kin.of(kin.best()).last().compareTo(own) > 0 ? kin.best() : self;
-        yield copyOf(best, kin).thenApply(history -> vote(mine, history, kin.highestTerm()));
+        yield copyOf(best, kin).thenApply(history -> vote(mine, history, kin));
       }
     };
   }
 
-  private CompletableFuture<LogHistory> copyOf(String node, LogCensus census) {
+  CompletableFuture<LogHistory> copyOf(String node, LogCensus census) {
     LogHistory own = storage.history().copy();
     return node.equals(self) ? completedFuture(own) : feed.copy(node, own, census.of(node).last());
   }
 
-  private String vote(int mine, LogHistory history, int term) {
+  /**
+   * Begins to vote with this log, unless that would drop what one of {@code asked} has committed.
+   */
+  String vote(int mine, LogHistory history, LogCensus asked) {
     if (mine != attempt) {
       throw new LogUnavailableException("it began to join again meanwhile");
     }
@@ -325,6 +358,25 @@ public final class LogMember extends LogReplica {
       // The library applies all that follows the snapshot.
       history.compact(state.snapshot());
     }
+    ControlState next = stateAt(history.snapshot());
+    LogCensus losers = asked.losersTo(next.ancestry().after(history.entries()));
+    if (losers.count() > 0) {
+      throw new LogUnavailableException(LogRebuild.parted(losers, asked.best()));
+    }
+    store(history, asked.highestTerm(), next);
+    if (!hasVoted) {
+      hasVoted = true;
+      startedCold = index() > 0 && asked.where(node -> node.leader() != null).count() == 0;
+    }
+    voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
+    return self;
+  }
+
+  private ControlState stateAt(LogSnapshot snapshot) {
+    return state.at().equals(snapshot.at()) ? state : new ControlState(kinds, snapshot);
+  }
+
+  private void store(LogHistory history, int term, ControlState next) {
     try {
       storage.replace(history, term);
     } catch (IOException e) {
@@ -333,74 +385,53 @@ public final class LogMember extends LogReplica {
     }
     diskFailure = null;
     owedIndex = 0;
-    if (!state.at().equals(history.snapshot().at())) {
+    if (!next.at().equals(state.at())) {
       accept();
-      state = new ControlState(kinds, history.snapshot());
+      state = next;
     }
-    voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
-    return self;
   }
 
-  /** Begins a new generation from the best copy there is. The other members then join it. */
-  private CompletableFuture<String> rebuild(LogCall.Rebuild asked) {
-    if (asked.from() == null && knownLeader != null) {
-      return failedFuture(new BadInputException("the control log works, and needs no rebuilding"));
-    }
-    return askMembers(REBUILD_CENSUS_MS)
-        .thenCombine(LogCensus.take(host, followers(), REBUILD_CENSUS_MS), LogCensus::and)
-        .thenCompose(
-            all -> {
-              String source = rebuildSource(asked, all);
-              long generation = all.of(all.best()).last().generation() + 1;
-              int mine = stepOut();
-              return copyOf(source, all)
-                  .thenApply(
-                      history -> vote(mine, renumber(history, generation), all.highestTerm()))
-                  .whenComplete((_, failure) -> retryIfFailed(mine, failure))
-                  .thenApply(
-                      _ -> {
-                        String done =
-                            "rebuilt the control log from %s, which had it up to index %d"
-                                .formatted(source, all.of(source).last().index());
-                        LOG.info("{}", done);
-                        return done;
-                      });
-            });
+  /** Stops voting, and returns the try for which {@link #halt halted} members wait. */
+  int beginRebuild() {
+    rebuildAttempt = stepOut();
+    return rebuildAttempt;
   }
 
-  private String rebuildSource(LogCall.Rebuild asked, LogCensus all) {
-    List<String> silent = all.silentOf(host.members());
-    if (!silent.isEmpty()) {
-      throw new LogUnavailableException(
-          "start " + String.join(" and ", silent) + " first, with an empty folder if need be");
+  /**
+   * Stops voting, and no longer trusts its disk. So it joins again only once both others answer
+   * that they are not rebuilding, even if it restarts meanwhile.
+   */
+  private CompletableFuture<Boolean> halt() {
+    joinAfter(RETRY_MS);
+    if (trust == DiskTrust.OWN) {
+      try {
+        disk.unseal();
+        storage.replace(storage.history(), 0);
+        trust = DiskTrust.UNSURE;
+      } catch (IOException e) {
+        diskFailed(e);
+        return failedFuture(e);
+      }
     }
-    silent = all.silentOf(followers());
-    if (!silent.isEmpty() && !asked.skipSilent()) {
-      throw new LogUnavailableException(
-          String.join(", ", silent)
-              + " did not answer, and may have later changes. Start them, or give --skip-silent");
-    }
-    if (asked.from() == null && all.clusters() > 1) {
-      throw new BadInputException(
-          "the nodes' folders are from several clusters. Name a node of the right one with --from");
-    }
-    String source = asked.from() == null ? all.best() : asked.from();
-    // With no copy anywhere, the operator's word founds the log.
-    if (!all.answers().containsKey(source)
-        || (asked.from() != null && all.of(source).last().cluster().isEmpty())) {
-      throw new BadInputException(source + " offers no copy of the control log");
-    }
-    return source;
+    return completedFuture(true);
   }
 
-  private LogHistory renumber(LogHistory history, long generation) {
-    ControlState state = ControlState.after(kinds, history);
-    LogPosition first =
-        new LogPosition(
-            state.at().cluster(),
-            state.at().term(),
-            generation * LogPosition.GENERATION,
-            host.random().nextLong());
-    return new LogHistory(new LogSnapshot(first, host.members(), state.snapshot().bytes()));
+  /** Gives up another cluster's log, which joining never does. */
+  private CompletableFuture<Boolean> adopt(LogCall.Adopt asked) {
+    LogPosition own = storage.history().last();
+    if (!own.isForeignTo(asked.first()) || own.generation() >= asked.first().generation()) {
+      return completedFuture(false);
+    }
+    int mine = stepOut();
+    return feed.copy(asked.member(), new LogHistory(LogSnapshot.NONE), asked.first())
+        .thenApply(
+            history -> {
+              if (mine == attempt) {
+                store(history, 0, stateAt(history.snapshot()));
+                joinAfter(0);
+              }
+              return true;
+            })
+        .whenComplete((_, failure) -> retryIfFailed(mine, failure));
   }
 }

@@ -148,7 +148,7 @@ public abstract class LogReplica implements ControlLog {
         log.isForeignTo(state.at())
             ? "its data folder is from the cluster %s, and the registrars hold %s. If it was brought from another cluster, set it aside and restart the node. If the registrars are wrong, run 'lumen control rebuild --from %s'"
                 .formatted(clusterId(), log.cluster(), self)
-            : "it has changes that the registrars have lost. Run 'lumen control rebuild --from %s'"
+            : "it has changes that the registrars have lost. Run 'lumen control rebuild --from %s' to keep them, or set its folder aside and restart it to drop them"
                 .formatted(self);
     changed();
   }

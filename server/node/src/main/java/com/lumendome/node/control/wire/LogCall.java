@@ -34,6 +34,15 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
 
   public record Rebuild(@Nullable String from, boolean skipSilent) {}
 
+  /**
+   * Tells a member that another has begun a generation at {@code first}, on the operator's word.
+   */
+  public record Adopt(String member, LogPosition first) {
+    public Adopt {
+      Json.requirePresent(member, first);
+    }
+  }
+
   public static final LogCall<RaftLetter, Boolean> RAFT =
       new LogCall<>("raft", Access.REGISTRAR, RaftLetter.class, Boolean.class);
   public static final LogCall<Read, LogPosition> READ =
@@ -48,6 +57,13 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
       new LogCall<>("standing", Access.NODE_OR_METRICS, Boolean.class, LogStanding.class);
   public static final LogCall<Rebuild, String> REBUILD =
       new LogCall<>("rebuild", Access.OPERATOR, Rebuild.class, String.class);
+
+  /** Has a member stop voting until the one that asks has ended its rebuild. */
+  public static final LogCall<Boolean, Boolean> HALT =
+      new LogCall<>("halt", Access.REGISTRAR, Boolean.class, Boolean.class);
+
+  public static final LogCall<Adopt, Boolean> ADOPT =
+      new LogCall<>("adopt", Access.REGISTRAR, Adopt.class, Boolean.class);
 
   public String path() {
     return "/v1/control/" + name;

@@ -1,5 +1,6 @@
 package com.lumendome.node.control.wire;
 
+import com.lumendome.node.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -44,10 +45,13 @@ public interface LogHost {
   /** Whether the operator has ever replaced the first group of registrars. */
   boolean groupWasChanged();
 
-  /** Whether the keys prove that no log has run in this cluster. */
+  /** Whether the keys and folders prove that no log has run in this cluster. */
   boolean isProvablyNew();
 
   List<String> origins();
 
   List<String> sites();
+
+  /** Completes once {@link #origins} and {@link #sites} are no older than the map in this state. */
+  CompletableFuture<Boolean> takeUpMapOf(ControlState state);
 }

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,24 +28,6 @@ class LogStoriesTest {
   private static final LogCall.Rebuild FROM_THE_BEST = new LogCall.Rebuild(null, false);
 
   private LogWorld world = LogWorld.founded(1);
-
-  private long commit(long number) {
-    return world.propose("o1", number).orThrow().index();
-  }
-
-  private void assertLogIsDown() {
-    world.run(10_000);
-    assertThat(world.propose("o1", -1)).isInstanceOf(Outcome.NotCommitted.class);
-  }
-
-  private void assertAllHave(Long... numbers) {
-    world.runUntil(
-        5_000,
-        () ->
-            Stream.concat(world.members.stream(), FOLLOWERS.stream())
-                .allMatch(
-                    id -> world.log(id).caughtUp() && world.numbers(id).equals(List.of(numbers))));
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"killed", "paused", "cut off", "unable to dial"})
@@ -62,7 +43,7 @@ class LogStoriesTest {
       }
       long faultMs = world.nowMs;
       CompletableFuture<Long> read = world.log("s1").read();
-      long index = commit(1);
+      long index = world.commit(1);
       world.runUntil(
           3_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
 
@@ -77,7 +58,7 @@ class LogStoriesTest {
       world = LogWorld.founded(seed);
       world.forbidToDial(world.leader());
       world.run(5_000);
-      long index = commit(1);
+      long index = world.commit(1);
       world.runUntil(
           2_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
     }
@@ -85,27 +66,27 @@ class LogStoriesTest {
 
   @Test
   void withTwoDownAChangeIsDeniedForGoodAndARestartedSiteTakesTheOriginsWord() {
-    commit(1);
-    assertAllHave(1L);
+    world.commit(1);
+    world.assertAllHave(1L);
     world.kill("r1");
     world.kill("r2");
     world.restartOn("s1", new SimulatedDisk());
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThat(world.log("s1").caughtUp()).isTrue();
     assertThat(world.numbers("s1")).containsExactly(1L);
     assertThat(world.log("s1").health().trouble()).contains("no leader");
 
     world.start("r1");
-    commit(2);
+    world.commit(2);
     world.start("r2");
-    assertAllHave(1L, 2L);
+    world.assertAllHave(1L, 2L);
   }
 
   @Test
   void aLoneMemberVouchesForNobody() {
     world.separate("r3", ALL.stream().filter(id -> !id.equals("s1")).toList());
     world.kill("s1");
-    commit(1);
+    world.commit(1);
     world.separate("s1", List.of("r1", "r2", "o1", "s2"));
     world.start("s1");
     world.run(10_000);
@@ -117,8 +98,8 @@ class LogStoriesTest {
     world.separate("s1", MEMBERS);
     world.separate("s2", List.of("r1", "r2", "r3", "o1"));
     world.restartOn("s2", new SimulatedDisk());
-    commit(1);
-    assertAllHave(1L);
+    world.commit(1);
+    world.assertAllHave(1L);
     assertThat(world.log("s2").health().hearsLeader()).isTrue();
   }
 
@@ -128,18 +109,18 @@ class LogStoriesTest {
   void aRolledBackMemberDoesNotVoteUntilItHasHeardBothOthers(DiskTrust seenAs) {
     SimulatedDisk backup = world.disks.get("r1").backup(seenAs);
     world.kill("r3");
-    commit(1);
+    world.commit(1);
     world.kill("r2");
     world.restartOn("r1", backup);
     world.restartOn("o1", new SimulatedDisk());
     world.kill("s1");
     world.kill("s2");
     world.start("r3");
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThat(world.log("r1").health().trouble()).contains("waits for r2");
 
     List.of("r2", "s1", "s2").forEach(world::start);
-    assertAllHave(1L);
+    world.assertAllHave(1L);
   }
 
   @Test
@@ -147,42 +128,42 @@ class LogStoriesTest {
     String cluster = world.log("o1").clusterId();
     assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("works");
     world.kill("r3");
-    long index = commit(1);
+    long index = world.commit(1);
     world.run(100);
     world.restartOn("r1", new SimulatedDisk());
     world.restartOn("r2", new SimulatedDisk());
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("start r3");
     world.start("r3");
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThat(world.log("r1").health().trouble()).contains("lumen control rebuild");
     world.kill("s2");
     assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("s2 did not");
 
     world.rebuild(new LogCall.Rebuild(null, true));
     world.start("s2");
-    assertThat(commit(2)).isGreaterThan(index + LogPosition.GENERATION / 2);
-    assertAllHave(1L, 2L);
+    assertThat(world.commit(2)).isGreaterThan(index + LogPosition.GENERATION / 2);
+    world.assertAllHave(1L, 2L);
     assertThat(world.log("r2").clusterId()).isEqualTo(cluster);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"r1 r2 o1", "r1 r2 r3 o1 s1"})
   void emptiedNodesThatAreCutOffFoundNoSecondLog(String ids) {
-    commit(1);
+    world.commit(1);
     world.run(100);
     List<String> emptied = List.of(ids.split(" "));
     for (String id : emptied) {
       world.separate(id, ALL.stream().filter(other -> !emptied.contains(other)).toList());
       world.restartOn(id, new SimulatedDisk());
     }
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThat(world.log("r1").health().trouble()).contains("s2 may hold one");
 
     world.heal();
-    assertLogIsDown();
+    world.assertLogIsDown();
     world.rebuild(FROM_THE_BEST);
-    assertAllHave(1L);
+    world.assertAllHave(1L);
   }
 
   @ParameterizedTest
@@ -192,60 +173,60 @@ class LogStoriesTest {
     world.provablyNew = newKeys;
     List.of("r1", "r2", "r3", "o1", "s1").forEach(world::start);
     if (!newKeys) {
-      assertLogIsDown();
+      world.assertLogIsDown();
       world.rebuild(new LogCall.Rebuild(null, true));
     }
-    commit(1);
+    world.commit(1);
     world.start("s2");
-    assertAllHave(1L);
+    world.assertAllHave(1L);
   }
 
   @Test
   void threeEmptyMembersFoundNoSecondLog() {
-    commit(1);
+    world.commit(1);
     world.run(100);
     ALL.forEach(world::kill);
     MEMBERS.forEach(id -> world.restartOn(id, new SimulatedDisk()));
     world.run(10_000);
     FOLLOWERS.forEach(world::start);
-    assertLogIsDown();
+    world.assertLogIsDown();
 
     world.rebuild(FROM_THE_BEST);
-    assertAllHave(1L);
+    world.assertAllHave(1L);
   }
 
   @Test
   void aWholeClusterThatIsRestoredComesBackByItselfAndUsesNoIndexAgain() {
-    commit(1);
+    world.commit(1);
     Map<String, SimulatedDisk> backups = new HashMap<>();
     ALL.forEach(id -> backups.put(id, world.disks.get(id).backup(DiskTrust.LOST)));
-    LongStream.range(2, 9).forEach(this::commit);
-    long used = commit(9);
+    LongStream.range(2, 9).forEach(world::commit);
+    long used = world.commit(9);
     ALL.forEach(id -> world.restartOn(id, backups.get(id)));
-    assertAllHave(1L);
-    assertThat(commit(10)).isGreaterThan(used);
+    world.assertAllHave(1L);
+    assertThat(world.commit(10)).isGreaterThan(used);
   }
 
   @Test
   void followersNoticeARollbackThatEveryMemberMissed() {
     Map<String, SimulatedDisk> images = new HashMap<>();
     MEMBERS.forEach(id -> images.put(id, world.disks.get(id).backup(DiskTrust.OWN)));
-    commit(1);
-    commit(2);
+    world.commit(1);
+    world.commit(2);
     world.run(100);
     MEMBERS.forEach(id -> world.restartOn(id, images.get(id)));
-    assertLogIsDown();
+    world.assertLogIsDown();
     assertThat(world.log("s1").caughtUp()).isFalse();
     assertThat(world.log("s1").health().trouble()).contains("rebuild --from s1");
 
     world.rebuild(new LogCall.Rebuild("s1", false));
-    assertAllHave(1L, 2L);
+    world.assertAllHave(1L, 2L);
   }
 
   @Test
   void aNewFirstGroupTakesOverByItself() {
     for (List<String> group : List.of(List.of("r1", "r2", "r4"), List.of("r5", "r6", "r7"))) {
-      commit(world.numbers("o1").size() + 1L);
+      world.commit(world.numbers("o1").size() + 1L);
       world.run(100);
       world.members.forEach(world::kill);
       world.members = group;
@@ -256,8 +237,8 @@ class LogStoriesTest {
       FOLLOWERS.forEach(world::start);
       world.run(3_000);
     }
-    commit(3);
-    assertAllHave(1L, 2L, 3L);
+    world.commit(3);
+    world.assertAllHave(1L, 2L, 3L);
   }
 
   @ParameterizedTest
@@ -268,7 +249,7 @@ class LogStoriesTest {
     other.run(100);
     world.restartOn(id, other.disks.get(id).backup(DiskTrust.LOST));
     world.run(5_000);
-    commit(1);
+    world.commit(1);
 
     assertThat(world.log(id).caughtUp()).isFalse();
     assertThat(world.log(id).health().refuses()).isTrue();
@@ -277,7 +258,7 @@ class LogStoriesTest {
         .contains("aside")
         .contains("rebuild --from");
     world.restartOn(id, new SimulatedDisk());
-    assertAllHave(1L);
+    world.assertAllHave(1L);
   }
 
   /** More entries than the library keeps, and it trims them just after a restart. */
@@ -299,7 +280,7 @@ class LogStoriesTest {
     world.kill(world.leader());
     world.heal();
     long faultMs = world.nowMs;
-    commit(-1);
+    world.commit(-1);
     assertThat(world.nowMs - faultMs).isLessThan(3_000);
     world.runUntil(1_000, () -> world.numbers("r3").size() == 45_001);
   }
@@ -314,7 +295,7 @@ class LogStoriesTest {
         world.start(id);
         world.run(world.random.nextInt(3) * (long) world.random.nextInt(1_000));
       }
-      assertAllHave();
+      world.assertAllHave();
     }
   }
 
@@ -324,7 +305,7 @@ class LogStoriesTest {
         .isEqualTo(new Outcome.Refused("no number"));
     assertThat(world.finish(world.log("o1").propose(Tally.KIND, new byte[1 << 20])))
         .isInstanceOf(Outcome.Refused.class);
-    commit(1);
-    assertAllHave(1L);
+    world.commit(1);
+    world.assertAllHave(1L);
   }
 }

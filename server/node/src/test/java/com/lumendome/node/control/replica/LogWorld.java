@@ -3,13 +3,19 @@ package com.lumendome.node.control.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.Causes;
+import com.lumendome.node.control.ControlParts;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.Tally;
+import com.lumendome.node.control.history.ControlState;
+import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.HttpError;
+import com.lumendome.node.showings.Showings;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +48,12 @@ final class LogWorld {
 
   List<String> members = MEMBERS;
   boolean provablyNew;
+
+  /**
+   * Whether members that start from now on know the sites only from the map in a copy of the log.
+   */
+  boolean filesLackSites;
+
   double lossShare;
   int mostDelayMs = 3;
   long nowMs = 1_000_000;
@@ -51,6 +63,7 @@ final class LogWorld {
   private final Map<String, Run> running = new TreeMap<>();
   private final Set<List<String>> cuts = new HashSet<>();
   private final Set<String> mute = new HashSet<>();
+  private final Set<List<String>> firewalled = new HashSet<>();
   private long order;
 
   LogWorld(long seed) {
@@ -65,10 +78,24 @@ final class LogWorld {
     return world;
   }
 
+  /** Each node's disk, as it shows once it is put back. */
+  Map<String, SimulatedDisk> backUp(List<String> ids, DiskTrust seenAs) {
+    Map<String, SimulatedDisk> backups = new TreeMap<>();
+    ids.forEach(id -> backups.put(id, disks.get(id).backup(seenAs)));
+    return backups;
+  }
+
+  /** Stops those nodes, and puts copies of the backups in place. */
+  void restore(Map<String, SimulatedDisk> backups) {
+    backups.keySet().forEach(this::kill);
+    backups.forEach((id, backup) -> disks.put(id, backup.backup(backup.trust())));
+  }
+
   void start(String id) {
     Run run = new Run(id);
     SimulatedDisk disk = disks.computeIfAbsent(id, _ -> new SimulatedDisk());
-    List<PartKind<?>> kinds = List.of(Tally.KIND);
+    List<PartKind<?>> kinds = new ArrayList<>(ControlParts.all());
+    kinds.add(Tally.KIND);
     List<String> relays = FOLLOWERS.stream().filter(other -> !other.equals(id)).toList();
     run.log =
         FOLLOWERS.contains(id)
@@ -112,7 +139,12 @@ final class LogWorld {
     mute.add(id);
   }
 
+  void forbidToDial(String id, String other) {
+    firewalled.add(List.of(id, other));
+  }
+
   void heal() {
+    firewalled.clear();
     cuts.clear();
     mute.clear();
   }
@@ -136,8 +168,39 @@ final class LogWorld {
     return finish(log(at).propose(Tally.KIND, Tally.change(number, Long.BYTES)));
   }
 
+  long commit(long number) {
+    return propose("o1", number).orThrow().index();
+  }
+
+  /** Commits enough for the log to write a snapshot, and changes no part. */
+  void lengthen() {
+    for (int i = 0; i < 6; i++) {
+      finish(log("o1").propose(Showings.KIND, new byte[Proposer.MAX_CHANGE_BYTES]));
+    }
+  }
+
+  void assertLogIsDown() {
+    run(10_000);
+    assertThat(propose("o1", -1)).isInstanceOf(Outcome.NotCommitted.class);
+  }
+
+  void assertAllHave(Long... numbers) {
+    runUntil(
+        5_000,
+        () ->
+            Stream.concat(members.stream(), FOLLOWERS.stream())
+                .allMatch(id -> log(id).caughtUp() && numbers(id).equals(List.of(numbers))));
+  }
+
   String rebuild(LogCall.Rebuild asked) {
-    return finish(running.get("o1").ask(members.getFirst(), LogCall.REBUILD, asked, 30_000));
+    return finish(beginRebuild(asked));
+  }
+
+  /** The operator reaches the first member, whatever is cut. */
+  CompletableFuture<String> beginRebuild(LogCall.Rebuild asked) {
+    Run first = running.get(members.getFirst());
+    return first.submit(
+        () -> first.handlers.get(LogCall.REBUILD).apply(asked).thenApply(String.class::cast));
   }
 
   <T> T finish(CompletableFuture<T> future) {
@@ -186,6 +249,7 @@ final class LogWorld {
         new HashMap<>();
     private LogReplica log;
     private long pausedUntilMs;
+    private boolean knowsSites = !filesLackSites;
 
     Run(String id) {
       this.id = id;
@@ -214,7 +278,7 @@ final class LogWorld {
         String node, LogCall<Q, A> call, Q question, int timeoutMs) {
       CompletableFuture<A> answer = new CompletableFuture<>();
       after(timeoutMs, () -> answer.completeExceptionally(new IOException(node + " is silent")));
-      if (mute.contains(id)) {
+      if (mute.contains(id) || firewalled.contains(List.of(id, node))) {
         return answer;
       }
       BiConsumer<Object, Throwable> reply =
@@ -301,7 +365,13 @@ final class LogWorld {
 
     @Override
     public List<String> sites() {
-      return FOLLOWERS.subList(1, 3);
+      return knowsSites ? FOLLOWERS.subList(1, 3) : List.of();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {
+      knowsSites |= state.at().index() > 0;
+      return CompletableFuture.completedFuture(true);
     }
   }
 }

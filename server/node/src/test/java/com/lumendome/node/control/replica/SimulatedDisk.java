@@ -31,7 +31,7 @@ final class SimulatedDisk implements LogDisk {
   void losePower() {
     written = synced.copy();
     writtenTerm = syncedTerm;
-    trust = trust == DiskTrust.OWN ? DiskTrust.UNSURE : trust;
+    unseal();
   }
 
   DiskTrust trust() {
@@ -67,6 +67,16 @@ final class SimulatedDisk implements LogDisk {
   public void seal() throws IOException {
     sync();
     trust = DiskTrust.OWN;
+  }
+
+  @Override
+  public void unseal() {
+    trust = trust == DiskTrust.OWN ? DiskTrust.UNSURE : trust;
+  }
+
+  @Override
+  public boolean sealIsBroken() {
+    return false;
   }
 
   @Override

@@ -1,0 +1,113 @@
+package com.lumendome.node.control.history;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The way by which a copy of the log came to its last entry. A log that is restored from a backup
+ * uses indexes again, so an index names an entry only together with its <em>epoch</em>: the random
+ * id of the entry with which a leader began its term, or of the start of a rebuilt log.
+ *
+ * <p>One thread changes it while any thread reads it.
+ */
+public final class Ancestry {
+  /** Release 0.6.0 noted no epochs, and leaves them out of its snapshots. */
+  public static final long NO_EPOCH = 0;
+
+  /** Years of hourly elections, in 4 MB of a snapshot. Beyond that the oldest is forgotten. */
+  private static final int MOST_SPANS = 40_000;
+
+  /** The part in whose snapshot it is saved, since release 0.6.0 refuses an unknown part. */
+  public interface Keeper {
+    Ancestry ancestry();
+  }
+
+  /** One committed entry, in whichever log it was. */
+  public record EntryName(long epoch, long index) {}
+
+  /**
+   * The indexes that an epoch has in this log.
+   *
+   * @param dropsRest whether it began with the operator's word to drop what other copies have
+   */
+  public record EpochSpan(long epoch, long first, long last, boolean dropsRest) {}
+
+  private final SequencedMap<Long, EpochSpan> spans = new LinkedHashMap<>();
+  private long end;
+
+  /** Takes up saved spans, the oldest first. */
+  public synchronized void addAll(List<EpochSpan> saved) {
+    saved.forEach(this::add);
+  }
+
+  public synchronized List<EpochSpan> spans() {
+    return List.copyOf(spans.values());
+  }
+
+  /** The ancestry that it will have once these entries are committed. */
+  public synchronized Ancestry after(List<LoggedChange> entries) {
+    Ancestry later = new Ancestry();
+    later.addAll(spans());
+    later.reach(end);
+    entries.forEach(later::note);
+    return later;
+  }
+
+  synchronized void note(LoggedChange entry) {
+    if (entry.change().beginsTerm()) {
+      add(new EpochSpan(entry.change().id(), entry.index(), entry.index(), false));
+    } else {
+      reach(entry.index());
+    }
+  }
+
+  synchronized void add(EpochSpan span) {
+    spans.put(span.epoch, span);
+    end = span.last;
+    if (spans.size() > MOST_SPANS) {
+      spans.pollFirstEntry();
+    }
+  }
+
+  synchronized void reach(long index) {
+    end = index;
+    if (!spans.isEmpty()) {
+      EpochSpan open = spans.lastEntry().getValue();
+      add(new EpochSpan(open.epoch, open.first, index, open.dropsRest));
+    }
+  }
+
+  /** Names an entry that this copy has. */
+  public synchronized EntryName nameOf(long index) {
+    for (EpochSpan span : spans.sequencedValues().reversed()) {
+      if (span.first <= index) {
+        return new EntryName(span.epoch, index);
+      }
+    }
+    return new EntryName(NO_EPOCH, index);
+  }
+
+  /**
+   * Up to which index this copy's entries are known to have come before that one, or to be it.
+   * Where either side has no epoch, the index is taken at its word.
+   */
+  public synchronized long sharedUpTo(EntryName entry) {
+    EpochSpan span = spans.get(entry.epoch);
+    if (span != null) {
+      return Math.min(entry.index, span.last);
+    }
+    long firstKnown = spans.isEmpty() ? end + 1 : spans.firstEntry().getValue().first;
+    return entry.epoch == NO_EPOCH || entry.index < firstKnown ? entry.index : 0;
+  }
+
+  /**
+   * Whether this log may take the place of a copy that ends in that entry: it has the entry, or the
+   * operator has since given it up.
+   */
+  public synchronized boolean mayReplace(EntryName last) {
+    EntryName own = last.epoch == NO_EPOCH ? nameOf(last.index) : last;
+    return (last.index <= end && sharedUpTo(own) == last.index)
+        || spans.values().stream().anyMatch(span -> span.dropsRest && span.first > last.index);
+  }
+}

@@ -1,0 +1,89 @@
+package com.lumendome.node.control.replica;
+
+import com.lumendome.media.Digest;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.RevocationKey;
+import com.lumendome.node.tickets.TicketJudge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sells, revokes and judges tickets at the nodes of a {@link LogWorld}, with the sites' own judge.
+ */
+final class SimulatedTickets {
+  private final LogWorld world;
+  private final TicketIssuer issuer;
+  private final Tickets checker;
+  private final Instant now = Instant.now();
+
+  SimulatedTickets(LogWorld world, Keys keys) {
+    this.world = world;
+    issuer = new TicketIssuer(keys, () -> now);
+    checker = new Tickets(keys, () -> now);
+  }
+
+  static Keys keysIn(Path folder) throws IOException {
+    return new Keys(LocalCluster.create(folder.resolve("cluster.yaml"), 1).settings().keys());
+  }
+
+  /** Empty if the origin cannot read the log. */
+  Optional<TicketJudge.Admitted> sell(String viewer) {
+    LogReplica log = world.log("o1");
+    if (!reads(log)) {
+      return Optional.empty();
+    }
+    long serial = AccessState.serialAt(log.index());
+    Ticket ticket =
+        new Ticket(
+            viewer,
+            Digest.ZERO,
+            issuer.keyId(),
+            "o1",
+            Ticket.OPEN,
+            now.plusSeconds(60),
+            serial,
+            0,
+            false,
+            log.clusterId(),
+            null,
+            log.part(AccessState.KIND).epochOf(serial),
+            Ticket.Extras.NONE);
+    return Optional.of(judge(new MemoryLog()).admit(issuer.sign(ticket)));
+  }
+
+  Outcome revoke(String viewer) {
+    return world.finish(
+        new AccessChange.Revocation(List.of(RevocationKey.of(viewer))).proposeTo(world.log("o1")));
+  }
+
+  /** Empty if the ticket plays. A site that has not caught up sends the viewer on. */
+  Optional<Denial.Kind> show(String site, TicketJudge.Admitted ticket) {
+    LogReplica log = world.log(site);
+    Optional<Denial.Kind> said = judge(log).objection(ticket).map(Denial::kind);
+    if (said.equals(Optional.of(Denial.Kind.SITE)) && reads(log)) {
+      said = judge(log).objection(ticket, true).map(Denial::kind);
+    }
+    return log.caughtUp() ? said : Optional.of(Denial.Kind.SITE);
+  }
+
+  private boolean reads(LogReplica log) {
+    return world.finish(log.read().handle((_, failure) -> failure == null));
+  }
+
+  private TicketJudge judge(ControlLog log) {
+    return new TicketJudge(checker, log, _ -> Optional.of(now), Optional.of(now));
+  }
+}
