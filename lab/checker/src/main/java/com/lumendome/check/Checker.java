@@ -50,10 +50,15 @@ public final class Checker {
         SharedLinkLoad sum = new SharedLinkLoad();
         evidence.logs().stream()
             .filter(log -> site.edges().contains(log.incarnation().site()))
-            .forEach(log -> log.addTo(sum));
+            .forEach(log -> log.addTo(sum, findings));
         sum.judge(site, run.byteScale(), findings);
       }
-      return findings.verdict();
+      Verdict verdict = findings.verdict();
+      if (verdict.promises().values().stream().allMatch(tally -> tally.checked() == 0)) {
+        throw new BadRecordException(
+            "nothing was due, played or granted, so there is nothing to judge");
+      }
+      return verdict;
     }
   }
 

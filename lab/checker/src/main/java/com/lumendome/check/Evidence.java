@@ -56,7 +56,17 @@ final class Evidence {
   /** Refuses a record with a gap that no fault explains. Call it after the last player. */
   void requireWhole() {
     logs.values().forEach(log -> log.requireWhole(run.faults()));
+    run.shared().forEach(site -> site.edges().forEach(this::requireLog));
     traces.requireWhole(endRunUs.get());
+  }
+
+  /** A machine that no player met may yet have used the link that it shares. */
+  private void requireLog(Run.Site edge) {
+    if (run.faults().killsUs(edge.name()).isEmpty()
+        && logs.keySet().stream().noneMatch(incarnation -> incarnation.site().equals(edge))) {
+      throw new BadRecordException(
+          "no *.site file holds a log of " + edge.name() + ", which shares its link");
+    }
   }
 
   private void addLog(MappedRecord file) {

@@ -33,7 +33,7 @@ final class Playback {
   private final Findings findings;
   private final Map<Integer, Long> baseArrivalsUs = new HashMap<>();
   private final List<Deadline> deadlines = new ArrayList<>();
-  private final List<Unseen> unseen = new ArrayList<>();
+  private final List<Entered> entered = new ArrayList<>();
 
   /** The media position that must play next, and when it is due if there is no further pause. */
   private long nextPositionUs;
@@ -61,8 +61,8 @@ final class Playback {
   /** A start or a seek: when the viewer asked to play from this segment. */
   private record Entry(long atUs, int segment) {}
 
-  /** The end of a segment that the playhead crossed before the first frame was drawn. */
-  private record Unseen(int segment, long beganUs) {}
+  /** A segment that the playhead was in by then, even if no frame of it was drawn. */
+  private record Entered(int segment, long beganUs) {}
 
   Playback(String player, OriginShow show, Findings findings) {
     this.player = player;
@@ -84,8 +84,11 @@ final class Playback {
     still = Spans.of(nowUs, dueUs);
   }
 
+  /** The showing's start binds the viewer, whatever its own {@code start} line says. */
   void showing(long startUs) {
     showingUs = OptionalLong.of(startUs);
+    earliestUs = Math.max(earliestUs, startUs + nextPositionUs);
+    dueUs = Math.min(dueUs, Math.max(startUs + nextPositionUs, entry.atUs + SEEK_US));
   }
 
   /**
@@ -124,8 +127,9 @@ final class Playback {
       aheadUs = Math.max(0, earliestUs - beganUs);
       long leadUs = Math.max(0, segment * SEGMENT_US - nextPositionUs);
       if (leadUs > 0) {
-        unseen.add(new Unseen(segment - 1, beganUs));
+        entered.add(new Entered(segment - 1, beganUs));
       }
+      entered.add(new Entered(segment, nowUs));
       deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, slackUs(), entry));
     }
     onScreen = segment;
@@ -187,7 +191,7 @@ final class Playback {
 
   /** Call once every line has been read. */
   void judgeDeadlines(Whereabouts whereabouts, OriginOutages origins, long roundTripUs) {
-    for (Unseen part : unseen) {
+    for (Entered part : entered) {
       if (baseArrivalUs(part.segment) > part.beganUs + FRAME_SLACK_US) {
         findings.broken(
             ORDER,

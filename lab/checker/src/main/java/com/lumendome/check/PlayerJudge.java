@@ -4,6 +4,7 @@ import static com.lumendome.check.Spans.FOREVER;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one player's lines, and hands each to the part that judges it. */
 final class PlayerJudge {
@@ -14,7 +15,7 @@ final class PlayerJudge {
   private final Whereabouts whereabouts;
   private final Playback playback;
   private final List<Saved> saved = new ArrayList<>();
-  private boolean started;
+  private @Nullable Word lastPlayback;
   private long playbackUs = -FOREVER;
   private long leftUs = FOREVER;
 
@@ -103,13 +104,16 @@ final class PlayerJudge {
   }
 
   private void readPlayback(Word word, long nowUs, Cursor in) {
-    if (started == (word == Word.START) || leftUs != FOREVER) {
+    if ((lastPlayback != null) == (word == Word.START) || leftUs != FOREVER) {
       throw in.error("playback lines begin with one 'start' and end with one 'leave'");
     }
     if (nowUs < playbackUs) {
       throw in.error("playback lines must be in order of time");
     }
-    started = true;
+    if (word == Word.SHOWING && lastPlayback != Word.START) {
+      throw in.error("'showing' comes once, as the next playback line after 'start'");
+    }
+    lastPlayback = word;
     playbackUs = nowUs;
     switch (word) {
       case START -> playback.start(nowUs, in.number(), position(in));

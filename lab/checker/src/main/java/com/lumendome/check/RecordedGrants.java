@@ -28,7 +28,7 @@ final class RecordedGrants {
   /** For each mark: the offset of its line, and the start and end of its tick. */
   private long[] marks = {};
 
-  private boolean ticked;
+  private long lastTickUs = -FOREVER;
   private long lastNumber = Long.MIN_VALUE;
 
   /** What is wrong with a log that is short or missing, unless a kill explains it. */
@@ -98,7 +98,7 @@ final class RecordedGrants {
       return;
     }
     strays.add(held);
-    if (gap != null && held.number() > lastNumber) {
+    if (gap != null && held.number() > lastNumber && held.fromUs() >= lastTickUs) {
       findings.excused(LINK_CAPACITY, Excuse.LOG_CUT_SHORT);
     } else {
       findings.broken(
@@ -112,12 +112,17 @@ final class RecordedGrants {
   }
 
   /** For one of several machines. What a killed one never logged cannot be placed in time. */
-  void addTo(SharedLinkLoad sum) {
+  void addTo(SharedLinkLoad sum, Findings findings) {
     if (clock.isTied()) {
       sum.add(load(), clock);
-    } else if (ticked) {
+    } else if (lastTickUs > -FOREVER) {
       throw new BadRecordException(
           incarnation + " shares its link, so its log needs 'clock' lines");
+    } else if (!strays.isEmpty()) {
+      findings.undecided(
+          LINK_CAPACITY,
+          "%s shares its link and logged no clock, so %d of its grants cannot be added to the others'"
+              .formatted(incarnation, strays.size()));
     }
   }
 
@@ -159,7 +164,7 @@ final class RecordedGrants {
         case CLOCK -> clock.read(in);
         case TICK -> {
           lines.tick();
-          ticked = true;
+          lastTickUs = lines.fromUs;
         }
         case GRANT -> {
           long number = in.number();

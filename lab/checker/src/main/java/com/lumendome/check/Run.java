@@ -77,6 +77,11 @@ record Run(
     if (players == 0) {
       throw in.error("a run with no players proves nothing");
     }
+    for (Machines site : shared) {
+      if (!sites.containsKey(site.site) && !faults.onsetsUs(site.site).isEmpty()) {
+        throw in.error("a fault names a node, so give one for each machine of " + site.site);
+      }
+    }
     in.endLastLine();
     return new Run(
         simulated,

@@ -33,7 +33,15 @@ final class RunClock {
         runUsBySiteUs.floorEntry(Math.max(siteUs, runUsBySiteUs.firstKey()));
     Map.Entry<Long, Long> after =
         runUsBySiteUs.ceilingEntry(Math.min(siteUs, runUsBySiteUs.lastKey()));
-    Map.Entry<Long, Long> tie = siteUs - before.getKey() < after.getKey() - siteUs ? before : after;
+    // Lines that disagree show that a clock was set, at some time between them.
+    if (place(before, siteUs, -1) > place(after, siteUs, 1)
+        || place(after, siteUs, -1) > place(before, siteUs, 1)) {
+      return side * Math.max(side * place(before, siteUs, side), side * place(after, siteUs, side));
+    }
+    return place(siteUs - before.getKey() < after.getKey() - siteUs ? before : after, siteUs, side);
+  }
+
+  private static long place(Map.Entry<Long, Long> tie, long siteUs, int side) {
     long sinceUs = siteUs - tie.getKey();
     return tie.getValue() + sinceUs + side * (READING_ERROR_US + ClockTie.driftUs(sinceUs));
   }

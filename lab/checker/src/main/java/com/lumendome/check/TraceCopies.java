@@ -16,10 +16,12 @@ final class TraceCopies {
   private static final long ACKNOWLEDGEMENT_DELAY_US = 10_000_000;
 
   private final Run run;
+  private final List<String> stores;
   private final Map<String, long[]> sortedKeys = new ConcurrentHashMap<>();
 
   TraceCopies(Run run, List<MappedRecord> files) {
     this.run = run;
+    stores = run.storeGroups().stream().flatMap(List::stream).toList();
     files.parallelStream().forEach(this::read);
   }
 
@@ -39,13 +41,23 @@ final class TraceCopies {
   /** Judges one acknowledged chunk. */
   void judge(PlayerFacts player, long digest, long savedRunUs, Findings findings) {
     long key = key(player.show(), player.viewer(), digest);
-    int copies = 0;
-    for (List<String> group : run.storeGroups()) {
-      copies += copies(group, key);
-    }
+    int copies = copies(stores, key);
     if (copies >= COPIES) {
       findings.kept(TRACES);
-    } else if (isExplained(key, copies, savedRunUs)) {
+      return;
+    }
+    // A chunk that is on no store may be of any group.
+    List<Boolean> explained =
+        run.storeGroups().stream()
+            .filter(group -> copies(group, key) == copies)
+            .map(group -> copies + lost(group, key, savedRunUs) >= COPIES)
+            .toList();
+    if (explained.contains(true) && explained.contains(false)) {
+      findings.undecided(
+          TRACES,
+          "%s's acknowledged chunk %016x is on no store, and its group may have lost no disk"
+              .formatted(player.viewer(), digest));
+    } else if (explained.contains(true)) {
       findings.excused(TRACES, Excuse.STORES_LOST);
     } else {
       findings.broken(
@@ -55,16 +67,9 @@ final class TraceCopies {
     }
   }
 
-  /** Whether the chunk's group lost, or could not show, as many disks as copies are missing. */
-  private boolean isExplained(long key, int copies, long savedRunUs) {
-    for (List<String> group : run.storeGroups()) {
-      long lost =
-          group.stream().filter(store -> !holds(store, key) && isLost(store, savedRunUs)).count();
-      if (copies(group, key) == copies && copies + lost >= COPIES) {
-        return true;
-      }
-    }
-    return false;
+  /** How many of the group's stores lack the chunk, and were wiped or could not be read. */
+  private long lost(List<String> group, long key, long savedRunUs) {
+    return group.stream().filter(store -> !holds(store, key) && isLost(store, savedRunUs)).count();
   }
 
   private boolean isLost(String store, long savedRunUs) {

@@ -102,4 +102,10 @@ class LinkCapacityTest extends GoodRecord {
     viewer("piece 1.94s", "beat 1.94s 0 51.926s 1 51.91s\npiece 1.94s");
     assertBroken("link_capacity", "not live");
   }
+
+  @Test
+  void rejectsAnUnloggedGrantFromBeforeTheEndOfAKilledSitesLog() {
+    change("s1.site", "grant 7 ann 20000\ngrant 8 bob 1000\n", "tick 51.925s 51.95s 7500\n");
+    assertBroken("link_capacity", "s1/a1 logged nothing");
+  }
 }

@@ -45,6 +45,14 @@ class MissingEvidenceTest extends GoodRecord {
     assertRefused("holds the log of s2/b2");
   }
 
+  @Test
+  void refusesARecordWithNothingToJudge() {
+    viewerEnds("dial 0s", "leave 1s\n");
+    files.remove("s1.site");
+    files.remove("s2.site");
+    assertRefused("nothing to judge");
+  }
+
   private void assertRefused(String words) {
     assertThatThrownBy(this::check)
         .isInstanceOf(BadRecordException.class)

@@ -1,5 +1,7 @@
 package com.lumendome.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,23 @@ class TracesTest extends GoodRecord {
     change("run.txt", "stores", "stores t4 t5\nstores");
     fault("1006s wipe t4");
     fault("1006s wipe t5");
+    assertBroken("traces", "one store only");
+  }
+
+  @Test
+  void leavesUndecidedALostChunkThatMayBeOfAGroupWithoutFaults() {
+    lose("t1");
+    lose("t2");
+    change("run.txt", "stores", "stores t4 t5\nstores");
+    fault("1006s wipe t4");
+    fault("1006s wipe t5");
+    assertThat(tally("traces").undecided()).isOne();
+  }
+
+  @Test
+  void countsAStoreOnceThoughTwoGroupsListIt() {
+    lose("t2");
+    change("run.txt", "stores", "stores t1 t3\nstores");
     assertBroken("traces", "one store only");
   }
 }
