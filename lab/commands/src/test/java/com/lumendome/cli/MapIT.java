@@ -7,7 +7,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.fleet.HeardSite;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.sample.Watch;
@@ -18,7 +17,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MapIT {
   @TempDir Path folder;
   private final Map<String, Launched> running = new HashMap<>();
-  private final Map<String, String> edges = new HashMap<>();
+
   private ClusterFile layout;
   private Path file;
   private String firstText;
@@ -41,12 +39,7 @@ class MapIT {
     InProcess.lumen(folder, 0, "init", "--port=" + port, "--sites=3", "--byte-scale=0.01");
     file = folder.resolve("cluster.yaml");
     layout = ClusterFile.read(file);
-    for (SiteSpec site : layout.sites()) {
-      edges.put(
-          site.id(),
-          "id: %s, address: '%s', viewer_address: '%s', cache_memory_mb: 64"
-              .formatted(site.id(), site.member().address(), site.viewerAddress()));
-    }
+
     setSites(file, "{<s1>, link_mbps: 10000}");
     firstText = Files.readString(file);
     lumen(0, "publish", "encore", "--seconds=300");
@@ -129,11 +122,7 @@ class MapIT {
   }
 
   private void setSites(Path in, String sites) throws IOException {
-    String text = Files.readString(in);
-    String entries =
-        Pattern.compile("<(s.)>").matcher(sites).replaceAll(id -> edges.get(id.group(1)));
-    Files.writeString(
-        in, text.substring(0, text.indexOf("\nsites:")) + "\nsites: [" + entries + "]\n");
+    MapText.setSites(in, layout, sites);
   }
 
   /** Sites run under {@code up}, as the systemd unit has it. */

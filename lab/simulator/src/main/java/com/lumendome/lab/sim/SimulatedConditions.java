@@ -14,6 +14,7 @@ import java.util.List;
  * @param cpuSlowdown multiplies what everything costs a site that has {@code cores}, so that a few
  *     viewers load it as a crowd would
  * @param shards how many each edge has, or 0 for as many as its viewers and cores call for
+ * @param mapEdits each machine's in the order of their times
  */
 public record SimulatedConditions(
     double maxDrift,
@@ -23,7 +24,8 @@ public record SimulatedConditions(
     double cpuShare,
     double cpuSlowdown,
     List<OwnerFault> ownerFaults,
-    int shards) {
+    int shards,
+    List<MapEdit> mapEdits) {
   /** Longer than a seat. */
   static final long STRAGGLER_US = 3_000_000;
 
@@ -32,12 +34,18 @@ public record SimulatedConditions(
 
   /** With CPU to spare. */
   public SimulatedConditions(double maxDrift, long jitterUs, double loss, double stragglers) {
-    this(maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1, List.of(), 0);
+    this(
+        maxDrift, jitterUs, loss, stragglers, Double.POSITIVE_INFINITY, 1, List.of(), 0, List.of());
   }
 
   public SimulatedConditions withOwnerFaults(List<OwnerFault> faults) {
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, faults, shards);
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, faults, shards, mapEdits);
+  }
+
+  public SimulatedConditions withMapEdits(List<MapEdit> edits) {
+    return new SimulatedConditions(
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, ownerFaults, shards, edits);
   }
 
   public SimulatedConditions withCpuShare(double share) {
@@ -45,7 +53,7 @@ public record SimulatedConditions(
       throw new BadInputException("--cpu-share: a share is at least 0.01, not " + share);
     }
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown, ownerFaults, shards);
+        maxDrift, jitterUs, loss, stragglers, share, cpuSlowdown, ownerFaults, shards, mapEdits);
   }
 
   public SimulatedConditions withCpuSlowdown(double factor) {
@@ -53,7 +61,7 @@ public record SimulatedConditions(
       throw new BadInputException("--cpu-slowdown: a factor is 0.01 to 1,000, not " + factor);
     }
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, cpuShare, factor, ownerFaults, shards);
+        maxDrift, jitterUs, loss, stragglers, cpuShare, factor, ownerFaults, shards, mapEdits);
   }
 
   public SimulatedConditions withShards(int count) {
@@ -61,6 +69,6 @@ public record SimulatedConditions(
       throw new BadInputException("--shards: an edge has 1 to 64 shards, not " + count);
     }
     return new SimulatedConditions(
-        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, ownerFaults, count);
+        maxDrift, jitterUs, loss, stragglers, cpuShare, cpuSlowdown, ownerFaults, count, mapEdits);
   }
 }

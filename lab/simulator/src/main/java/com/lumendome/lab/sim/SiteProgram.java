@@ -168,15 +168,7 @@ final class SiteProgram implements Program, SiteLog {
                 world.settings().policy().allocator(),
                 ShardRunner.inTurn(shards())),
             host.clockUs());
-    LinkTerms terms = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
-    site.useLink(
-        new LinkLease(
-            spec.id(),
-            config.incarnation(),
-            terms,
-            config.seats(),
-            host.withOwnLuck(config.incarnation()),
-            host.clockUs()));
+    site.useLink(lease(config, host));
     site.siblings(spec.machines().without(spec.id()));
     Map<String, Reach.Entry> entries = new HashMap<>();
     scenario
@@ -199,6 +191,31 @@ final class SiteProgram implements Program, SiteLog {
     boolean gossips =
         scenario.backend().routed() || Double.isFinite(scenario.backend().originLink().mbps());
     return gossips ? withFrontDoor(machine, cache, host) : machine;
+  }
+
+  /** It starts on the map of that moment, and follows the later ones. */
+  private LinkLease lease(SiteConfig config, Host host) {
+    LinkTerms first = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
+    LinkLease lease =
+        new LinkLease(
+            spec.id(),
+            config.incarnation(),
+            first,
+            config.seats(),
+            host.withOwnLuck(config.incarnation()),
+            host.clockUs());
+    for (MapEdit edit : world.settings().weather().mapEdits()) {
+      if (edit.machine().equals(spec.id())) {
+        LinkTerms terms =
+            new LinkTerms(
+                edit.machines(),
+                wireBytesPerSecond() * edit.linkShare(),
+                edit.capacity(),
+                (int) Math.ceil(spec.capacity() * edit.linkShare()));
+        host.runAt(edit.atUs(), () -> lease.follow(terms));
+      }
+    }
+    return lease;
   }
 
   /** Only for routed viewers or narrow origins, since its messages would change all other draws. */

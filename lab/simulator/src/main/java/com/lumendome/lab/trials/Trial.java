@@ -26,7 +26,10 @@ public record Trial(
     Trial trial = new TrialMaker(seed).make();
     return new Trial(
         trial.scenario,
-        trial.weather.withOwnerFaults(OwnerFaultMaker.draw(seed, trial.scenario)),
+        trial
+            .weather
+            .withOwnerFaults(OwnerFaultMaker.draw(seed, trial.scenario))
+            .withMapEdits(MapEditMaker.draw(seed, trial.scenario, trial.wild)),
         trial.antics,
         trial.wild);
   }

@@ -34,22 +34,28 @@ class TrialsTest {
 
   @Test
   void andInThirtyInWhichWholeRegionsFail() {
-    assertPromisesHoldInThirty(sites -> sites.size() >= 9 && !anyHasMachines(sites));
+    assertPromisesHoldInThirty(1_000, sites -> sites.size() >= 9 && !anyHasMachines(sites));
   }
 
   @Test
   void andInThirtyWhoseSitesHaveSeveralMachines() {
-    assertPromisesHoldInThirty(sites -> sites.size() >= 9 && anyHasMachines(sites));
+    assertPromisesHoldInThirty(1_000, sites -> sites.size() >= 9 && anyHasMachines(sites));
+  }
+
+  @Test
+  void andInThirtyWhoseSitesAreEditedMeanwhile() {
+    assertPromisesHoldInThirty(MapEditMaker.FIRST_SEED, TrialsTest::anyHasMachines);
   }
 
   private static boolean anyHasMachines(List<Scenario.Site> sites) {
     return sites.stream().anyMatch(site -> site.place().edges().isPresent());
   }
 
-  private void assertPromisesHoldInThirty(Predicate<List<Scenario.Site>> kind) {
+  private void assertPromisesHoldInThirty(long first, Predicate<List<Scenario.Site>> kind) {
     Trials trials = new Trials(new LumenPolicy(), folder);
     LongStream seeds =
-        LongStream.range(1_000, 2_000).filter(seed -> kind.test(Trial.of(seed).scenario().sites()));
+        LongStream.range(first, first + 1_000)
+            .filter(seed -> kind.test(Trial.of(seed).scenario().sites()));
 
     assertThat(seeds.limit(30).mapToObj(seed -> trials.run(seed, 1, _ -> {})))
         .hasSize(30)

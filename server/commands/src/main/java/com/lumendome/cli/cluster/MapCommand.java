@@ -59,7 +59,7 @@ public final class MapCommand {
     try (MapRollOut rollOut =
         new MapRollOut(
             clusterFile.path(),
-            file.cluster(),
+            file.asWritten(),
             committed(file.cluster()),
             stopped == null ? List.of() : stopped,
             overrule)) {
@@ -94,8 +94,10 @@ public final class MapCommand {
       out.println("The cluster has no later map than the file's, which is left as it is.");
       return;
     }
-    new MapChanges(own, own.under(latest, clusterFile.path())).lines().forEach(out::println);
     Path former = file.setMap(latest);
+    new MapChanges(file.asWritten(), new MapInFile(clusterFile.path()).asWritten())
+        .lines()
+        .forEach(out::println);
     out.println(
         "The file now has map " + latest.version() + ". Its former text is in " + former + ".");
   }

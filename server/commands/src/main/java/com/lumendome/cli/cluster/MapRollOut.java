@@ -8,7 +8,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapChanges;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
-import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
@@ -67,12 +66,14 @@ final class MapRollOut implements AutoCloseable {
     for (MapEdition edition :
         new LinkedHashSet<>(List.of(committed.general(), committed.latest()))) {
       steps.add(
-          new MapChanges(edition.version() == 0 ? fromFiles() : next.withMap(edition, file), next));
+          new MapChanges(
+              edition.version() == 0 ? fromFiles() : next.withMapAsWritten(edition, file), next));
     }
     // Only a higher version overrules a file.
     repeats =
         version >= Math.max(1, next.mapVersion() + (overruleFiles ? 1 : 0))
-            && steps.getLast().before().mapDigest().equals(digest);
+            && steps.getLast().before().mapDigest().equals(digest)
+            && steps.getLast().lines().isEmpty();
     if (!repeats && version > next.mapVersion()) {
       throw MapState.stale(next.mapVersion(), version);
     }
@@ -97,23 +98,24 @@ final class MapRollOut implements AutoCloseable {
     refuseIfAny(
         survey.statuses().filter(it -> it.map() == null).map(NodeStatus::id).toList(),
         "these nodes take no map from the cluster until they are upgraded");
-    List<String> removed = ids(MapChanges::removed);
+    List<String> answering = survey.idsWhere(_ -> true);
+    List<String> mayRun = survey.silent().stream().filter(id -> !stopped.contains(id)).toList();
     refuseIfAny(
-        survey.idsWhere(_ -> true).stream().filter(removed::contains).toList(),
+        among(answering, MapChanges::removed),
         "the map would remove nodes that are running; drain and stop them first");
-    List<String> sharers = new ArrayList<>(ids(MapChanges::resharing));
-    running().sites().stream()
-        .filter(
-            edge ->
-                removed.contains(edge.id())
-                    && !survey.gone().contains(edge.id())
-                    && staysWithoutIt(edge))
-        .forEach(edge -> sharers.add(edge.id()));
     refuseIfAny(
-        survey.silent().stream()
-            .filter(sharers::contains)
-            .filter(id -> !stopped.contains(id))
+        among(mayRun, MapChanges::removed).stream()
+            .filter(id -> !survey.gone().contains(id))
             .toList(),
+        "the map would remove nodes that do not answer, and that would serve on unchecked if they still ran; name them with --stopped if they are not running");
+    refuseIfAny(
+        among(survey.idsWhere(map -> !map.digest().equals(digest)), MapChanges::regrouped),
+        "the map would put running machines into a site of another id; keep the site's id, or drain and stop them first");
+    refuseIfAny(
+        among(survey.silent(), step -> step.narrowedBeside(answering)),
+        "the map lowers a link, of which the part of a silent machine stays set aside in full; start these, or take them out of the map");
+    refuseIfAny(
+        among(mayRun, MapChanges::resharing),
         "these machines do not answer, and could overfill their site's link if they missed the change; name them with --stopped if they are not running");
     Set<String> expected = new HashSet<>(Set.of(digest));
     steps.forEach(step -> expected.add(step.before().mapDigest()));
@@ -128,7 +130,7 @@ final class MapRollOut implements AutoCloseable {
     if (!repeats) {
       version = next.mapVersion() + 1;
       firstFor = ids(MapChanges::resharing);
-      MapState.propose(log, version, MapEdition.pack(next, file), firstFor).join().orThrow();
+      MapState.propose(log, version, MapEdition.pack(next), firstFor).join().orThrow();
     }
     return version;
   }
@@ -136,9 +138,11 @@ final class MapRollOut implements AutoCloseable {
   /** Waits until the nodes run on the committed map, and returns what is left to do. */
   List<String> spread(Consumer<String> out) throws InterruptedException {
     if (!firstFor.isEmpty()) {
-      MapSurvey first = await(running(), id -> firstFor.contains(id) && !stopped.contains(id));
+      MapSurvey first = await(running(), firstFor::contains);
       List<String> problems = problems(first);
-      first.silent().forEach(id -> problems.add(id + " does not answer"));
+      first.silent().stream()
+          .filter(id -> !stopped.contains(id))
+          .forEach(id -> problems.add(id + " does not answer"));
       if (!problems.isEmpty()) {
         problems.add(
             "the other nodes get map %d only after those machines. Repeat this command"
@@ -196,9 +200,8 @@ final class MapRollOut implements AutoCloseable {
     }
   }
 
-  private boolean staysWithoutIt(SiteSpec edge) {
-    return next.sites().stream()
-        .anyMatch(it -> it.machines().site().equals(edge.machines().site()));
+  private List<String> among(List<String> nodes, Function<MapChanges, List<Member>> kind) {
+    return nodes.stream().filter(ids(kind)::contains).toList();
   }
 
   /** A machine that only an unconfirmed map has added has never been trusted, and is left out. */

@@ -122,6 +122,8 @@ public final class EdgeServer {
         new HeapTarget(
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     NodeAccess access = NodeAccess.install(node);
+    JoinGate gate = node.own(new JoinGate(node, access.log()));
+    link.waitFor(gate::mustHear);
     FrontDoor door = new FrontDoor(node);
     cache.useSharesOnDisk(door.gossip()::shareOnDisk);
     tickets = node.own(new NodeTickets(node, access, door));
@@ -180,6 +182,7 @@ public final class EdgeServer {
                     driver.site()::load,
                     nowUs -> HeldShows.of(cache.sharpShares(), driver.site().watchedShows(nowUs))),
             LinkBudget.TICK_US);
+    gate.openOnce(() -> node.loop().call(nowUs -> linkStatus(nowUs).hasFloor()));
     node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));
     node.own(
         new SteeringReporter(
@@ -247,7 +250,8 @@ public final class EdgeServer {
       return Optional.of("it grants nothing for one seat length after it starts");
     }
     if (!await(node.loop().call(this::linkStatus)).hasFloor()) {
-      return Optional.of("the other machines of its site have yet to give it a part of the link");
+      return Optional.of(
+          "the other machines of its site have yet to give it a part of the link; take any that is gone for good out of the map");
     }
     if (tickets.isCatchingUp()) {
       return Optional.of("it is catching up with the control log");

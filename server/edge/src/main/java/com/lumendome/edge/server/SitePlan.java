@@ -55,7 +55,11 @@ record SitePlan(ClusterFile cluster, String id) {
   }
 
   LinkTerms linkTerms() {
-    return new LinkTerms(spec().machines(), linkBytesPerSecond(), spec().viewers());
+    return new LinkTerms(
+        spec().machines(),
+        linkBytesPerSecond(),
+        spec().viewers(),
+        SiteSpec.viewersFor(spec().linkMbps()));
   }
 
   CacheLimits cacheLimits() {

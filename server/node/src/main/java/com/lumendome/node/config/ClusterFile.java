@@ -74,6 +74,11 @@ public record ClusterFile(
     return ClusterReader.withMap(this, edition, file);
   }
 
+  /** With the edition's folders and {@code listen} too, to compare or to write, and not to run. */
+  public ClusterFile withMapAsWritten(MapEdition edition, Path file) {
+    return ClusterReader.withMapAsWritten(this, edition, file);
+  }
+
   public List<Member> members() {
     return Stream.of(
             origins.stream(),

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Turns a cluster file into a {@link ClusterFile}, or says on which line it is wrong. */
@@ -46,6 +47,7 @@ final class ClusterReader {
   };
 
   private final Settings settings;
+  private final Function<YamlValue, Path> nodePaths;
   private final Set<String> ids = new HashSet<>();
   private final Map<Address, String> addressOwners = new HashMap<>();
 
@@ -54,27 +56,42 @@ final class ClusterReader {
 
   private final Map<String, SiteSpec> ownEdges = new HashMap<>();
 
-  private ClusterReader(Settings settings) {
+  private ClusterReader(Settings settings, Function<YamlValue, Path> nodePaths) {
     this.settings = settings;
+    this.nodePaths = nodePaths;
   }
 
   static ClusterFile withMap(ClusterFile own, MapEdition edition, Path file) {
-    ClusterReader reader = new ClusterReader(own.settings());
+    ClusterReader reader = new ClusterReader(own.settings(), YamlValue::path);
     own.sites().forEach(edge -> reader.ownEdges.put(edge.id(), edge));
+    own.members().forEach(node -> reader.ownNodes.put(node.id(), node));
+    return reader.replaceMap(own, edition, file);
+  }
+
+  static ClusterFile withMapAsWritten(ClusterFile own, MapEdition edition, Path file) {
+    return new ClusterReader(own.settings(), YamlValue::pathAsWritten)
+        .replaceMap(own, edition, file);
+  }
+
+  /** Reads a file again, leaving its nodes' folders as they are written. */
+  static ClusterFile asWritten(ClusterFile read, YamlValue root) {
+    return new ClusterReader(read.settings(), YamlValue::pathAsWritten).cluster(root);
+  }
+
+  private ClusterFile replaceMap(ClusterFile own, MapEdition edition, Path file) {
     for (Member node : own.members()) {
-      reader.ownNodes.put(node.id(), node);
       if (!node.role().isOnTheMap()) {
-        reader.ids.add(node.id());
-        reader.addressOwners.put(node.address().canonical(), node.id());
+        ids.add(node.id());
+        addressOwners.put(node.address().canonical(), node.id());
       }
     }
     YamlValue map = YamlValue.parse(edition.yaml(), "the cluster's map " + edition.version(), file);
     return new ClusterFile(
-        own.settings(),
-        some(map, "origins").stream().map(reader::origin).toList(),
+        settings,
+        some(map, "origins").stream().map(this::origin).toList(),
         own.registrarGroups(),
         own.traceGroups(),
-        reader.sites(map.items("sites")),
+        sites(map.items("sites")),
         edition.version());
   }
 
@@ -103,7 +120,7 @@ final class ClusterReader {
         "trace_groups",
         "sites");
     Settings defaults = Settings.defaults(AtomicFiles.folderOf(file));
-    return new ClusterReader(settings(root, defaults)).cluster(root);
+    return new ClusterReader(settings(root, defaults), YamlValue::path).cluster(root);
   }
 
   private static Settings settings(YamlValue root, Settings usual) {
@@ -185,8 +202,7 @@ final class ClusterReader {
           id, role, address, stated(own.listen(), own.address()).orElse(address), own.data());
     }
     Address listen = entry.find("listen").map(this::address).orElse(address);
-    return new Member(
-        id, role, address, listen, entry.find("data").map(YamlValue::path).orElse(null));
+    return new Member(id, role, address, listen, entry.find("data").map(nodePaths).orElse(null));
   }
 
   private static Optional<Address> stated(Address listen, Address address) {
@@ -279,10 +295,10 @@ final class ClusterReader {
         own == null ? cacheFolders(edge) : own.cacheFolders());
   }
 
-  private static List<Path> cacheFolders(YamlValue edge) {
+  private List<Path> cacheFolders(YamlValue edge) {
     List<Path> folders = new ArrayList<>();
     for (YamlValue item : edge.items("cache_folders")) {
-      Path folder = item.path().normalize();
+      Path folder = nodePaths.apply(item);
       if (folders.contains(folder) || folders.size() == MOST_CACHE_FOLDERS) {
         throw item.error("an edge takes up to " + MOST_CACHE_FOLDERS + " cache folders, each once");
       }

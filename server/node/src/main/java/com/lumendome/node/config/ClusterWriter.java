@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 
@@ -31,9 +32,10 @@ final class ClusterWriter {
 
   private static final int DIGEST_CHARS = 8;
 
-  private final Path folder;
+  /** Null if paths are written as they are. */
+  private final @Nullable Path folder;
 
-  private ClusterWriter(Path folder) {
+  private ClusterWriter(@Nullable Path folder) {
     this.folder = folder;
   }
 
@@ -46,17 +48,17 @@ final class ClusterWriter {
     return new Dump(DumpSettings.builder().setDereferenceAliases(true).build()).dumpToString(value);
   }
 
-  /** The entries under {@code origins} and {@code sites}, as that file would have them. */
-  static Map<String, List<Map<String, Object>>> mapOf(ClusterFile cluster, Path file) {
-    return new ClusterWriter(AtomicFiles.folderOf(file)).map(cluster);
+  /** The entries under {@code origins} and {@code sites}. */
+  static Map<String, List<Map<String, Object>>> mapOf(ClusterFile cluster) {
+    return new ClusterWriter(null).map(cluster);
   }
 
   static String digest(ClusterFile cluster) {
-    return digestOf(new ClusterWriter(Path.of("/")).root(cluster));
+    return digestOf(new ClusterWriter(null).root(cluster));
   }
 
   static String mapDigest(ClusterFile cluster) {
-    return digestOf(new ClusterWriter(Path.of("/")).map(cluster));
+    return digestOf(mapOf(cluster));
   }
 
   private static String digestOf(Object value) {
@@ -185,6 +187,9 @@ final class ClusterWriter {
 
   /** Relative if it lies under the file's folder, so that the folder can be moved. */
   private String path(Path path) {
+    if (folder == null) {
+      return path.toString();
+    }
     Path absolute = path.toAbsolutePath().normalize();
     return (absolute.startsWith(folder) ? folder.relativize(absolute) : absolute).toString();
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,15 +48,33 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
    * part, while the others took their new ones.
    */
   public List<Member> resharing() {
+    return machinesWhere(
+        (old, edge) ->
+            !edge.machines().equals(old.machines())
+                || (edge.machines().count() > 1
+                    && (edge.linkMbps() != old.linkMbps() || edge.viewers() != old.viewers())));
+  }
+
+  /** The machines whose site has another id afterwards. */
+  public List<Member> regrouped() {
+    return machinesWhere((old, edge) -> !edge.machines().site().equals(old.machines().site()));
+  }
+
+  /** The machines whose link is lowered while they share it with one of these. */
+  public List<Member> narrowedBeside(List<String> others) {
+    return machinesWhere(
+        (old, edge) ->
+            edge.linkMbps() < old.linkMbps()
+                && edge.siblings().stream()
+                    .anyMatch(id -> others.contains(id) && old.siblings().contains(id)));
+  }
+
+  /** Tests each machine that stays, as it was and as it will be. */
+  private List<Member> machinesWhere(BiPredicate<SiteSpec, SiteSpec> changed) {
     Map<String, SiteSpec> next = new HashMap<>();
     after.sites().forEach(edge -> next.put(edge.id(), edge));
     return before.sites().stream()
-        .filter(
-            old -> {
-              SiteSpec edge = next.getOrDefault(old.id(), old);
-              return !edge.machines().equals(old.machines())
-                  || (edge.machines().count() > 1 && edge.linkMbps() != old.linkMbps());
-            })
+        .filter(old -> changed.test(old, next.getOrDefault(old.id(), old)))
         .map(SiteSpec::member)
         .toList();
   }
@@ -81,9 +100,9 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
   }
 
   /** A site and the machine that has its id make one entry. */
-  private static Map<String, Map<String, Object>> entries(ClusterFile cluster) {
+  static Map<String, Map<String, Object>> entries(ClusterFile cluster) {
     Map<String, Map<String, Object>> byId = new LinkedHashMap<>();
-    ClusterWriter.mapOf(cluster, cluster.settings().data()).values().stream()
+    ClusterWriter.mapOf(cluster).values().stream()
         .flatMap(List::stream)
         .forEach(entry -> note(entry, byId));
     return byId;
@@ -96,7 +115,7 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
         (key, value) -> {
           if (key.equals("edges") && value instanceof List<?> edges) {
             keys.put("edges", edges.stream().map(edge -> note((Map<?, ?>) edge, byId)).toList());
-          } else if (!ClusterWriter.LOCAL_KEYS.contains(key.toString())) {
+          } else {
             keys.put(key.toString(), value);
           }
         });

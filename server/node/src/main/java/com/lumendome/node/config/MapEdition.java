@@ -8,7 +8,6 @@ import com.lumendome.node.http.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.util.Base64;
 import java.util.zip.GZIPInputStream;
 
@@ -27,12 +26,12 @@ public record MapEdition(String cluster, long index, int version, String packed)
     Json.requirePresent(cluster, packed);
   }
 
-  /** The map of a cluster that was read from this file. */
-  public static String pack(ClusterFile cluster, Path file) {
+  /** A machine takes a relative folder in it as relative to its own cluster file. */
+  public static String pack(ClusterFile cluster) {
 
     return Base64.getEncoder()
         .encodeToString(
-            Gzip.pack(ClusterWriter.yaml(ClusterWriter.mapOf(cluster, file)).getBytes(UTF_8)));
+            Gzip.pack(ClusterWriter.yaml(ClusterWriter.mapOf(cluster)).getBytes(UTF_8)));
   }
 
   /** Whether a node that has {@code held} must take this, which its cluster has told it of. */

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Changes the map in an operator's cluster file, and leaves the rest of its text as it is. */
@@ -24,16 +27,25 @@ public final class MapInFile {
     return cluster;
   }
 
+  /** The same, with its nodes' folders as they are written. */
+  public ClusterFile asWritten() {
+    return ClusterReader.asWritten(cluster, parse(text));
+  }
+
   public void setVersion(int version) throws IOException {
     save(with(text, "map_version", version));
   }
 
   /** Returns where the text as it was is kept. */
   public Path setMap(MapEdition edition) throws IOException {
-    ClusterFile next = cluster.under(edition, file);
+    ClusterFile next = cluster.withMapAsWritten(edition, file);
     String edited = with(text, "map_version", next.mapVersion());
-    Map<String, ?> before = ClusterWriter.mapOf(cluster, file);
-    for (Map.Entry<String, ?> part : ClusterWriter.mapOf(next, file).entrySet()) {
+    Map<String, List<Map<String, Object>>> before = ClusterWriter.mapOf(asWritten());
+    Map<String, Map<String, Object>> own = MapChanges.entries(asWritten());
+    own.keySet().removeIf(id -> !Files.exists(KeptMap.of(cluster, id).file()));
+    Map<String, List<Map<String, Object>>> after = ClusterWriter.mapOf(next);
+    after.replaceAll((_, entries) -> entries.stream().map(it -> withLocalKeys(it, own)).toList());
+    for (Map.Entry<String, ?> part : after.entrySet()) {
       if (!part.getValue().equals(before.get(part.getKey()))) {
         edited = with(edited, part.getKey(), part.getValue());
       }
@@ -42,6 +54,21 @@ public final class MapInFile {
     AtomicFiles.writePrivate(former, text.getBytes(UTF_8));
     save(edited);
     return former;
+  }
+
+  /** A node that runs from this machine's file keeps the folders that the map does not state. */
+  private static Map<String, Object> withLocalKeys(
+      Map<?, ?> entry, Map<String, Map<String, Object>> own) {
+    Map<String, Object> merged = new LinkedHashMap<>();
+    entry.forEach((key, value) -> merged.put(key.toString(), value));
+    if (entry.get("edges") instanceof List<?> edges) {
+      merged.put("edges", edges.stream().map(it -> withLocalKeys((Map<?, ?>) it, own)).toList());
+    } else {
+      own.getOrDefault(String.valueOf(entry.get("id")), Map.of()).entrySet().stream()
+          .filter(it -> ClusterWriter.LOCAL_KEYS.contains(it.getKey()))
+          .forEach(it -> merged.putIfAbsent(it.getKey(), it.getValue()));
+    }
+    return merged;
   }
 
   private String with(String yaml, String key, Object value) {

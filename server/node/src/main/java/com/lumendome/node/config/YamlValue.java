@@ -198,6 +198,11 @@ public final class YamlValue {
     return as(source.file.toAbsolutePath()::resolveSibling).normalize();
   }
 
+  /** A path that is still relative, if it was written so. */
+  Path pathAsWritten() {
+    return as(Path::of).normalize();
+  }
+
   public double number(double min, double max) {
     if (text().length() > MAX_NUMBER_CHARS) {
       throw error(name + " is too long for a number");

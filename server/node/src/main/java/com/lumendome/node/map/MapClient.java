@@ -5,19 +5,26 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.KeptMap;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gets the cluster's map for a process that is no running node. Calls block. */
 public final class MapClient {
   private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(MapClient.class);
 
   private MapClient() {}
 
@@ -38,50 +45,97 @@ public final class MapClient {
     return client.get(node, MapFeed.IN_FORCE, MapEdition.class);
   }
 
-  /** The first answer of any node that has the log. */
-  public static Optional<MapState.Editions> askAround(OperatorClient client, ClusterFile cluster) {
-    AtomicReference<MapState.@Nullable Editions> answer = new AtomicReference<>();
-    return NodePoll.first(
-            MapFeed.sources(cluster), id -> answer.compareAndSet(null, ask(client, id)))
-        .map(_ -> answer.get());
-  }
-
   /** The cluster on which a node of this machine starts. */
   public static ClusterFile forNode(ClusterFile own, String id, Path file) {
     return own.under(atStart(own, id, file), file);
   }
 
   /**
-   * The node's kept map, or a later one. It asks, with its own certificate, where the map may have
-   * added or moved it: if its file does not list it, or the cluster is known to have a map.
+   * The node's kept map, or a later one, for which it asks with its own certificate. One that only
+   * the cluster's map can list waits here until the cluster answers.
    */
   public static MapEdition atStart(ClusterFile own, String id, Path file) {
     MapEdition kept = KeptMap.of(own, id).read();
     ClusterFile known = own.under(kept, file);
     Optional<Member> self = known.find(id);
-    if (self.isPresent() && (known.mapVersion() == 0 || !self.get().role().isOnTheMap())) {
+    if (self.isPresent() && !self.get().role().isOnTheMap()) {
       return kept;
     }
-    MapEdition latest =
-        withClient(() -> OperatorClient.asNode(known, id, SILENCE), known)
-            .map(editions -> editions.forNode(id))
-            .filter(edition -> edition.replaces(kept))
-            .orElse(kept);
-    if (own.under(latest, file).find(id).isEmpty()) {
-      throw new BadInputException(
-          latest.version() > own.mapVersion()
-              ? "the cluster's map %d has no node '%s'".formatted(latest.version(), id)
-              : "the cluster file has no node '%s', and no node gave it a later map".formatted(id));
-    }
-    return latest;
-  }
-
-  private static Optional<MapState.Editions> withClient(
-      Supplier<OperatorClient> opener, ClusterFile cluster) {
-    try (OperatorClient client = opener.get()) {
-      return askAround(client, cluster);
+    OperatorClient client;
+    try {
+      client = OperatorClient.asNode(known, id, SILENCE);
     } catch (BadInputException lacksKeys) {
       // Whoever needs those keys says so.
+      known.member(id);
+      return kept;
+    }
+    try (client) {
+      NodePoll.Question<MapEdition> question =
+          source -> {
+            MapEdition told = ask(client, source).forNode(id);
+            return told.replaces(kept) ? told : kept;
+          };
+      MapEdition latest =
+          self.isPresent()
+              ? NodePoll.any(MapFeed.sources(known), question)
+              : awaitMapWith(id, known, question, it -> own.under(it, file));
+      if (own.under(latest, file).find(id).isEmpty()) {
+        throw new BadInputException(
+            "the cluster's map %d has no node '%s'".formatted(latest.version(), id));
+      }
+      return latest;
+    } catch (IOException silence) {
+      return kept;
+    }
+  }
+
+  /** One node may lag, so only most of the registrars can say that there is no such map. */
+  private static MapEdition awaitMapWith(
+      String id,
+      ClusterFile known,
+      NodePoll.Question<MapEdition> question,
+      Function<MapEdition, ClusterFile> read) {
+    List<String> registrars = known.registrarIds().getFirst();
+    for (int round = 1; !Thread.currentThread().isInterrupted(); round++) {
+      Set<String> denying = ConcurrentHashMap.newKeySet();
+      try {
+        return NodePoll.any(
+            MapFeed.sources(known),
+            source -> {
+              Optional<MapEdition> told =
+                  unlessRefused(question, source).filter(it -> read.apply(it).find(id).isPresent());
+              if (told.isEmpty()) {
+                denying.add(source);
+              }
+              return told.orElseThrow(() -> new IOException(source + " does not know it"));
+            });
+      } catch (IOException none) {
+        if (2 * registrars.stream().filter(denying::contains).count() > registrars.size()) {
+          throw new BadInputException(
+              "the cluster file has no node '%s', nor has the cluster's map".formatted(id));
+        }
+        if (Integer.bitCount(round) == 1) {
+          LOG.warn(
+              "the cluster file has no node '{}', which waits for the cluster's map: {}",
+              id,
+              none.getMessage());
+        }
+        LockSupport.parkNanos(SILENCE.toNanos());
+      }
+    }
+    throw new IllegalStateException(id + " was interrupted while it waited for the cluster's map");
+  }
+
+  /** A node refuses a caller that its map does not list. */
+  private static Optional<MapEdition> unlessRefused(
+      NodePoll.Question<MapEdition> question, String source)
+      throws IOException, InterruptedException {
+    try {
+      return Optional.of(question.ask(source));
+    } catch (HttpError e) {
+      if (e.status() / 100 != 4) {
+        throw e;
+      }
       return Optional.empty();
     }
   }

@@ -110,7 +110,7 @@ public final class MapFeed {
             Access.METRICS,
             _ -> {
               ClusterFile cluster = node.cluster();
-              String packed = MapEdition.pack(cluster, cluster.settings().data());
+              String packed = MapEdition.pack(cluster);
               return Response.json(new MapEdition("", 0, cluster.mapVersion(), packed));
             });
   }

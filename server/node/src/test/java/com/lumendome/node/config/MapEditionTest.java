@@ -61,7 +61,7 @@ class MapEditionTest {
 
   private MapEdition edition(int version) throws IOException {
     Path file = file("operator", NEW);
-    return new MapEdition("club", 7, version, MapEdition.pack(ClusterFile.read(file), file));
+    return new MapEdition("club", 7, version, MapEdition.pack(new MapInFile(file).asWritten()));
   }
 
   @Test
@@ -85,6 +85,31 @@ class MapEditionTest {
   }
 
   @Test
+  void anAbsoluteFolderStaysSoThoughItLiesBesideTheOperatorsFile() throws IOException {
+    Path disk = folder.resolve("operator/disk");
+    Path operators = file("operator", NEW.replace("[ssd]", "[" + disk + ", ../ssd]"));
+    MapEdition edition =
+        new MapEdition("club", 7, 1, MapEdition.pack(new MapInFile(operators).asWritten()));
+    Path file = file("far/away", OLD);
+    List<Path> meant = List.of(disk, folder.resolve("far/ssd"));
+
+    assertThat(ClusterFile.read(file).under(edition, file).cacheFolders("b")).isEqualTo(meant);
+    new MapInFile(file).setMap(edition);
+    assertThat(MapEdition.pack(new MapInFile(file).asWritten())).isEqualTo(edition.packed());
+  }
+
+  @Test
+  void aPullOnANodesMachineKeepsWhatTheMapDoesNotState() throws IOException {
+    Path file = file("a", OLD);
+    KeptMap.of(ClusterFile.read(file), "010").write(edition(1));
+
+    new MapInFile(file).setMap(edition(1));
+
+    assertThat(ClusterFile.read(file).site("010").viewerListen()).hasToString("0.0.0.0:11");
+    assertThat(ClusterFile.read(file).dataFolder("010")).isEqualTo(folder.resolve("a/elsewhere"));
+  }
+
+  @Test
   void aMapThatClashesWithTheRestOfAFileIsRefused() throws IOException {
     Path file = file("a", OLD);
     Files.writeString(file, Files.readString(file).replace("t3", "b"));
@@ -96,7 +121,10 @@ class MapEditionTest {
   void aPullKeepsTheRestOfTheTextAndTheFormerFile() throws IOException {
     for (String sites : List.of(OLD, "", "  []\n")) {
       Path file = file("a", sites);
-      ClusterFile expected = ClusterFile.read(file).under(edition(4), file);
+      ClusterFile expected =
+          ClusterFile.read(
+              Files.writeString(
+                  file.resolveSibling("expected.yaml"), HEAD + NEW + "map_version: 4\n" + TAIL));
       assertThat(new MapInFile(file).setMap(edition(4)))
           .usingCharset(UTF_8)
           .hasContent(HEAD + sites + TAIL);
@@ -123,7 +151,7 @@ class MapEditionTest {
     assertThat(changes.lines()).hasSize(3).contains("b: added", "no: added");
     assertThat(changes.lines().getFirst())
         .contains("link_mbps 100.0 -> 200.0", "region none -> north")
-        .doesNotContain("data");
+        .containsPattern("data \\S+here -> \\S+elsewhere");
     assertThat(changes.resharing()).map(Member::id).containsExactly("010");
     assertThat(changes.placed()).map(Member::id).containsExactly("010", "b", "no");
     assertThat(new MapChanges(changes.after(), changes.before()).removed())

@@ -11,7 +11,10 @@ import com.lumendome.seats.SeatMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /**
  * One machine's share of its site's link. The machine that has the link's seat is the keeper, and
@@ -37,6 +40,7 @@ public final class LinkLease implements LinkSupply {
   private final SliceTargets targets = new SliceTargets();
   private LinkTerms terms;
   private long startUs = Long.MAX_VALUE;
+  private Predicate<String> mayLackThisFile = _ -> false;
   private boolean ousted;
   private long leasedAtUs;
 
@@ -51,7 +55,7 @@ public final class LinkLease implements LinkSupply {
     leaseUs = map.leaseUs();
     leasedAtUs = nowUs;
     seats = new SeatKeeper(self, this.incarnation, map, peers, nowUs);
-    seat = new LinkSeat(self, seats);
+    seat = new LinkSeat(self, seats, leaseUs);
     siblings = new Siblings(self, terms, nowUs);
     holder = new SliceHolder(this.incarnation);
     ledger = new SliceLedger(this.incarnation);
@@ -65,10 +69,22 @@ public final class LinkLease implements LinkSupply {
     holder.presumeFloor(Math.min(holder.floor(), edited.floor()));
   }
 
-  /** Takes the share of the last tick. */
-  public LinkStatus status(LinkShare share, long nowUs) {
+  /**
+   * Names the machines that may be running on a file from before this one was added. Their floors
+   * may fill the link, so this one takes no floor by itself while one of them is silent.
+   */
+  public void waitFor(Predicate<String> machines) {
+    mayLackThisFile = machines;
+  }
+
+  private List<String> silent() {
     List<String> silent = new ArrayList<>(terms.machines().without(self));
     silent.removeAll(siblings.heard().keySet());
+    return silent;
+  }
+
+  /** Takes the share of the last tick. */
+  public LinkStatus status(LinkShare share, long nowUs) {
     return new LinkStatus(
         terms.machines().site(),
         terms.machines().count(),
@@ -76,7 +92,7 @@ public final class LinkLease implements LinkSupply {
         share.leased(),
         hasFloor(),
         isKeeper(nowUs),
-        silent);
+        silent());
   }
 
   private boolean hasFloor() {
@@ -109,7 +125,8 @@ public final class LinkLease implements LinkSupply {
   public LinkShare shareFor(long fromUs, long untilUs, LinkDemand demand, long nowUs) {
     startUs = Math.min(startUs, nowUs);
     siblings.tick(nowUs);
-    holder.startTick(fromUs);
+    holder.startTick(fromUs, terms.floor());
+    seat.setEligible(hasFloor() || silent().stream().noneMatch(mayLackThisFile));
     if (terms.alone()) {
       presumeWholeLink(nowUs);
     }
@@ -157,7 +174,8 @@ public final class LinkLease implements LinkSupply {
             seat.candidacy(nowUs),
             demand,
             terms.link(),
-            listed);
+            listed,
+            terms.floorShare());
     if (!terms.alone()) {
       byte[] bytes = SliceCodec.encode(own);
       terms.machines().without(self).forEach(id -> peers.send(id, bytes));
@@ -174,7 +192,13 @@ public final class LinkLease implements LinkSupply {
       return;
     }
     long lifeUs = seated ? seat.leftUs(nowUs) : leaseUs;
-    double total = seated ? siblings.link() : pool(all, floors);
+    // While every machine obeys this one alone, it does not matter who has the seat.
+    boolean unrivalled =
+        seated || floors.keySet().stream().allMatch(id -> ledger.isBound(id, nowUs + lifeUs));
+    double room = roomForAFloor(all.keySet(), floors);
+    ToDoubleFunction<Report> floorOf =
+        it -> Math.min(siblings.floor(), Math.max(room, seated ? 0 : it.holding().floor()));
+    double total = unrivalled ? siblings.link() : pool(all, floors, floorOf);
     double spare = total - ledger.usedBeside(all.keySet(), floors, nowUs, nowUs + lifeUs);
     Map<String, LinkDemand> demands = new TreeMap<>();
     all.forEach((id, report) -> demands.put(id, report.demand()));
@@ -194,11 +218,24 @@ public final class LinkLease implements LinkSupply {
                     report.sentUs(),
                     lifeUs,
                     rate,
-                    siblings.floor(),
+                    floorOf.applyAsDouble(report),
                     seated),
                 nowUs);
           }
         });
+  }
+
+  /**
+   * A silent machine may have a larger floor from before an edit, and all must fit the link. Only a
+   * seated keeper takes a floor away for that.
+   */
+  private double roomForAFloor(Set<String> inTouch, Map<String, Double> floors) {
+    double silent =
+        floors.entrySet().stream()
+            .filter(it -> !inTouch.contains(it.getKey()))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
+    return Math.max(0, siblings.link() - silent) / inTouch.size();
   }
 
   private void issue(String machine, Lease lease, long nowUs) {
@@ -226,12 +263,16 @@ public final class LinkLease implements LinkSupply {
   }
 
   /** A lender adds the floor that it really has, which is what any other keeper sets aside. */
-  private static double pool(Map<String, Report> all, Map<String, Double> floors) {
+  private static double pool(
+      Map<String, Report> all, Map<String, Double> floors, ToDoubleFunction<Report> floorOf) {
     double sum = 0;
     for (Map.Entry<String, Double> floor : floors.entrySet()) {
       Report report = all.get(floor.getKey());
-      sum +=
-          report != null && report.holding().lends() ? report.holding().floor() : floor.getValue();
+      if (report == null) {
+        sum += floor.getValue();
+      } else {
+        sum += report.holding().lends() ? report.holding().floor() : floorOf.applyAsDouble(report);
+      }
     }
     return sum;
   }

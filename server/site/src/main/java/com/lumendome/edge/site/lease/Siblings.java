@@ -4,11 +4,12 @@ import com.lumendome.edge.site.lease.SliceMessage.Report;
 import com.lumendome.edge.site.link.LinkBudget;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
 /** The last report of each other machine of the site, and what follows from them. */
 final class Siblings {
   /** Twelve reports are missing. */
-  private static final long SILENT_US = 300_000;
+  static final long SILENT_US = 300_000;
 
   private record Heard(Report report, long atUs) {}
 
@@ -28,7 +29,10 @@ final class Siblings {
   }
 
   void follow(LinkTerms edited) {
-    editedAtUs = edited.link() == terms.link() ? editedAtUs : awakeUs;
+    editedAtUs =
+        edited.link() == terms.link() && edited.floorShare() == terms.floorShare()
+            ? editedAtUs
+            : awakeUs;
     terms = edited;
     last.keySet().retainAll(terms.machines().ids());
   }
@@ -66,21 +70,25 @@ final class Siblings {
 
   /**
    * The lowest link of any machine's file, since nothing tells which file is the newer. A silent
-   * machine's counts until the link is edited here.
+   * machine's counts until the link or the floor is edited here.
    */
   double link() {
-    double link = terms.link();
-    for (Heard it : last.values()) {
-      if (!isSilent(it) || it.atUs > editedAtUs) {
-        link = Math.min(link, it.report.link());
-      }
-    }
-    return link;
+    return lowest(terms.link(), Report::link);
   }
 
-  /** The floor that a lease from this machine gives. */
+  /** Each machine's floor, by the lowest of the files in the same way. */
   double floor() {
-    return terms.floor() * (link() / terms.link());
+    return link() * lowest(terms.floorShare(), Report::floorShare);
+  }
+
+  private double lowest(double own, ToDoubleFunction<Report> theirs) {
+    double lowest = own;
+    for (Heard it : last.values()) {
+      if (!isSilent(it) || it.atUs > editedAtUs) {
+        lowest = Math.min(lowest, theirs.applyAsDouble(it.report));
+      }
+    }
+    return lowest;
   }
 
   /**
@@ -98,7 +106,7 @@ final class Siblings {
                 it.report.holding().floor(),
                 (hearsay, said) -> isSilent(it) ? Math.max(hearsay, said) : said));
     floors.put(self, own);
-    double usual = floor();
+    double usual = link() * terms.floorShare();
     terms.machines().ids().forEach(id -> floors.merge(id, usual, Math::max));
     return floors;
   }

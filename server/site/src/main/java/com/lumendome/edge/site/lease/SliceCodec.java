@@ -100,17 +100,21 @@ final class SliceCodec {
       out.writeUTF(floor.getKey());
       out.writeDouble(floor.getValue());
     }
+    out.writeDouble(report.floorShare());
   }
 
   private static Report report(DataInputStream in) throws IOException {
-    return new Report(
-        in.readLong(),
-        in.readLong(),
-        new Holding(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), rate(in)),
-        new Candidacy(in.readBoolean(), in.readBoolean(), in.readLong()),
-        new LinkDemand(in.readInt(), rate(in), rate(in)),
-        rate(in),
-        floors(in));
+    long incarnation = in.readLong();
+    long sentUs = in.readLong();
+    Holding holding =
+        new Holding(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), rate(in));
+    Candidacy candidacy = new Candidacy(in.readBoolean(), in.readBoolean(), in.readLong());
+    LinkDemand demand = new LinkDemand(in.readInt(), rate(in), rate(in));
+    double link = rate(in);
+    Map<String, Double> floors = floors(in);
+    // A report of 0.6.0 ends here.
+    double floorShare = in.available() > 0 ? rate(in) : LinkTerms.leastFloorShare(floors.size());
+    return new Report(incarnation, sentUs, holding, candidacy, demand, link, floors, floorShare);
   }
 
   private static Map<String, Double> floors(DataInputStream in) throws IOException {

@@ -8,8 +8,8 @@ import java.util.ArrayDeque;
 /** One machine's side of the leases: the rate that it may use in each tick. */
 final class SliceHolder {
   /**
-   * A machine that takes a rate below its floor keeps to it for so long. It is longer than a lease,
-   * so that the keeper has time to lease the rest of the floor to others.
+   * A machine that takes a rate below its floor, or any from a keeper with no seat, keeps to it for
+   * so long. It is longer than a lease, so that the keeper has time to lease the rest to others.
    */
   static final long LENDING_US = SeatMap.MAX_LEASE_US + 300_000;
 
@@ -40,21 +40,24 @@ final class SliceHolder {
   }
 
   /** Takes the leases that had come when the tick began. Every earlier tick has ended by then. */
-  void startTick(long fromUs) {
+  void startTick(long fromUs, double mostFloor) {
     while (!waiting.isEmpty() && waiting.element().atUs <= fromUs) {
       Lease lease = waiting.remove().lease;
       boolean newer = lease.echoUs() > held.echoUs();
       // A floor that is lent to one keeper must not be counted on by another.
       if (newer && (lease.keeper() == held.keeper() || fromUs >= lendsUntilUs)) {
         held = lease;
-        floor = lease.floor();
-        lendsUntilUs = lease.rate() < floor ? fromUs + LENDING_US : LONG_AGO;
+        floor = Math.min(lease.floor(), mostFloor);
+        lendsUntilUs = lease.rate() < floor || !lease.seated() ? fromUs + LENDING_US : LONG_AGO;
       }
     }
   }
 
   double rate(long fromUs, long untilUs) {
-    return lastsUntil(untilUs) || fromUs < lendsUntilUs ? held.rate() : floor;
+    if (lastsUntil(untilUs)) {
+      return held.rate();
+    }
+    return fromUs < lendsUntilUs ? Math.min(held.rate(), floor) : floor;
   }
 
   boolean mayGrant(long untilUs) {

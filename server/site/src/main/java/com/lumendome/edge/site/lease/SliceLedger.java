@@ -79,6 +79,12 @@ final class SliceLedger {
     return sum;
   }
 
+  /** Whether the machine takes no other keeper's lease until then. */
+  boolean isBound(String machine, long untilUs) {
+    Account account = accounts.get(machine);
+    return account != null && untilUs <= account.lendsUntilUs;
+  }
+
   /** A machine takes only one answer to each of its reports. */
   boolean hasAnswered(String machine, Report report) {
     Account account = accounts.get(machine);

@@ -11,6 +11,7 @@ sealed interface SliceMessage {
    * @param sentUs on its own clock
    * @param link as its own file has it
    * @param floors what it would set aside for each machine that its file lists
+   * @param floorShare the part of the link that its file gives each machine as its floor
    */
   record Report(
       long incarnation,
@@ -19,7 +20,8 @@ sealed interface SliceMessage {
       Candidacy candidacy,
       LinkDemand demand,
       double link,
-      Map<String, Double> floors)
+      Map<String, Double> floors,
+      double floorShare)
       implements SliceMessage {}
 
   /**
@@ -49,8 +51,8 @@ sealed interface SliceMessage {
    * @param echoUs of the lease that it took last. It uses none with a lower echo ever again
    * @param keeper from whom it has that lease
    * @param issuedUs of that lease, since two may have one echo
-   * @param lends whether it keeps to that lease's rate, below its floor, for {@link
-   *     SliceHolder#LENDING_US} from when it took it
+   * @param lends whether it keeps to that keeper and within that rate, even below its floor, for
+   *     {@link SliceHolder#LENDING_US} from when it took it
    */
   record Holding(long echoUs, long keeper, long issuedUs, boolean lends, double floor) {}
 

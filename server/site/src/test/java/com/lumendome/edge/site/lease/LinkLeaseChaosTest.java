@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.link.LinkDemand;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -49,6 +50,31 @@ class LinkLeaseChaosTest {
               assertThat(rig.leasedPeak()).as("seed %d", seed).isLessThanOrEqualTo(LINK);
               assertRecovered(rig, file, seed);
             });
+  }
+
+  @Test
+  void grantsFitTheLinkThroughEditsOfTheSitesIdMachinesLinkAndCapacity() {
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .forEach(
+            seed -> {
+              LinkRig rig = new LinkRig(seed);
+              LinkTerms file = firstMachines(IDS.size(), LINK);
+              play(rig, file, id -> anyFileWith(id, rig.random));
+              assertThat(rig.leasedPeak()).as("seed %d", seed).isLessThanOrEqualTo(LINK);
+              assertRecovered(rig, file, seed);
+            });
+  }
+
+  /** All list "a": files with no id in common would be those of two sites. */
+  private static LinkTerms anyFileWith(String id, SplittableRandom random) {
+    return file(
+        List.of("site", "oslo", "a").get(random.nextInt(3)),
+        LINK / random.nextInt(1, 3),
+        random.nextInt(50, 400),
+        IDS.stream()
+            .filter(it -> it.equals("a") || it.equals(id) || random.nextBoolean())
+            .toList());
   }
 
   private static LinkTerms firstMachines(int count, double link) {

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Of four machines, each has a floor of 12% of the link, and "a" is the first keeper. */
@@ -95,7 +96,11 @@ class LinkLeaseTest {
     REGISTRARS.forEach(rig::crash);
     viewers("c", 100, 0);
     start(FOUR);
-    assertSlice("c", 0.48 - 3 * 0.03, false);
+    assertSlice("c", 1 - 3 * 0.03, false);
+    rig.cutOff("d", FOUR.machines().ids());
+    rig.run(3);
+    assertSlice("c", 0.36 - 2 * 0.03, false);
+    rig.cuts.clear();
 
     REGISTRARS.forEach(rig::startRegistrar);
     rig.run(3);
@@ -200,6 +205,93 @@ class LinkLeaseTest {
     rig.edit(ONE, "a");
     rig.run(0.05);
     assertSlice("a", 1, true);
+  }
+
+  @Test
+  void aSiteThatGrowsUnderANewIdHasOneKeeperInAPartition() {
+    LinkTerms renamed = file("oslo", LINK, 100, List.of("a", "b"));
+    start(ONE);
+    rig.start("b", renamed);
+    rig.run(4);
+    assertSlice("b", 0, false);
+
+    rig.edit(renamed, "a");
+    rig.run(4);
+    assertSlice("b", 0.5, true);
+    rig.cutOff("a", List.of("b"));
+    rig.run(5);
+
+    assertThat(rig.share("a").leased()).isNotEqualTo(rig.share("b").leased());
+  }
+
+  @Test
+  void aKeeperThatIsSplitOffLeavesTheSeatOfItsFormerSite() {
+    start(file(LINK, "a", "b", "c"));
+
+    rig.edit(file("bergen", LINK / 2, 100, List.of("a", "b")), "a", "b");
+    rig.edit(file(LINK / 4, "c"), "c");
+    rig.run(4);
+
+    assertSlice("b", 0.25, true);
+    assertSlice("c", 0.25, true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.35, 0", "0.45, 0", "0.6, 0.025", "0.75, 0.2", "0.9, 0.2"})
+  void aKeepersPauseHardlyInterruptsTheOthersGrants(double pauseS, double mostS) {
+    start(TWO);
+    for (int pause = 0; pause < 8; pause++) {
+      rig.pause(pause % 2 == 0 ? "a" : "b", pauseS);
+      double unleasedS = 0;
+      for (int tick = 0; tick < 123; tick++) {
+        rig.run(0.025);
+        unleasedS += rig.share(pause % 2 == 0 ? "b" : "a").leased() ? 0 : 0.025;
+      }
+      assertThat(unleasedS).as("pause %d", pause).isLessThanOrEqualTo(mostS);
+    }
+  }
+
+  @Test
+  void aFloorCarriesItsPartOfALargeCapacity() {
+    start(file("site", LINK, 250, FOUR.machines().ids()));
+
+    rig.cutOff("d", FOUR.machines().ids());
+    rig.run(3);
+
+    assertSlice("d", 0.75 / 4, false);
+  }
+
+  @Test
+  void floorsFitBesideALargeOneFromBeforeTheSiteGrew() {
+    start(file("site", LINK, 400, TWO.machines().ids()));
+    LinkTerms grown = file("site", LINK, 400, FOUR.machines().ids());
+    rig.cutOff("b", FOUR.machines().ids());
+    rig.cutOff("b", REGISTRARS);
+    rig.edit(grown, "a");
+    List.of("c", "d").forEach(id -> rig.startNew(id, grown));
+    rig.run(4);
+
+    REGISTRARS.forEach(rig::crash);
+    List.of("c", "d").forEach(id -> rig.cutOff(id, FOUR.machines().ids()));
+    rig.run(4);
+
+    assertSlice("b", 0.5, false);
+    assertSlice("d", 0.5 / 3, false);
+  }
+
+  @Test
+  void aNewMachineWaitsForOneThatIsCutOffAndMayStillHaveTheWholeLink() {
+    start(ONE);
+    rig.cutOff("a", REGISTRARS);
+
+    rig.startNew("b", TWO);
+    rig.run(6);
+    assertSlice("a", 1, false);
+    assertSlice("b", 0, false);
+
+    rig.edit(TWO, "a");
+    rig.run(4);
+    assertSlice("b", 0.5, true);
   }
 
   @Test

@@ -68,7 +68,12 @@ final class LinkRig {
   }
 
   static LinkTerms file(double link, String... machines) {
-    return new LinkTerms(new SiteMachines("site", List.of(machines)), link, 100);
+    return file("site", link, 100, List.of(machines));
+  }
+
+  /** The usual capacity is 100. */
+  static LinkTerms file(String site, double link, int capacity, List<String> machines) {
+    return new LinkTerms(new SiteMachines(site, machines), link, capacity, 100);
   }
 
   void startRegistrar(String id) {
@@ -88,6 +93,12 @@ final class LinkRig {
     lives.put(id, life);
     // No process starts before the last tick of its predecessor has ended.
     in(id, life, 2 * TICK_US + random.nextLong(TICK_US), () -> tick(id, life));
+  }
+
+  /** For a machine that has never run, and that a copied file has added. */
+  void startNew(String id, LinkTerms file) {
+    start(id, file);
+    lives.get(id).lease.waitFor(_ -> true);
   }
 
   void edit(LinkTerms file, String... ids) {

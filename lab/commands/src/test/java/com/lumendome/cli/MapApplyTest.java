@@ -1,0 +1,182 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.Node;
+import com.lumendome.node.NodeStatus;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.map.MapClient;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The nodes run on a file of their own, so they learn of the operator's edits only from the log.
+ */
+class MapApplyTest {
+  private static final String LONE = "{<s1>, link_mbps: 8000}";
+  private static final String TWO_SITES = LONE + ", {<s2>, link_mbps: 8000}";
+  private static final String PAIR = "{id: s1, link_mbps: 8000, edges: [{<s1>}, {<s2>}]}";
+
+  @TempDir Path folder;
+  private final Map<String, Node> nodes = new HashMap<>();
+  private ClusterFile layout;
+  private Path operators;
+  private Path machines;
+
+  @BeforeEach
+  void create() throws IOException {
+    int port = LocalCluster.freePorts(LocalCluster.ports(2));
+    InProcess.lumen(folder, 0, "init", "--port=" + port, "--sites=2", "--byte-scale=0.01");
+    operators = folder.resolve("cluster.yaml");
+    layout = ClusterFile.read(operators);
+    machines = Files.copy(operators, folder.resolve("machines.yaml"));
+  }
+
+  @AfterEach
+  void stopAll() {
+    nodes.values().forEach(Node::close);
+  }
+
+  @Test
+  void aRunningMachineKeepsItsSiteAndASilentOneTheSitesLink() throws IOException {
+    runOn(PAIR, "s1");
+
+    assertThat(apply(2, PAIR.replace("{id: s1", "{id: oslo"), "--stopped=s2"))
+        .contains("a site of another id")
+        .endsWith("s1");
+    assertThat(apply(2, PAIR.replace("8000", "2000"), "--stopped=s2"))
+        .contains("lowers a link")
+        .endsWith("s2");
+    assertThat(apply(2, PAIR.replace("8000", "8000, capacity: 4000")))
+        .contains("could overfill")
+        .endsWith("s2");
+    apply(0, LONE.replace("8000", "2000"));
+  }
+
+  @Test
+  void aSilentSiteIsRemovedOnlyOnTheOperatorsWord() throws IOException {
+    runOn(TWO_SITES);
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(layout.member("s2").address().resolve());
+
+      assertThat(apply(2, LONE)).contains("--stopped").endsWith("s2");
+      apply(0, LONE, "--stopped=s2");
+    }
+  }
+
+  @Test
+  void anEditOfAFolderAloneIsCommitted() throws IOException {
+    runOn(LONE);
+    apply(0, TWO_SITES);
+
+    assertThat(apply(0, TWO_SITES.replace("<s2>", "<s2>, data: disk")))
+        .contains("s2: data none -> disk");
+
+    assertThat(MapClient.forNode(ClusterFile.read(machines), "s2", machines).dataFolder("s2"))
+        .isEqualTo(folder.resolve("disk"));
+  }
+
+  @Test
+  void aNodeThatWasDownAsksForTheFirstMap() throws IOException {
+    runOn(LONE);
+
+    assertThat(MapClient.atStart(ClusterFile.read(machines), "s1", machines).version()).isOne();
+  }
+
+  @Test
+  void aNewSiteThatHearsNobodyAsksAgain() throws Exception {
+    runOn(LONE);
+    Supplier<MapEdition> start =
+        () -> MapClient.atStart(ClusterFile.read(machines), "s2", machines);
+    assertThatThrownBy(start::get).isInstanceOf(BadInputException.class);
+    apply(0, TWO_SITES);
+    stopAll();
+
+    CompletableFuture<MapEdition> started;
+    try (ServerSocket origin = new ServerSocket()) {
+      origin.bind(layout.member("origin1").address().resolve());
+      origin.setSoTimeout(30_000);
+      started = CompletableFuture.supplyAsync(start, Thread::startVirtualThread);
+      origin.accept().close();
+      origin.accept().close();
+    }
+    start(machines, "registrar1", "registrar2");
+
+    assertThat(started.get(60, TimeUnit.SECONDS).version()).isEqualTo(2);
+  }
+
+  @Test
+  void aMachineFromACopiedFileTakesNoLinkWhileTheOldOneIsSilent() throws IOException {
+    runOn(LONE, "s1");
+    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
+    nodes.remove("s1").close();
+    Files.copy(operators, machines, StandardCopyOption.REPLACE_EXISTING);
+    MapText.setSites(machines, layout, PAIR);
+
+    for (int life = 0; life < 2; life++) {
+      Optional.ofNullable(nodes.remove("s2")).ifPresent(Node::close);
+      start(machines, "s2");
+      // It would have made itself the keeper after 2 s.
+      soon(() -> assertThat(statusOf("s2").uptimeS()).isGreaterThan(4));
+      assertThat(statusOf("s2").problem()).contains("yet to give it a part of the link");
+    }
+
+    apply(0, PAIR, "--stopped=s1");
+    soon(
+        () ->
+            assertThat(String.valueOf(statusOf("s2").problem()))
+                .doesNotContain("part of the link"));
+  }
+
+  private NodeStatus statusOf(String id) throws IOException {
+    try (OperatorClient client = new OperatorClient(layout, Duration.ofSeconds(30))) {
+      return client.get(id, NodeStatus.PATH, NodeStatus.class);
+    }
+  }
+
+  /** These sites become map 1. */
+  private void runOn(String sites, String... edges) throws IOException {
+    MapText.setSites(machines, layout, sites);
+    start(machines, "registrar1", "registrar2");
+    start(machines, edges);
+    soon(() -> apply(0, sites));
+  }
+
+  private String apply(int status, String sites, String... options) throws IOException {
+    MapText.setSites(operators, layout, sites);
+    return InProcess.lumen(operators, status, "map apply", options);
+  }
+
+  private static void soon(ThrowingRunnable holds) {
+    await().atMost(Duration.ofSeconds(60)).untilAsserted(holds);
+  }
+
+  private void start(Path file, String... ids) throws IOException {
+    for (String id : ids) {
+      nodes.put(id, InProcess.start(file, id, layout.member(id).role()));
+    }
+  }
+}
