@@ -41,11 +41,11 @@ final class AviFile {
    * recording that was broken off lacks the end.
    */
   static boolean missesFrames(Path file, JsonNode picture) throws IOException {
-    try (Ffmpeg probe = Ffmpeg.ffprobe().options(Packet.LISTING).input(file).start(Path.of("."))) {
-      PacketTimes times = PacketTimes.read(probe.lines(), Tracks.index(picture));
-      probe.finish();
-      return missingSeconds(picture, times) > ROUNDING_S;
-    }
+    PacketTimes times =
+        new PacketListing(file, false)
+            .read(lines -> PacketTimes.read(lines, Tracks.index(picture)))
+            .value();
+    return missingSeconds(picture, times) > ROUNDING_S;
   }
 
   /** ffprobe scales an AVI's length to the bytes that are left, but not its count of frames. */
@@ -116,17 +116,13 @@ final class AviFile {
   /** Whether ffmpeg finds a packet beyond the chunk that begins there. */
   private static boolean goesOnAfter(Path file, long broken) throws IOException {
     Ffmpeg.Command positions = Ffmpeg.ffprobe().options("-show_entries packet=pos -of csv=p=0");
-    try (Ffmpeg probe = positions.input(file).start(Path.of("."))) {
-      long last =
-          probe
-              .lines()
-              .map(POSITION::matcher)
-              .filter(Matcher::lookingAt)
-              .mapToLong(position -> Long.parseLong(position.group()))
-              .max()
-              .orElse(0);
-      probe.finish();
-      return last > broken + HEAD_BYTES;
-    }
+    return Rereading.ofLines(
+            positions.input(file),
+            lines ->
+                lines
+                    .map(POSITION::matcher)
+                    .filter(Matcher::lookingAt)
+                    .anyMatch(position -> Long.parseLong(position.group()) > broken + HEAD_BYTES))
+        .value();
   }
 }

@@ -34,7 +34,10 @@ final class Ffmpeg implements AutoCloseable {
       Pattern.compile(
           ": (Input/output error|No space left on device|Disk quota exceeded|Stale file handle"
               + "|Transport endpoint is not connected|Connection timed out|Host is down"
-              + "|Cannot allocate memory)$");
+              + "|Cannot allocate memory|Permission denied|Key has expired|No such device( or address)?"
+              + "|Software caused connection abort|Connection reset by peer|No route to host"
+              + "|Remote I/O error|No data available|No medium found|Bad message|Structure needs cleaning)$"
+              + "|^Read error");
 
   /** The program ran, and gave up. The message is its own. */
   static final class Failure extends IOException {
@@ -145,24 +148,41 @@ final class Ffmpeg implements AutoCloseable {
 
   /** Waits for the end, and returns the last errors that the program went on from, if any. */
   String finish() throws IOException {
+    int status = awaitEnd();
+    if (STOPPED_STATUSES.contains(status)) {
+      throw new InterruptedIOException("ffmpeg was stopped; publish again to resume");
+    }
+    String errors = errors();
+    if (status != 0) {
+      throw new Failure(errors.isEmpty() ? "ffmpeg ended with status " + status : errors);
+    }
+    return errors;
+  }
+
+  /** Ends it early, and returns the last errors that it has gone on from so far, if any. */
+  String stop() throws IOException {
+    // Unlike the process's own method, this leaves its errors to be read.
+    process.toHandle().destroyForcibly();
+    awaitEnd();
+    return errors();
+  }
+
+  private int awaitEnd() throws InterruptedIOException {
     try {
       int status = process.waitFor();
       errorReader.join();
-      String errors = String.join("; ", lastErrors);
-      if (STOPPED_STATUSES.contains(status)) {
-        throw new InterruptedIOException("ffmpeg was stopped; publish again to resume");
-      }
-      if (systemError != null) {
-        throw new IOException("ffmpeg could not read or write a file: " + systemError);
-      }
-      if (status != 0) {
-        throw new Failure(errors.isEmpty() ? "ffmpeg ended with status " + status : errors);
-      }
-      return errors;
+      return status;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("publishing was interrupted");
     }
+  }
+
+  private String errors() throws IOException {
+    if (systemError != null) {
+      throw new IOException("ffmpeg could not read or write a file: " + systemError);
+    }
+    return String.join("; ", lastErrors);
   }
 
   private void readErrors() {

@@ -3,6 +3,7 @@ package com.lumendome.packager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.Causes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -24,7 +25,11 @@ record FileStamp(Path file, Map<String, Object> attributes) {
     MessageDigest sha = Digest.sha256();
     sha.update(text.getBytes(UTF_8));
     for (Path file : files) {
-      Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), sha));
+      try {
+        Files.copy(file, new DigestOutputStream(OutputStream.nullOutputStream(), sha));
+      } catch (IOException e) {
+        throw new IOException(file + " cannot be read: " + Causes.describe(e), e);
+      }
     }
     return Digest.read(ByteBuffer.wrap(sha.digest()));
   }

@@ -99,8 +99,10 @@ public record JoinedShow(PartStore parts, int count, Consumer<String> notes) imp
         done -> draft.progress().accept(part.from() + done),
         i -> {
           int segment = part.from() + i;
-          if (draft.needs(segment)) {
+          SourceNote unconfirmed = new SourceNote(draft.folder(), segment);
+          if (draft.needs(segment) || unconfirmed.exists()) {
             new SegmentFiles(draft.folder(), segment).copyFrom(part.folder(), segment);
+            unconfirmed.delete();
           }
           return segment;
         });

@@ -41,10 +41,6 @@ final class PictureChanges {
         Ffmpeg.ffprobe()
             .options("-threads auto -skip_frame nokey -select_streams %d", stream)
             .options("-show_entries frame=%s -of compact=p=0", FIELDS);
-    try (Ffmpeg probe = listing.input(file).start(Path.of("."))) {
-      List<String> kinds = probe.lines().distinct().toList();
-      probe.finish();
-      return kinds;
-    }
+    return Rereading.ofLines(listing.input(file), lines -> lines.distinct().toList()).value();
   }
 }

@@ -3,9 +3,10 @@ package com.lumendome.packager;
 import static com.lumendome.media.VideoFormat.SOUND_PACKETS_A_SEGMENT;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoFormat;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -45,16 +46,12 @@ record SoundTrack(Path file, String errors) {
       throws IOException {
     Path file = work.resolve(mix == 0 ? "sound" : "depth");
     String errors;
-    try (Ffmpeg decoder = decoder(video, sound, mix, maxSeconds).start(work);
-        Ffmpeg encoder = encoder(file).start(work)) {
-      try (OutputStream samples = encoder.input()) {
-        decoder.output().transferTo(samples);
-      } catch (IOException encoderHasEnded) {
-        encoder.finishCleanly();
-        throw encoderHasEnded;
-      }
-      errors = finish(decoder);
+    Ffmpeg.Command decoder = decoder(video, sound, mix, maxSeconds);
+    try (Ffmpeg encoder = encoder(file).start(work)) {
+      Rereading.Reader<Long> feeder = samples -> feed(samples, encoder);
+      errors = decode(decoder, maxSeconds > Manifest.MAX_SEGMENTS, feeder);
       requireFilled(errors);
+      encoder.input().close();
       encoder.finishCleanly();
     } catch (Ffmpeg.Failure e) {
       requireFilled(String.valueOf(e.getMessage()));
@@ -108,9 +105,27 @@ record SoundTrack(Path file, String errors) {
             8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
   }
 
-  private static String finish(Ffmpeg decoder) throws IOException {
+  private static long feed(InputStream samples, Ffmpeg encoder) throws IOException {
     try {
-      return decoder.finish();
+      long bytes = samples.transferTo(encoder.input());
+      encoder.input().flush();
+      return bytes;
+    } catch (IOException encoderHasEnded) {
+      try {
+        encoder.finishCleanly();
+      } catch (Ffmpeg.Failure e) {
+        requireFilled(String.valueOf(e.getMessage()));
+        throw new IOException("ffmpeg could not encode the sound: " + e.getMessage(), e);
+      }
+      throw encoderHasEnded;
+    }
+  }
+
+  private static String decode(
+      Ffmpeg.Command decoder, boolean toTheEnd, Rereading.Reader<Long> feeder) throws IOException {
+    try {
+      return (toTheEnd ? Rereading.ofWholeFilm(decoder, feeder) : Rereading.of(decoder, feeder))
+          .errors();
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException("its sound cannot be decoded: " + e.getMessage(), e);
     }

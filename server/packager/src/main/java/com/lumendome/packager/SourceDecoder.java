@@ -6,12 +6,19 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.DoubleBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.zip.CRC32C;
 
 /**
  * Decodes a video second by second, at the show's size and frame rate. One process reads all that
@@ -21,9 +28,16 @@ final class SourceDecoder implements AutoCloseable {
   /** Fixed, so that a show's bytes do not depend on the machine's cores. */
   private static final int FILTER_THREADS = 8;
 
+  /**
+   * A sample is decoded until two tries agree, since a failed read would change the show's quality
+   * and id. None may agree where the film is damaged.
+   */
+  private static final int SAMPLE_TRIES = 3;
+
   private final SourceVideo video;
   private final int width;
   private final Path work;
+  private final Ffmpeg.Command command;
   private final Ffmpeg ffmpeg;
 
   /** The latest frame, row by row. */
@@ -36,9 +50,16 @@ final class SourceDecoder implements AutoCloseable {
   private long frames;
 
   private long leastFrames;
+  private boolean isSecondRun;
   private boolean ended;
   private String errors = "";
   private final long firstFrame;
+
+  /** Of the frames of the latest second. */
+  private final CRC32C pixels = new CRC32C();
+
+  /** One for each second that was asked for. */
+  private final List<Long> checksums = new ArrayList<>();
 
   private SourceDecoder(
       SourceVideo video,
@@ -55,6 +76,7 @@ final class SourceDecoder implements AutoCloseable {
     this.width = width;
     this.work = work;
     strips = new byte[ROWS][video.picture().eyes() * RawSecond.stripBytes(width)];
+    this.command = command;
     ffmpeg = command.start(work);
   }
 
@@ -78,10 +100,31 @@ final class SourceDecoder implements AutoCloseable {
     return new SourceDecoder(video, width, work, video.times().pictureSeconds(), second, command);
   }
 
-  /** At most one second, from about that time. */
-  static SourceDecoder sample(SourceVideo video, int width, Path work, int fromSecond)
+  /** At most one second, from about that time. Empty if there is none, or it cannot be decoded. */
+  static Optional<RawSecond> sample(SourceVideo video, int width, Path work, int fromSecond)
       throws IOException {
-    Ffmpeg.Command seek = Ffmpeg.ffmpeg().options("-ss %d", fromSecond);
+    Optional<RawSecond> sample = Optional.empty();
+    Set<Long> seen = new HashSet<>();
+    for (int tries = 0; tries < SAMPLE_TRIES && seen.size() == tries; tries++) {
+      sample.ifPresent(RawSecond::delete);
+      try (SourceDecoder decoder = sampler(video, width, work, fromSecond)) {
+        sample = decoder.next();
+        seen.add(decoder.checksum());
+      } catch (BadInputException e) {
+        if (fromSecond == 0) {
+          throw e;
+        }
+        return Optional.empty();
+      }
+    }
+    return sample;
+  }
+
+  private static SourceDecoder sampler(SourceVideo video, int width, Path work, int fromSecond)
+      throws IOException {
+    // In a transport stream, a seek to 0 can land after the first key frame.
+    Ffmpeg.Command seek =
+        fromSecond == 0 ? Ffmpeg.ffmpeg() : Ffmpeg.ffmpeg().options("-ss %d", fromSecond);
     return new SourceDecoder(
         video,
         width,
@@ -143,6 +186,7 @@ final class SourceDecoder implements AutoCloseable {
   /** Empty at the end. A last part of a second is filled with its last frame. */
   Optional<RawSecond> next() throws IOException {
     if (!readFrame()) {
+      endSecond();
       return Optional.empty();
     }
     RawSecond second =
@@ -160,6 +204,7 @@ final class SourceDecoder implements AutoCloseable {
         }
       }
     }
+    endSecond();
     return Optional.of(second);
   }
 
@@ -169,12 +214,61 @@ final class SourceDecoder implements AutoCloseable {
     for (int frame = 0; frame < video.frameRate(); frame++) {
       any |= readFrame();
     }
+    endSecond();
     return any;
   }
 
-  /** After the end: the last damage that the decoder hid, or nothing. */
-  String errors() {
-    return errors;
+  private void skip(int seconds) throws IOException {
+    for (int second = 0; second < seconds; second++) {
+      skip();
+    }
+  }
+
+  /** Of the pixels of the latest second. */
+  long checksum() {
+    return checksums.getLast();
+  }
+
+  /**
+   * Fails unless all that it has given is the film's. ffmpeg may go on from a failed read with
+   * wrong frames, and name it only at the film's end. So short of a clean end, the same seconds are
+   * decoded again.
+   *
+   * @return the last damage that the decoder hid, or nothing
+   */
+  String confirm() throws IOException {
+    if (ended && errors.isEmpty()) {
+      return errors;
+    }
+    List<Long> again;
+    try (SourceDecoder other = restarted()) {
+      other.skip(checksums.size());
+      if (other.frames != frames) {
+        throw Rereading.disagreement();
+      }
+      again = other.checksums;
+    } catch (BadInputException unlikeThisRun) {
+      throw Rereading.disagreement();
+    }
+    if (again.equals(checksums)) {
+      return ffmpeg.stop();
+    }
+    // A decoder's threads hide damage differently from run to run, so ffmpeg has the last word.
+    ffmpeg.output().transferTo(OutputStream.nullOutputStream());
+    return ffmpeg.finish();
+  }
+
+  private SourceDecoder restarted() throws IOException {
+    int fromSecond = (int) (firstFrame / video.frameRate());
+    SourceDecoder other = new SourceDecoder(video, width, work, owedSeconds, fromSecond, command);
+    other.leastFrames = leastFrames;
+    other.isSecondRun = true;
+    return other;
+  }
+
+  private void endSecond() {
+    checksums.add(pixels.getValue());
+    pixels.reset();
   }
 
   private boolean readFrame() throws IOException {
@@ -182,15 +276,33 @@ final class SourceDecoder implements AutoCloseable {
       int read = ffmpeg.output().readNBytes(strips[row], 0, strips[row].length);
       if (read < strips[row].length) {
         ended = true;
-        finish();
+        finishOrRetry();
         if (row > 0 || read > 0) {
           throw new IOException("ffmpeg ended within a frame of " + video.file());
         }
       }
     }
     boolean any = !ended || (frames > firstFrame && frames < leastFrames);
-    frames += any ? 1 : 0;
+    if (any) {
+      frames++;
+      Arrays.stream(strips).forEach(pixels::update);
+    }
     return any;
+  }
+
+  /** The film is to blame for a refusal only if another run refuses it too. */
+  private void finishOrRetry() throws IOException {
+    try {
+      finish();
+    } catch (BadInputException refusal) {
+      if (isSecondRun) {
+        throw refusal;
+      }
+      try (SourceDecoder other = restarted()) {
+        other.skip(checksums.size() + 1);
+      }
+      throw Rereading.disagreement();
+    }
   }
 
   private void finish() throws IOException {

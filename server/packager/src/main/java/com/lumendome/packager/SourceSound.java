@@ -86,14 +86,16 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
             .input(file)
             .options("-map 0:%d -af channelmap=2|3|4|5|6|7:5.1", Tracks.index(stream))
             .options("-f s16be pipe:1");
-    try (Ffmpeg run = others.start(Path.of("."))) {
-      if (!isSilent(run.output())) {
-        throw new BadInputException(
-            "its 8 channels of sound have no tag, and may be surround sound or a broadcast's pairs;"
-                + " export it in stereo, or as MOV with its speakers tagged");
-      }
-      run.finish();
-    }
+    Rereading.ofWholeFilm(
+        others,
+        samples -> {
+          if (!isSilent(samples)) {
+            throw new BadInputException(
+                "its 8 channels of sound have no tag, and may be surround sound or a broadcast's pairs;"
+                    + " export it in stereo, or as MOV with its speakers tagged");
+          }
+          return samples;
+        });
   }
 
   private static boolean isSilent(InputStream bigEndian) throws IOException {

@@ -1,9 +1,12 @@
 package com.lumendome.packager;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +57,7 @@ record SourceVideo(
     return input(ffmpeg, file(), byIndex);
   }
 
-  private static Ffmpeg.Command input(Ffmpeg.Command command, Path file, boolean byIndex) {
+  static Ffmpeg.Command input(Ffmpeg.Command command, Path file, boolean byIndex) {
     return (byIndex ? command.options("-fflags +sortdts") : command).input(file);
   }
 
@@ -93,6 +96,8 @@ record SourceVideo(
       }
       return read(file, layout, checkFfmpeg());
     } catch (Ffmpeg.Failure e) {
+      // A header on a bad sector looks like none, and this fails there.
+      FileStamp.digest("", List.of(file));
       throw new BadInputException(
           file
               + ": it cannot be read as an MP4, MOV, MKV, WebM, TS, AVI or MXF video: "
@@ -132,20 +137,20 @@ record SourceVideo(
     }
     List<Integer> soundStreams = sound.map(SourceSound::streams).orElse(List.of());
     boolean byIndex = container.equals("avi") && AviFile.missesFrames(file, stream);
-    PacketTimes times;
-    try (Ffmpeg probe =
-        input(Ffmpeg.ffprobe().options(Packet.LISTING), file, byIndex).start(Path.of("."))) {
-      times =
-          transportStream
-              ? TransportStream.times(probe.lines(), picture.stream(), soundStreams)
-              : PacketTimes.read(probe.lines(), picture.stream());
-      boolean endsBadly = !probe.finish().isEmpty();
-      requireStatedLength(
-          tracks,
-          times,
-          statedSeconds,
-          endsBadly || (container.equals("mov") && Mp4Tags.indexesFragments(file)));
-    }
+    Rereading.Answer<PacketTimes> listing =
+        new PacketListing(file, byIndex)
+            .read(
+                lines ->
+                    transportStream
+                        ? TransportStream.times(lines, picture.stream(), soundStreams)
+                        : PacketTimes.read(lines, picture.stream()));
+    PacketTimes times = listing.value();
+    boolean endsBadly = !listing.errors().isEmpty();
+    requireStatedLength(
+        tracks,
+        times,
+        statedSeconds,
+        endsBadly || (container.equals("mov") && Mp4Tags.indexesFragments(file)));
     if (container.equals("avi")) {
       AviFile.requireNothingLost(file, tracks, times, byIndex);
     }
@@ -243,7 +248,9 @@ record SourceVideo(
   }
 
   private static JsonNode json(Ffmpeg.Command probe, Path file) throws IOException {
-    return new ObjectMapper().readTree(probe.options("-of json").input(file).ask());
+    byte[] facts =
+        Rereading.of(probe.options("-of json").input(file), InputStream::readAllBytes).value();
+    return new ObjectMapper().readTree(new String(facts, UTF_8));
   }
 
   static void checkLength(double seconds) {

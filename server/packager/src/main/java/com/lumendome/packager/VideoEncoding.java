@@ -3,16 +3,16 @@ package com.lumendome.packager;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.ROWS;
 import static com.lumendome.media.Grid.TOP_LEVEL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.files.Folders;
 import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,8 +51,15 @@ record VideoEncoding(
    */
   record Made(int end, String firstPixels, String nextPixels) {}
 
-  private interface Witness {
-    void see(int segment, RawSecond second) throws IOException;
+  /** Keeps a digest of one second's pixels, unless that is the show's first. */
+  private record Witness(int wanted, StringBuilder pixels) {
+    boolean wants(int segment) {
+      return segment == wanted && segment > 0;
+    }
+
+    void see(int segment, RawSecond second) throws IOException {
+      pixels.append(wants(segment) ? second.digest() : "");
+    }
   }
 
   /** Makes the segments from one until another, or until the video ends. */
@@ -91,36 +98,43 @@ record VideoEncoding(
     int segments = from;
     StringBuilder firstPixels = new StringBuilder();
     String nextPixels = "";
+    String pictureErrors;
     try (SourceDecoder decoder = SourceDecoder.from(from, video, width(), work)) {
       if (!sound.isEmpty() && video.times().jumps().map(ClockJumps::soundGoesOn).orElse(true)) {
         // Rounded, since sound often runs on for a packet or two.
         decoder.holdUntil(Math.round(sound.getFirst().seconds()));
       }
-      Witness witness =
-          (segment, second) ->
-              firstPixels.append(segment == from && from > 0 ? second.digest() : "");
-      while (segments < Math.min(until, maxSeconds)
-          && take(decoder, segments, sharp, sound, witness)) {
-        SourceVideo.checkLength(++segments);
-        draft.progress().accept(segments - pool.underWay());
-      }
-      if (segments == until) {
-        for (RawSecond next : decoder.next().stream().toList()) {
-          nextPixels = next.digest().toString();
+      Witness witness = new Witness(from, firstPixels);
+      try {
+        while (segments < Math.min(until, maxSeconds)
+            && take(decoder, segments, sharp, sound, witness)) {
+          SourceVideo.checkLength(++segments);
+          draft.progress().accept(segments - pool.underWay());
         }
+        if (segments == until) {
+          for (RawSecond next : decoder.next().stream().toList()) {
+            nextPixels = next.digest().toString();
+          }
+        }
+        pictureErrors = decoder.confirm();
+      } finally {
+        // A film that has changed explains any other failure.
+        video.stamp().requireUnchanged();
       }
-      if (segments == 0) {
-        throw new BadInputException("none of its frames can be decoded: " + decoder.errors());
-      }
-      Stream.concat(Stream.of(decoder.errors()), sound.stream().map(SoundTrack::errors))
-          .filter(errors -> !errors.isEmpty())
-          .findFirst()
-          .ifPresent(damage);
-      video.stamp().requireUnchanged();
     }
+    if (segments == 0) {
+      throw new BadInputException("none of its frames can be decoded: " + pictureErrors);
+    }
+    Stream.concat(Stream.of(pictureErrors), sound.stream().map(SoundTrack::errors))
+        .filter(errors -> !errors.isEmpty())
+        .findFirst()
+        .ifPresent(damage);
     while (pool.underWay() > 0) {
       pool.awaitAtMost(pool.underWay() - 1);
       draft.progress().accept(segments - pool.underWay());
+    }
+    for (int segment = from; segment < segments; segment++) {
+      new SourceNote(draft.folder(), segment).delete();
     }
     return new Made(segments, firstPixels.toString(), nextPixels);
   }
@@ -144,15 +158,7 @@ record VideoEncoding(
   }
 
   private Optional<long[]> tryOut(int fromSecond) throws IOException {
-    Optional<RawSecond> sample;
-    try (SourceDecoder decoder = SourceDecoder.sample(video, width(), work, fromSecond)) {
-      sample = decoder.next();
-    } catch (BadInputException e) {
-      if (fromSecond == 0) {
-        throw e;
-      }
-      return Optional.empty();
-    }
+    Optional<RawSecond> sample = SourceDecoder.sample(video, width(), work, fromSecond);
     if (sample.isEmpty()) {
       return Optional.empty();
     }
@@ -180,32 +186,34 @@ record VideoEncoding(
       List<SoundTrack> sound,
       Witness witness)
       throws IOException {
-    if (!draft.needs(segment)) {
+    SourceNote note = new SourceNote(draft.folder(), segment);
+    if (!draft.needs(segment) && !note.exists() && !witness.wants(segment)) {
       return decoder.skip();
     }
-    Optional<RawSecond> second;
-    try {
-      second = decoder.next();
-    } catch (IOException | BadInputException e) {
-      // A read that failed may have cut the frames just before, which a resumed publish would keep.
-      if (segment > 0 && draft.needs(segment - 1)) {
-        pool.awaitAtMost(0);
-        Folders.delete(draft.folder().segment(segment - 1));
-      }
-      throw e;
-    }
+    Optional<RawSecond> second = decoder.next();
     video.stamp().requireUnchanged();
-    if (second.isPresent()) {
-      witness.see(segment, second.get());
-      List<ByteBuffer> packets = new ArrayList<>();
-      for (SoundTrack track : sound) {
-        packets.addAll(track.packets(segment));
-      }
-      // A resumed publish looks for whole segments up to the first that has no folder.
-      Files.createDirectories(draft.folder().segment(segment));
-      pool.add(() -> encode(second.get(), segment, sharp, packets));
+    if (second.isEmpty()) {
+      return false;
     }
-    return second.isPresent();
+    witness.see(segment, second.get());
+    List<ByteBuffer> packets = new ArrayList<>();
+    for (SoundTrack track : sound) {
+      packets.addAll(track.packets(segment));
+    }
+    Digest source = source(decoder.checksum(), sharp, packets);
+    if (draft.needs(segment) || note.contradicts(source)) {
+      note.write(source);
+      pool.add(() -> encode(second.get(), segment, sharp, packets));
+    } else {
+      second.get().delete();
+    }
+    return true;
+  }
+
+  /** A digest of all that a segment takes from the film. */
+  private static Digest source(long pixelChecksum, List<Rendition> sharp, List<ByteBuffer> sound) {
+    List<Digest> packets = sound.stream().map(packet -> Digest.of(packet.duplicate())).toList();
+    return Digest.of(List.of(pixelChecksum, sharp, packets).toString().getBytes(UTF_8));
   }
 
   private void encode(RawSecond second, int segment, List<Rendition> sharp, List<ByteBuffer> sound)

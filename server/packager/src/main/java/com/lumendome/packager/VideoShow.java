@@ -35,7 +35,7 @@ public final class VideoShow implements ShowMaker {
   /**
    * Raise it with any change to the bytes that a video gives, or old and new segments would mix.
    */
-  private static final int ENCODING_VERSION = 8;
+  private static final int ENCODING_VERSION = 9;
 
   private final String title;
   private final SourceVideo video;

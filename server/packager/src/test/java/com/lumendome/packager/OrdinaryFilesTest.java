@@ -321,7 +321,7 @@ class OrdinaryFilesTest {
           frames.add(row.slice(at, bytes));
         }
       }
-      assertThat(decoder.errors()).isEmpty();
+      assertThat(decoder.confirm()).isEmpty();
     }
     return frames;
   }

@@ -25,10 +25,14 @@ final class TestFilms {
   private TestFilms() {}
 
   static void assumeFfmpeg() {
+    assumeInstalled("ffmpeg");
+  }
+
+  static void assumeInstalled(String program) {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(":", -1))
-            .anyMatch(folder -> Files.isExecutable(Path.of(folder, "ffmpeg"))),
-        "ffmpeg is not installed");
+            .anyMatch(folder -> Files.isExecutable(Path.of(folder, program))),
+        program + " is not installed");
   }
 
   /** 1.5 s, orange on the left and grey on the right, whose top right turns white at 1 s. */

@@ -180,7 +180,7 @@ class WrongFilmsTest {
         seconds++;
       }
       assertThat(seconds).as("seconds of picture").isEqualTo(6);
-      assertThat(decoder.errors()).isNotEmpty();
+      assertThat(decoder.confirm()).isNotEmpty();
     }
   }
 
