@@ -1,0 +1,9 @@
+# A page that is reloaded while it waits loses its pass
+
+**Found by** an independent model tester of the clients and connectors.
+
+**How it showed.** Pause the only origin, and open a link with `life_s` 12 at a site that lacks the show. Reload after the ticket has expired, and let the origin go on. The page stopped with "This ticket has expired". Without the reload it played.
+
+**Cause.** `save` in `app.js` notes nothing until `receiver.title` is set, which takes a welcome. A pass that comes during the wait is never stored.
+
+**Open.**
