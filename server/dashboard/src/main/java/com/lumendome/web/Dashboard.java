@@ -22,9 +22,13 @@ import javax.net.ssl.SSLException;
 public final class Dashboard implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
 
+  /** It also serves the viewer's page, and a full site's viewers may open that together. */
+  private static final int CONNECTIONS = 4_096;
+
   static {
     // The JDK's server takes its limits only this way. Times are in seconds.
-    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("jdk.httpserver.maxConnections", String.valueOf(CONNECTIONS));
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "10");
     System.setProperty("sun.net.httpserver.nodelay", "true");
@@ -116,9 +120,9 @@ public final class Dashboard implements AutoCloseable {
   private static HttpServer listen(InetSocketAddress address, Optional<SSLContext> tls)
       throws IOException {
     if (tls.isEmpty()) {
-      return HttpServer.create(address, 0);
+      return HttpServer.create(address, CONNECTIONS);
     }
-    HttpsServer server = HttpsServer.create(address, 0);
+    HttpsServer server = HttpsServer.create(address, CONNECTIONS);
     server.setHttpsConfigurator(new HttpsConfigurator(tls.get()));
     return server;
   }

@@ -20,6 +20,7 @@ import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.Tls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,6 +73,20 @@ class DashboardTest {
     assertThat(get("/api/fleet", "wrong").statusCode()).isEqualTo(401);
     assertThat(get("/api/fleet", keys.operatorToken()).statusCode()).isEqualTo(200);
     assertThat(get("/api/fleet", linkKey()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aRushOfViewersAllGetThePage() throws Exception {
+    List<Socket> rush = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      rush.add(new Socket(dashboard.link().getHost(), dashboard.link().getPort()));
+    }
+    for (Socket viewer : rush.reversed()) {
+      try (viewer) {
+        viewer.getOutputStream().write("GET /viewer/ HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(viewer.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      }
+    }
   }
 
   @Test

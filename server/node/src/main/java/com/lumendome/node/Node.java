@@ -233,7 +233,8 @@ public final class Node implements AutoCloseable {
         new ClusterPort(
             peers,
             bulkPeers,
-            pipeline -> HttpConnection.install(pipeline, routes, this::membership),
+            (pipeline, bounds) ->
+                HttpConnection.install(pipeline, routes, this::membership, bounds),
             metrics);
     network.listen(port::accept);
     listening.countDown();

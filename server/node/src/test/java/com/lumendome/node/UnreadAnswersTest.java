@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.http.HttpConnection;
 import com.lumendome.node.http.Routes;
+import com.lumendome.node.net.PortBounds;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -27,7 +29,11 @@ class UnreadAnswersTest {
   @BeforeEach
   void connect(@TempDir Path folder) throws IOException {
     cluster = new TestCluster(folder);
-    HttpConnection.install(channel.pipeline(), new Routes(), cluster.start("s1")::membership);
+    HttpConnection.install(
+        channel.pipeline(),
+        new Routes(),
+        cluster.start("s1")::membership,
+        new PortBounds(Channel::close));
     channel
         .pipeline()
         .addFirst(

@@ -18,6 +18,7 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.PacedLink;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Turns;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
 import com.lumendome.origin.ShowStorage.OpenRange;
@@ -25,6 +26,7 @@ import com.lumendome.origin.ShowStorage.Span;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,6 +82,9 @@ public final class OriginServer {
   private final ShowList shows;
   private final StorageWatch watch;
   private final PacedLink link;
+
+  /** Each reads every show of a folder, on many threads. */
+  private final Turns listings = new Turns(4, "listings");
 
   /**
    * The size of the last file of each name, such as "index". The next is queued before it is
@@ -193,12 +198,14 @@ public final class OriginServer {
                 (long) server.sentBytes.count()));
   }
 
-  private Response list(Request request) {
+  private Response list(Request request) throws IOException, InterruptedException {
     boolean current = request.query(LAST_KNOWN).isEmpty();
     if (current) {
       new SaleOrder(access).catchUp();
     }
-    return Response.json(shows.list(current));
+    try (Closeable _ = listings.take()) {
+      return Response.json(shows.list(current));
+    }
   }
 
   /** The folder of the show that the request names. */

@@ -14,11 +14,13 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,18 +144,22 @@ final class ViewingArchive {
       inMemory = Stream.concat(unwritten.stream(), viewings.records().stream()).toList();
     }
     for (Path file : files.list()) {
-      out.write(answer(query, ViewingFiles.read(file, query)));
+      answer(query, ViewingFiles.read(file, query), out);
     }
-    out.write(answer(query, inMemory));
+    answer(query, inMemory.stream(), out);
   }
 
-  private byte[] answer(ViewingQuery query, List<ViewingRecord> records) {
-    return ViewingFiles.lines(
-        kept(
-            records.stream()
-                .map(it -> it.titled(viewings::title))
-                .filter(query::matches)
-                .toList()));
+  private void answer(ViewingQuery query, Stream<ViewingRecord> records, OutputStream out)
+      throws IOException {
+    Iterator<List<ViewingRecord>> batches =
+        records
+            .map(it -> it.titled(viewings::title))
+            .filter(query::matches)
+            .gather(Gatherers.windowFixed(BATCH))
+            .iterator();
+    while (batches.hasNext()) {
+      out.write(ViewingFiles.lines(kept(batches.next())));
+    }
   }
 
   private synchronized void hold(Supplier<List<ViewingRecord>> ended) {

@@ -9,6 +9,7 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Turns;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.server.DeletesFeed;
@@ -20,10 +21,15 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,12 @@ public final class ViewingDesk implements AutoCloseable {
   /** How soon a delete begins to leave the disk. A query asks at once. */
   private static final long ASKING_S = 10;
 
+  /** Each holds one file of records in memory. */
+  private static final int QUERIES = 4;
+
+  /** A full archive takes this long at 4 Mbps. */
+  private static final long QUERY_S = 600;
+
   private static final int STALL_MS = 2_000;
 
   /** An arrival's report reaches the metrics after this, and the wait for silent sites. */
@@ -48,6 +60,10 @@ public final class ViewingDesk implements AutoCloseable {
   private static final long QUIET_US = 60_000_000;
 
   private final AgreedClock wall = new AgreedClock(InstantSource.system(), MachineLoop::nowUs);
+  private final Turns queries = new Turns(QUERIES, "queries for viewing records");
+  private final ExecutorService readers =
+      Executors.newFixedThreadPool(
+          QUERIES, Thread.ofPlatform().name("viewings-query").daemon().factory());
   private final Node node;
   private final DeleteWatch deletes;
   private final Viewings viewings;
@@ -112,6 +128,7 @@ public final class ViewingDesk implements AutoCloseable {
 
   @Override
   public void close() {
+    readers.shutdownNow();
     asking.shutdownNow();
     settling.shutdownNow();
     thread.execute(() -> attempt(archive::finish));
@@ -154,13 +171,28 @@ public final class ViewingDesk implements AutoCloseable {
     }
   }
 
-  private Response answer(Request request) {
+  private Response answer(Request request) throws InterruptedException {
     ViewingQuery query = ViewingQuery.of(request);
     Optional<String> failure = deletes.refresh();
     if (failure.isPresent()) {
       throw new HttpError(503, failure.get());
     }
-    return Response.stream("application/jsonl", out -> archive.find(query, out));
+    return Response.stream("application/jsonl", out -> apart(() -> archive.find(query, out)))
+        .whenDone(queries.take());
+  }
+
+  /** A read that hangs would take a virtual thread's carrier with it, and so silence the port. */
+  private void apart(DiskWork work) throws IOException {
+    Callable<Boolean> task =
+        () -> {
+          work.run();
+          return true;
+        };
+    try {
+      readers.invokeAny(List.of(task), QUERY_S, TimeUnit.SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      throw new IOException("the records cannot be read", e);
+    }
   }
 
   /** For a restore, since the stores may have lost theirs. */

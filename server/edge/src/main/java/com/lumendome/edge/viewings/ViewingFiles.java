@@ -116,7 +116,7 @@ final class ViewingFiles {
 
   List<ViewingRecord> readOpen() throws IOException {
     return Files.exists(openFile)
-        ? linesOf(openFile).stream().flatMap(ViewingFiles::parse).toList()
+        ? linesOf(openFile).flatMap(ViewingFiles::parse).toList()
         : List.of();
   }
 
@@ -174,16 +174,16 @@ final class ViewingFiles {
   }
 
   /** The records in a file that may match, unless its day is well before {@code since}. */
-  static List<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
+  static Stream<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
     try {
       // In earlier versions a file could take a record in the first moment of the next day.
       LocalDate dayBefore = LocalDate.EPOCH.plusDays(query.sinceMs() / DAY_MS - 1);
       if (dayOf(file).compareTo(dayBefore.toString()) < 0) {
-        return List.of();
+        return Stream.empty();
       }
-      return linesOf(file).stream().filter(query.mayMatch()).flatMap(ViewingFiles::parse).toList();
+      return linesOf(file).filter(query.mayMatch()).flatMap(ViewingFiles::parse);
     } catch (NoSuchFileException trimmed) {
-      return List.of();
+      return Stream.empty();
     }
   }
 
@@ -205,8 +205,8 @@ final class ViewingFiles {
     }
   }
 
-  private static List<String> linesOf(Path file) throws IOException {
-    return new String(Files.readAllBytes(file), UTF_8).lines().toList();
+  private static Stream<String> linesOf(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8).lines();
   }
 
   /** Nothing, for a line that is torn or is still being written. */

@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
@@ -36,8 +37,10 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.seats.RegistrarServer;
+import com.lumendome.traces.server.TraceServer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.lang.ref.WeakReference;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -46,10 +49,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +134,42 @@ class EdgeServerTest {
     assertThat(operator.call("s1", "GET", "/metrics", new byte[0]))
         .asString()
         .contains("lumen_part_failing{part=\"the source origin2\"} 1");
+  }
+
+  @Test
+  void queriesForRecordsOnAHungDiskAreFewAndSilenceNoOtherRoute() throws Exception {
+    Path records = Files.createDirectories(nodes.getLast().dataFolder().resolve("viewings"));
+    Path hung = records.resolve(LocalDate.now(ZoneOffset.UTC) + "-000001.jsonl");
+    assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
+    for (String store : cluster.traceIds().getFirst()) {
+      TraceServer.start(node(store, Role.TRACES));
+    }
+    await()
+        .atMost(WAIT)
+        .ignoreExceptions()
+        .until(() -> operator.call("s1", "HEAD", "/v1/viewings", new byte[0]).length == 0);
+    Queue<String> refusals = new ConcurrentLinkedQueue<>();
+    try {
+      for (int i = 0; i < 7; i++) {
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () ->
+                    refusals.add(
+                        String.valueOf(
+                            catchThrowable(
+                                () -> operator.call("s1", "GET", "/v1/viewings", new byte[0])))));
+      }
+
+      await().atMost(WAIT).until(() -> refusals.size() == 3);
+      assertThat(refusals).allMatch(it -> it.contains("have not ended yet"));
+      assertThat(operator.call("s1", "GET", "/health", new byte[0])).isNotEmpty();
+    } finally {
+      // A writer lets the readers of a pipe go.
+      try (RandomAccessFile _ = new RandomAccessFile(hung.toFile(), "rw")) {
+        Files.delete(hung);
+      }
+    }
   }
 
   @Test

@@ -3,9 +3,12 @@ package com.lumendome.node.http;
 import com.lumendome.node.net.Membership;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +19,24 @@ final class BodyGate extends HttpObjectAggregator {
 
   private static final int MAX_STRANGER_BYTES = 8_192;
 
-  private final Supplier<Membership> membership;
+  /** Each piece keeps the whole buffer that it came in, until they are copied into one. */
+  private static final int MAX_PIECES = 16;
 
-  BodyGate(Supplier<Membership> membership) {
+  private final Supplier<Membership> membership;
+  private final IntConsumer collected;
+
+  /** {@code collected} hears how many bytes of the body there are so far. */
+  BodyGate(Supplier<Membership> membership, IntConsumer collected) {
     super(MAX_BYTES);
+    setMaxCumulationBufferComponents(MAX_PIECES);
     this.membership = membership;
+    this.collected = collected;
+  }
+
+  @Override
+  protected void aggregate(FullHttpMessage whole, HttpContent piece) throws Exception {
+    super.aggregate(whole, piece);
+    collected.accept(whole.content().readableBytes());
   }
 
   @Override

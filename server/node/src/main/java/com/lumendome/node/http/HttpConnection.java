@@ -3,6 +3,7 @@ package com.lumendome.node.http;
 import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.net.Hangup;
 import com.lumendome.node.net.Membership;
+import com.lumendome.node.net.PortBounds;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -13,7 +14,6 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -29,7 +29,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   private static final int IDLE_TIMEOUT_S = 60;
 
-  /** A client of version 0.5.0 would take status 102 for the answer. */
+  /** Only a site's fetch takes news: another client may take status 102 for the answer. */
   private record Client(Channel channel, boolean takesNews) implements Request.Caller {
     @Override
     public boolean hasHungUp() {
@@ -45,6 +45,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
   }
 
+  private final Channel channel;
+  private final PortBounds bounds;
   private final Routes routes;
   private final Supplier<Membership> membership;
 
@@ -52,21 +54,29 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private CompletableFuture<?> lastAnswer = CompletableFuture.completedFuture(null);
   private int unanswered;
 
-  /** For a pipeline that already decodes and aggregates requests. */
-  public HttpConnection(Routes routes, Supplier<Membership> membership) {
+  /** What the request that is arriving holds. The first is from its first byte on. */
+  private int arrivingBytes = RequestHeads.HEAP_BYTES;
+
+  private HttpConnection(
+      Channel channel, Routes routes, Supplier<Membership> membership, PortBounds bounds) {
+    this.channel = channel;
+    this.bounds = bounds;
     this.routes = routes;
     this.membership = membership;
   }
 
-  public static void install(ChannelPipeline pipeline, Routes routes, Supplier<Membership> known) {
+  public static void install(
+      ChannelPipeline pipeline, Routes routes, Supplier<Membership> known, PortBounds bounds) {
+    HttpConnection connection = new HttpConnection(pipeline.channel(), routes, known, bounds);
+    connection.account();
     pipeline.addFirst(new ReadGate());
     pipeline.addLast(
-        new HttpServerCodec(),
+        RequestHeads.codec(() -> connection.arriving(0)),
         new HttpServerKeepAliveHandler(),
-        new BodyGate(known),
+        new BodyGate(known, connection::arriving),
         // Behind the aggregator, so that a request sent a byte at a time counts as idle.
         new IdleStateHandler(0, 0, IDLE_TIMEOUT_S),
-        new HttpConnection(routes, known),
+        connection,
         Hangup.ON_ERROR);
   }
 
@@ -79,19 +89,53 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    Channel channel = context.channel();
-    RouteCall call = admit(channel, request);
+    RouteCall call = admit(request);
+    // Only what takes a credential is large. A node shows none, and must get its answer.
+    boolean bounded = request.headers().contains("authorization");
     boolean withBody = !request.method().equals(HttpMethod.HEAD);
-    unanswered++;
-    // A client that sends ahead of its answers waits in its own socket, not in our memory.
-    channel.config().setAutoRead(unanswered < 2);
+    arrivingBytes = 0;
+    countUnanswered(1);
     lastAnswer =
         lastAnswer
-            .thenCompose(_ -> call.start(response -> write(channel, response, withBody)))
-            .thenRunAsync(() -> channel.config().setAutoRead(--unanswered < 2), context.executor());
+            .thenCompose(
+                _ ->
+                    call.start(
+                        response -> write(bounded ? withinBounds(response) : response, withBody)))
+            .thenRunAsync(() -> countUnanswered(-1), context.executor());
   }
 
-  private RouteCall admit(Channel channel, FullHttpRequest request) {
+  private void arriving(int bodyBytes) {
+    arrivingBytes = RequestHeads.HEAP_BYTES + bodyBytes;
+    account();
+  }
+
+  private void countUnanswered(int change) {
+    unanswered += change;
+    account();
+    // A client that sends ahead of its answers waits in its own socket, not in our memory.
+    channel.config().setAutoRead(unanswered < 2);
+  }
+
+  /** One read can bring many requests. Nodes send ahead by design, and theirs are small. */
+  private void account() {
+    int queued = unanswered < 2 || membership.get().isNode(channel) ? 0 : unanswered;
+    long bytes = arrivingBytes + (long) queued * RequestHeads.HEAP_BYTES;
+    bounds.requests().hold(channel, bytes);
+    bounds.idle().hold(channel, unanswered == 0 ? 1 : 0);
+  }
+
+  private Response withinBounds(Response response) {
+    int bytes = Math.min(response.body().heapBytes(), PortBounds.ANSWER_BYTES / 2);
+    if (bytes <= RequestHeads.HEAP_BYTES) {
+      return response;
+    }
+    return bounds.answers().tryAcquire(bytes)
+        ? response.whenDone(() -> bounds.answers().release(bytes))
+        : Response.text(503, "too many large answers wait to be read; try again")
+            .whenDone(response.body()::release);
+  }
+
+  private RouteCall admit(FullHttpRequest request) {
     if (request.decoderResult().isFailure()) {
       return new RouteCall(
           Response.text(400, "the request is malformed or too long")
@@ -104,7 +148,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         access -> Callers.authorize(access, membership.get(), channel, request.headers()));
   }
 
-  private static void write(Channel channel, Response response, boolean withBody) {
+  private void write(Response response, boolean withBody) {
     if (!RouteCall.tryToWrite(response, () -> send(channel, response, withBody))) {
       channel.close();
     }

@@ -3,6 +3,7 @@ package com.lumendome.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -25,11 +26,28 @@ public record Response(int status, Map<String, String> headers, long length, Bod
 
     /** Called once, whether or not the body was written. */
     default void release() throws IOException {}
+
+    /** What it keeps on the heap until then. */
+    default int heapBytes() {
+      return 0;
+    }
   }
 
   /** Writes a body of unknown length. If it throws, the client sees a body that is cut short. */
   public interface Writer {
     void writeTo(OutputStream out) throws IOException;
+  }
+
+  private record Whole(ByteBuffer bytes) implements Body {
+    @Override
+    public void writeTo(BodyStream out) throws IOException {
+      out.send(bytes);
+    }
+
+    @Override
+    public int heapBytes() {
+      return bytes.capacity();
+    }
   }
 
   /** Stands for the answer that {@code next} will give. */
@@ -45,8 +63,9 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     return new Response(200, Map.of(), -1, new Later(next));
   }
 
+  /** The bytes must not change afterwards. */
   public static Response bytes(String contentType, byte[] bytes) {
-    return new Response(200, type(contentType), bytes.length, out -> out.write(bytes));
+    return new Response(200, type(contentType), bytes.length, new Whole(ByteBuffer.wrap(bytes)));
   }
 
   public static Response json(Object value) {
@@ -98,6 +117,30 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
     return new Response(status, more, length, body);
+  }
+
+  /** Closes {@code held} once the body has been written, or given up. */
+  public Response whenDone(Closeable held) {
+    Body watched =
+        new Body() {
+          @Override
+          public void writeTo(BodyStream out) throws IOException {
+            body.writeTo(out);
+          }
+
+          @Override
+          public void release() throws IOException {
+            try (held) {
+              body.release();
+            }
+          }
+
+          @Override
+          public int heapBytes() {
+            return body.heapBytes();
+          }
+        };
+    return new Response(status, headers, length, watched);
   }
 
   Response pacedAt(double bytesPerSecond) {

@@ -10,7 +10,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Admits connections to a node's one cluster port, and tells peer links from HTTP by the first
@@ -24,14 +24,15 @@ public final class ClusterPort {
 
   private final SocketPeers peers;
   private final SocketPeers bulkPeers;
-  private final Consumer<ChannelPipeline> http;
+  private final BiConsumer<ChannelPipeline, PortBounds> http;
+  private final PortBounds bounds = new PortBounds(this::refuse);
   private final AtomicInteger open = new AtomicInteger();
   private final Counter refused;
 
   public ClusterPort(
       SocketPeers peers,
       SocketPeers bulkPeers,
-      Consumer<ChannelPipeline> http,
+      BiConsumer<ChannelPipeline, PortBounds> http,
       MeterRegistry metrics) {
     this.peers = peers;
     this.bulkPeers = bulkPeers;
@@ -41,14 +42,25 @@ public final class ClusterPort {
   }
 
   public void accept(Channel channel) {
-    channel.closeFuture().addListener(_ -> open.decrementAndGet());
-    if (open.incrementAndGet() > MAX_CONNECTIONS) {
-      refused.increment();
-      channel.close();
+    channel.closeFuture().addListener(_ -> closed(channel));
+    if (open.incrementAndGet() > MAX_CONNECTIONS && !bounds.idle().closeOldest()) {
+      refuse(channel);
       return;
     }
+    bounds.idle().hold(channel, 1);
     IdleStateHandler patience = new IdleStateHandler(FIRST_BYTE_TIMEOUT_S, 0, 0);
     channel.pipeline().addLast(patience, Hangup.ON_ERROR, new Sorter(patience));
+  }
+
+  private void refuse(Channel channel) {
+    refused.increment();
+    channel.close();
+  }
+
+  private void closed(Channel channel) {
+    open.decrementAndGet();
+    bounds.idle().release(channel);
+    bounds.requests().release(channel);
   }
 
   private final class Sorter extends ByteToMessageDecoder {
@@ -60,13 +72,14 @@ public final class ClusterPort {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+      bounds.idle().release(context.channel());
       if (in.getByte(in.readerIndex()) == 0) {
         peers.accept(context.channel());
       } else if (in.getByte(in.readerIndex()) == PeerLane.BULK_MARK) {
         in.skipBytes(1);
         bulkPeers.accept(context.channel());
       } else {
-        http.accept(context.pipeline());
+        http.accept(context.pipeline(), bounds);
       }
       context.pipeline().remove(patience).remove(this);
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Stripes;
@@ -334,6 +336,19 @@ class FetchingTest {
 
     assertThat(IntStream.range(0, 100)).allMatch(segment -> show.base(segment) != null);
     assertThat(rig.origin1.mostPings).as("with a probe beside them").isBetween(96, 97);
+  }
+
+  @Test
+  void aLargeFleetKeepsHalfOfAFarOriginsConnectionsFree() {
+    FleetEdge self = new FleetEdge("s1", "s1", "r", 1);
+    List<FleetEdge> others =
+        IntStream.range(2, 257).mapToObj(n -> new FleetEdge("s" + n, "s" + n, "r", 1)).toList();
+    others.forEach(edge -> rig.sources.put(edge.node(), rig.neighbor));
+    rig.cache.useSites(new FeedingFleet(self, true, others));
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.pass(3_000);
+
+    assertThat(rig.origin1.mostPings).as("with a probe beside them").isBetween(32, 33);
   }
 
   @Test

@@ -77,6 +77,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     Channel channel = context.channel();
+    port.doorway.requestEnds(channel);
     if (asked) {
       return;
     }

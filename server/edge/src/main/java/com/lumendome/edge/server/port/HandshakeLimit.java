@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
+import com.lumendome.node.http.RequestHeads;
+import com.lumendome.node.net.ConnectionBudget;
+import com.lumendome.node.net.PortBounds;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -20,6 +23,9 @@ final class HandshakeLimit {
   /** Each one's timeout. Guarded by this. */
   private final SequencedMap<Channel, Future<?>> waiting = new LinkedHashMap<>();
 
+  private final ConnectionBudget unfinished =
+      new ConnectionBudget(PortBounds.REQUEST_BYTES, it -> turnAway(it, Cut.TOO_MANY_HANDSHAKES));
+
   HandshakeLimit(ViewerLimits limits, ViewerMeters meters) {
     this.limits = limits;
     this.meters = meters;
@@ -35,6 +41,14 @@ final class HandshakeLimit {
     channel.closeFuture().addListener(_ -> forget(channel));
   }
 
+  void requestBegins(Channel channel) {
+    unfinished.hold(channel, RequestHeads.HEAP_BYTES);
+  }
+
+  void requestEnds(Channel channel) {
+    unfinished.release(channel);
+  }
+
   /** Counts a connection as a viewer's, unless there are too many or it was turned away. */
   synchronized boolean pass(Channel channel) {
     if (meters.connections.get() >= limits.connections() || !forget(channel)) {
@@ -46,6 +60,7 @@ final class HandshakeLimit {
   }
 
   private synchronized boolean forget(Channel channel) {
+    requestEnds(channel);
     Future<?> timeout = waiting.remove(channel);
     if (timeout != null) {
       timeout.cancel(false);

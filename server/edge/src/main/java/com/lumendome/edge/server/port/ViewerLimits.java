@@ -24,11 +24,6 @@ public record ViewerLimits(
   /** Frames that waited out a pause of the site or the path arrive together, and are no offence. */
   static final int FRAME_BURST_S = 10;
 
-  /** A ticket and a hello come to about 700 bytes. */
-  static final int REQUEST_LINE_BYTES = 4_096;
-
-  static final int HEADER_BYTES = 8_192;
-
   /** A player sends at most 50 bids a second, and a few uploads. */
   private static final int FRAMES_PER_SECOND = 120;
 

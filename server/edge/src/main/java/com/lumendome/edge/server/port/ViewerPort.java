@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.site.load.PortRule;
+import com.lumendome.node.http.RequestHeads;
 import com.lumendome.node.net.KernelClock;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -19,8 +20,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -124,14 +123,12 @@ public final class ViewerPort implements AutoCloseable {
       handler.setCloseNotifyFlushTimeoutMillis(100);
       channel.pipeline().addLast(handler);
     }
-    HttpDecoderConfig http =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(ViewerLimits.REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(ViewerLimits.HEADER_BYTES);
     channel
         .pipeline()
         .addLast(
-            new HttpServerCodec(http), new BodilessRequests(), new Handshake(shared, queuedUs));
+            RequestHeads.codec(() -> shared.doorway().requestBegins(channel)),
+            new BodilessRequests(),
+            new Handshake(shared, queuedUs));
   }
 
   public static EventLoopGroup group(String name, int threads, IoHandlerFactory io) {

@@ -14,6 +14,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.node.fleet.ViewerPlace;
+import com.lumendome.node.http.RequestHeads;
+import com.lumendome.node.net.PortBounds;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
@@ -42,6 +44,7 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -160,6 +163,30 @@ class ViewerPortTest {
       })
   void aStrangerGetsOneAnswerHoweverManyRequestsItSends(String ending) throws Exception {
     assertThat(answerTo(("GET / HTTP/1.1\r\n" + ending).repeat(3))).containsOnlyOnce("HTTP/1.1");
+  }
+
+  @Test
+  void aRequestMayHaveAHundredHeaderLines() throws Exception {
+    assertThat(answerTo("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(100) + "\r\n")).contains("404");
+    assertThat(answerTo("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n"))
+        .contains("too long");
+  }
+
+  @Test
+  void unfinishedRequestsHaveALowerBoundThanSilentConnections() throws Exception {
+    port.close();
+    open(8_192, LONG);
+    List<Socket> held = new ArrayList<>();
+    for (int i = 0; i < PortBounds.REQUEST_BYTES / RequestHeads.HEAP_BYTES + 10; i++) {
+      held.add(socket());
+      held.getLast().getOutputStream().write("GET / HTTP/1.1\r\n".getBytes(US_ASCII));
+    }
+
+    await().until(() -> cuts("too_many_handshakes") == 10);
+    assertServed(connect("good"), take(guests));
+    for (Socket socket : held) {
+      socket.close();
+    }
   }
 
   @Test
@@ -399,7 +426,11 @@ class ViewerPortTest {
   }
 
   private void open(Duration handshakeTime) throws IOException {
-    ViewerLimits limits = new ViewerLimits(2, handshakeTime, 3, 2, 2_000_000, 16_384);
+    open(2, handshakeTime);
+  }
+
+  private void open(int handshakes, Duration handshakeTime) throws IOException {
+    ViewerLimits limits = new ViewerLimits(handshakes, handshakeTime, 3, 2, 2_000_000, 16_384);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     port = new ViewerPort(anyPort, Optional::empty, 1, new Desk(), new Office(), limits, meters);
   }

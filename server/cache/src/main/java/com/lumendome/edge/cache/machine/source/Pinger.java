@@ -5,7 +5,9 @@ import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
 import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.node.net.ClusterPort;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** The pings to one source, which measure it and keep connections to it open. */
 public final class Pinger {
@@ -34,6 +36,9 @@ public final class Pinger {
   /** For {@code Stripes}. A node's client opens no more. */
   private static final int FAR_ORIGIN_CONNECTIONS = 96;
 
+  /** What all edges together keep open to one origin: half of what its port takes. */
+  private static final int FLEET_CONNECTIONS = ClusterPort.MAX_CONNECTIONS / 2;
+
   /** The first ping pays for a handshake, and the second shows the round trip. */
   private static final int PONGS_TO_MEASURE = 2;
 
@@ -43,6 +48,7 @@ public final class Pinger {
 
   public final PathWidth width;
   private final BooleanSupplier cutOff;
+  private final IntSupplier edges;
   private boolean probing;
 
   private int pongs;
@@ -51,7 +57,13 @@ public final class Pinger {
   private long warmAtMs;
   private long awaitedAtMs;
 
-  Pinger(Remote remote, SourcePort sources, CacheTime time, BooleanSupplier cutOff) {
+  Pinger(
+      Remote remote,
+      SourcePort sources,
+      CacheTime time,
+      BooleanSupplier cutOff,
+      IntSupplier edges) {
+    this.edges = edges;
     this.cutOff = cutOff;
     this.remote = remote;
     this.sources = sources;
@@ -114,6 +126,8 @@ public final class Pinger {
     if (remote.delay.roundTripMs() <= Remotes.NEAR_MS) {
       return NEAR_CONNECTIONS;
     }
+    int most =
+        Math.clamp(FLEET_CONNECTIONS / edges.getAsInt(), NEAR_CONNECTIONS, FAR_ORIGIN_CONNECTIONS);
     SourceLoad load = remote.delay.load();
     if (load.hasQueue()) {
       // Twice as many as fill its link in one round trip, since a fetch takes half.
@@ -122,9 +136,9 @@ public final class Pinger {
               * (double) remote.delay.roundTripMs()
               / 1e3
               / Stripes.FIRST_WINDOW_BYTES;
-      return Math.clamp((long) (2 * fill), NEAR_CONNECTIONS, FAR_ORIGIN_CONNECTIONS);
+      return Math.clamp((long) (2 * fill), NEAR_CONNECTIONS, most);
     }
-    return remote.kind == Remote.Kind.STORE ? FAR_STORE_CONNECTIONS : FAR_ORIGIN_CONNECTIONS;
+    return remote.kind == Remote.Kind.STORE ? FAR_STORE_CONNECTIONS : most;
   }
 
   /** Requests that are under way together each have a connection. */

@@ -232,7 +232,8 @@ public final class Remotes {
 
   public Pinger pinger(Remote holder) {
     return pingers.computeIfAbsent(
-        holder, _ -> new Pinger(holder, ports.sources(), time, this::isCutOff));
+        holder,
+        _ -> new Pinger(holder, ports.sources(), time, this::isCutOff, () -> sites.size() + 1));
   }
 
   /** An owner may be waiting for the holders, so for viewers their paths are watched too. */
