@@ -15,17 +15,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out which rows a delete or an expiry takes off a disk, and notes them for the purge. */
 record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes notes) {
+  /** A viewer's further slots are hidden, and left to {@link #emptyAbandoned}. */
+  static final int MOST_SLOTS_AT_ONCE = 256;
+
   /** Says whether any chunk was loose, so that the streams hold its key. */
   boolean eraseViewer(Tombstone tombstone, List<Change> changes) {
     boolean anyLoose = false;
+    int room = MOST_SLOTS_AT_ONCE;
     for (byte[] prefix : held.prefixesUnder(tombstone)) {
-      storage.forEach(
-          Layout.inDirectory(prefix),
-          (_, listed) -> {
-            Slot slot = Slot.decode(listed);
-            eraseSlot(slot, changes);
-            changes.add(new Change(Slot.ownerRow(slot.number), Layout.key(tombstone)));
-          });
+      List<Slot> slots = held.slots().listed(prefix, prefix, room + 1);
+      if (slots.size() > room) {
+        held.slots().abandon(prefix, changes);
+      } else {
+        slots.forEach(slot -> eraseSlot(slot, tombstone, changes));
+        room -= slots.size();
+      }
       int before = changes.size();
       storage.forEach(prefix, (key, value) -> eraseLoose(key, value, changes));
       anyLoose |= changes.size() > before;
@@ -72,6 +76,19 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
     return rows.size() < most ? null : rows.last();
   }
 
+  /** As {@link #emptySlots}, for the slots that a viewer's delete has left under a prefix. */
+  byte @Nullable [] emptyAbandoned(
+      byte[] prefix, Tombstone delete, byte @Nullable [] from, int most, List<Change> changes) {
+    List<Slot> slots = held.slots().listed(prefix, from == null ? prefix : from, most);
+    slots.forEach(slot -> eraseSlot(slot, delete, changes));
+    if (slots.size() == most) {
+      return slots.getLast().viewing;
+    }
+    held.slots().emptied(prefix, changes);
+    notes.add(Layout.ABANDONED, changes);
+    return null;
+  }
+
   /**
    * Erases the slot's chunks whose values pass the test, and with the last of them the slot.
    *
@@ -113,6 +130,11 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
     changes.add(new Change(key, null));
     notes.add(Layout.viewingOf(key), changes);
     notes.add(Layout.index(chunk.show()), changes);
+  }
+
+  private void eraseSlot(Slot slot, Tombstone delete, List<Change> changes) {
+    eraseSlot(slot, changes);
+    changes.add(new Change(Slot.ownerRow(slot.number), Layout.key(delete)));
   }
 
   private void eraseSlot(Slot slot, List<Change> changes) {

@@ -29,7 +29,7 @@ final class HeldEntries {
 
   /** Call first, and after a failed write. */
   void reload() {
-    slots.forgetAll();
+    slots.reload();
     anyLoose = storage.firstKey(Layout.CHUNKS, Layout.CHUNKS) != null;
   }
 
@@ -56,7 +56,11 @@ final class HeldEntries {
   }
 
   long countOfViewer(Tombstone tombstone) {
-    return prefixesUnder(tombstone).stream().mapToLong(it -> count(it, Long.MAX_VALUE)).sum();
+    long count = 0;
+    for (byte[] prefix : prefixesUnder(tombstone)) {
+      count += count(prefix, MOST_COUNTED_IN_SHOW - count);
+    }
+    return count;
   }
 
   long countOfShow(Digest show) {

@@ -35,6 +35,7 @@ import java.util.Arrays;
  * 'c' slot u64 | 1 | window u32 | number u32 | SHA-256    first ms u32 | last ms u32
  * 'c' slot u64 | 2                                 owner, or the 'e' key of the tombstone that erased it
  * 'n' 1 | show 32 | viewer | viewing u64           owner
+ * 'y' 'e' 1 | show 32 | viewer                     nothing; a deleted viewer has slots left
  * 's' show 32 | generation u32 | slot u64          nothing
  * 'r' show 32 | stretch u32 | hash u64 | viewer | viewing u64    a bit for each window u32
  *
@@ -78,6 +79,7 @@ public final class Layout {
   static final byte[] SLOTS = {'c'};
   static final byte[] DIRECTORY = {'n', 1};
   static final byte[] PURGE_NOTES = {'q'};
+  static final byte[] ABANDONED = {'y'};
   static final int VIEWING_BYTES = 8;
   static final int TAIL_BYTES = VIEWING_BYTES + Slot.CHUNK_ID_BYTES;
 

@@ -1,7 +1,11 @@
 package com.lumendome.traces.disk;
 
+import static java.util.Objects.requireNonNull;
+
+import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
 import com.lumendome.traces.disk.Storage.Change;
+import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,6 +35,11 @@ public final class Purge {
   /** Erasing a slot costs about as much as passing this many rows. */
   static final int ROWS_A_SLOT = 64;
 
+  /**
+   * Ten seconds. A long erasure then pauses for a rewrite, so that no viewer's bytes wait for it.
+   */
+  static final int MOST_TICKS_UNREWRITTEN = 400;
+
   private interface Step {
     /** Does a tick's work, and says whether none is left. */
     boolean advance();
@@ -45,6 +54,7 @@ public final class Purge {
   private long restedUs = Long.MIN_VALUE;
   private long startedUs;
   private int coveredDeletes;
+  private int ticksUnrewritten;
   private long failures;
   private @Nullable String failure;
 
@@ -88,9 +98,20 @@ public final class Purge {
     underWay = true;
     startedUs = nowUs;
     coveredDeletes = ledger.deletes().count();
-    ledger.deletes().wholeShows().stream()
-        .map(show -> new ShowDelete(show, ledger.deletes().generation(show)))
-        .forEach(delete -> steps.add(new EmptyShow(delete)));
+    ticksUnrewritten = 0;
+    Eraser eraser = ledger.eraser();
+    for (byte[] prefix : eraser.held().slots().abandoned()) {
+      Tombstone delete =
+          requireNonNull(ledger.deletes().eraserOf(Layout.show(prefix), Layout.viewer(prefix), 0));
+      steps.add(
+          new EmptySlots(
+              (from, most, changes) -> eraser.emptyAbandoned(prefix, delete, from, most, changes)));
+    }
+    for (Digest show : ledger.deletes().wholeShows()) {
+      ShowDelete delete = new ShowDelete(show, ledger.deletes().generation(show));
+      steps.add(
+          new EmptySlots((from, most, changes) -> eraser.emptySlots(delete, from, most, changes)));
+    }
     if (!storage.hasRoom()) {
       // The streams' new rows take room, which the chunks must give up first.
       steps.add(this::rewriteNoted);
@@ -113,6 +134,9 @@ public final class Purge {
       if (steps.isEmpty()) {
         finish(nowUs);
       }
+      if (++ticksUnrewritten == MOST_TICKS_UNREWRITTEN && !steps.isEmpty()) {
+        steps.addFirst(this::rewriteNoted);
+      }
       while (!steps.isEmpty() && steps.element().advance()) {
         steps.remove();
       }
@@ -128,6 +152,7 @@ public final class Purge {
   }
 
   private boolean rewriteNoted() {
+    ticksUnrewritten = 0;
     PurgeNotes notes = ledger.eraser().notes();
     ledger.apply(notes.dropTaken());
     List<byte[]> prefixes = notes.take();
@@ -153,18 +178,23 @@ public final class Purge {
     return made;
   }
 
-  private final class EmptyShow implements Step {
-    private final ShowDelete delete;
+  /** Erases some slots, and returns where to go on, or null if none is left. */
+  private interface SlotErasing {
+    byte @Nullable [] erase(byte @Nullable [] from, int most, List<Change> changes);
+  }
+
+  private final class EmptySlots implements Step {
+    private final SlotErasing erasing;
     private byte @Nullable [] next;
 
-    EmptyShow(ShowDelete delete) {
-      this.delete = delete;
+    EmptySlots(SlotErasing erasing) {
+      this.erasing = erasing;
     }
 
     @Override
     public boolean advance() {
       List<Change> changes = new ArrayList<>();
-      next = ledger.eraser().emptySlots(delete, next, ROWS_A_TICK / ROWS_A_SLOT, changes);
+      next = erasing.erase(next, ROWS_A_TICK / ROWS_A_SLOT, changes);
       ledger.apply(changes);
       return next == null;
     }

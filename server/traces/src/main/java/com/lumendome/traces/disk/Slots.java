@@ -3,10 +3,13 @@ package com.lumendome.traces.disk;
 import com.lumendome.traces.disk.Storage.Change;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +25,44 @@ final class Slots {
   /** It may also hold slots of deleted shows, which no new chunk must find. */
   private final SequencedMap<Long, Slot> byNumber = new LinkedHashMap<>(16, 0.75f, true);
 
+  /** What the viewings of deleted viewers begin with, while the purge has yet to erase them. */
+  private final SortedSet<byte[]> abandoned = new TreeSet<>(Arrays::compareUnsigned);
+
   Slots(Storage storage) {
     this.storage = storage;
+  }
+
+  /** Call first, and after a failed write. */
+  void reload() {
+    forgetAll();
+    abandoned.clear();
+    storage.forEach(
+        Layout.ABANDONED,
+        (row, _) -> abandoned.add(Arrays.copyOfRange(row, Layout.ABANDONED.length, row.length)));
+  }
+
+  /** Hides a viewer's slots in one show from every read. Takes its {@link Layout#chunksOf}. */
+  void abandon(byte[] prefix, List<Change> changes) {
+    abandoned.add(prefix);
+    changes.add(new Change(Layout.join(Layout.ABANDONED, prefix), new byte[0]));
+  }
+
+  List<byte[]> abandoned() {
+    return List.copyOf(abandoned);
+  }
+
+  /** For when no slot under an abandoned prefix is left. */
+  void emptied(byte[] prefix, List<Change> changes) {
+    abandoned.remove(prefix);
+    changes.add(new Change(Layout.join(Layout.ABANDONED, prefix), null));
   }
 
   /** Takes the key of a chunk, or its beginning up to the viewing. */
   @Nullable Slot of(byte[] chunkKey) {
     byte[] viewing = Layout.viewingOf(chunkKey);
+    if (isAbandoned(viewing)) {
+      return null;
+    }
     Slot cached = byViewing.get(ByteBuffer.wrap(viewing));
     if (cached != null) {
       return cached;
@@ -79,6 +113,9 @@ final class Slots {
         Layout.inDirectory(Layout.viewingOf(from)),
         (_, listed) -> {
           Slot slot = Slot.decode(listed);
+          if (isAbandoned(slot.viewing)) {
+            return true;
+          }
           storage.scan(
               slot.chunkRows(),
               Layout.startsWith(from, slot.viewing) ? slot.chunkRow(from) : slot.chunkRows(),
@@ -91,6 +128,16 @@ final class Slots {
         });
   }
 
+  /** The directory's first slots from a viewing on, abandoned or not. */
+  List<Slot> listed(byte[] prefix, byte[] from, int most) {
+    List<Slot> slots = new ArrayList<>();
+    storage.scan(
+        Layout.inDirectory(prefix),
+        Layout.inDirectory(from),
+        (_, listed) -> slots.add(Slot.decode(listed)) && slots.size() < most);
+    return slots;
+  }
+
   void forget(Slot erased) {
     byViewing.remove(ByteBuffer.wrap(erased.viewing));
     byNumber.remove(erased.number);
@@ -100,6 +147,14 @@ final class Slots {
   void forgetAll() {
     byViewing.clear();
     byNumber.clear();
+  }
+
+  private boolean isAbandoned(byte[] viewing) {
+    return !abandoned.isEmpty() && abandoned.contains(viewerOf(viewing));
+  }
+
+  private static byte[] viewerOf(byte[] viewing) {
+    return Arrays.copyOf(viewing, viewing.length - Layout.VIEWING_BYTES);
   }
 
   private static <K> Slot keep(SequencedMap<K, Slot> cache, K key, Slot slot) {

@@ -61,8 +61,12 @@ record TableRewrite(RocksDB db, StoreFolder folder, CompactRangeOptions options)
     }
   }
 
-  /** A compaction elsewhere keeps every table that there was when it began, until it ends. */
-  private void awaitRemovalOfOldTables() throws IOException, InterruptedException {
+  /**
+   * A compaction elsewhere keeps every table that there was when it began, until it ends. A read
+   * does too, and the engine does not look for old tables when that ends, so this makes it look.
+   */
+  private void awaitRemovalOfOldTables()
+      throws RocksDBException, IOException, InterruptedException {
     List<Path> unlisted = new ArrayList<>(folder.tables());
     for (long waitedMs = 0; waitedMs < MOST_WAIT_MS && !options.canceled(); waitedMs += LOOK_MS) {
       Set<Path> live =
@@ -74,6 +78,8 @@ record TableRewrite(RocksDB db, StoreFolder folder, CompactRangeOptions options)
         return;
       }
       Thread.sleep(LOOK_MS);
+      db.disableFileDeletions();
+      db.enableFileDeletions();
     }
     throw new IOException("the engine has not removed " + unlisted);
   }

@@ -1,5 +1,6 @@
 package com.lumendome.traces.disk;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A disk that, like the engine's, keeps all that was ever written until a rewrite covers it. */
@@ -72,9 +74,17 @@ final class LingeringStorage implements Storage {
   public CompletableFuture<?> rewrite(List<byte[]> prefixes) {
     sync();
     prefixes.forEach(prefix -> disk.forEach(prefix, (_, _) -> rowsRewritten++));
+    Set<ByteBuffer> covered = prefixes.stream().map(ByteBuffer::wrap).collect(Collectors.toSet());
+    int[] lengths = prefixes.stream().mapToInt(it -> it.length).distinct().toArray();
     List<Row> dead =
         inFiles.stream()
-            .filter(row -> prefixes.stream().anyMatch(it -> Layout.startsWith(row.key, it)))
+            .filter(
+                row ->
+                    Arrays.stream(lengths)
+                        .anyMatch(
+                            it ->
+                                it <= row.key.length
+                                    && covered.contains(ByteBuffer.wrap(row.key, 0, it))))
             .filter(row -> !Arrays.equals(disk.get(row.key), row.value))
             .toList();
     CompletableFuture<Boolean> done = new CompletableFuture<>();

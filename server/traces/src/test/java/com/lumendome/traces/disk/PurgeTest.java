@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,87 @@ class PurgeTest {
   @ValueSource(strings = {"viewer", "show", "expiry"})
   void aPurgeReadsAndRewritesNoMoreOnADiskThatIsTenTimesAsFull(String kind) {
     assertThat(costOf(kind, 30)).isEqualTo(costOf(kind, 3));
+  }
+
+  @Test
+  void aViewerOfManyViewingsIsGoneAtOnceAndErasedInSteps() {
+    LingeringStorage disk = new LingeringStorage(random);
+    Ledger ledger = new Ledger(disk, 1, "");
+    IntStream.range(0, 3_000).forEach(_ -> ledger.add(chunk("ann")));
+    Entry.Chunk kept = Chunks.of("bob", 1);
+    List.of(Chunks.of("ann", 1), kept).forEach(ledger::add);
+    disk.rowsRead = 0;
+
+    ledger.add(DELETE_ANN);
+    ledger.sync();
+
+    assertThat(disk.rowsRead).isLessThan(1_000);
+    Ledger restarted = new Ledger(disk, 2, "");
+    Purge purge = new Purge(restarted, disk);
+    for (Ledger each : List.of(ledger, restarted)) {
+      assertThat(each.chunksUnder(DELETE_ANN)).isZero();
+      assertThat(each.read(1, 0, 3_001, 1 << 20)).hasSize(3_001).containsOnly(DELETE_ANN);
+      assertThat(Chunks.ids(each.page(Layout.CHUNKS, 1 << 20, false)))
+          .containsExactly(Chunks.id(kept));
+      assertThat(Chunks.ids(each.index().sample(new MapWindow(SHOW, 0), 48, 1 << 20)))
+          .containsExactly(Chunks.id(kept));
+    }
+    for (long nowUs = 0; restarted.unpurgedDeletes() > 0; nowUs += 25_000) {
+      purge.tick(nowUs);
+      disk.endRewrite();
+    }
+    assertThat(rowsWith(disk, Layout.chunksOf(SHOW, "ann"))).isZero();
+    assertThat(rowsWith(disk, Layout.chunksOf(SHOW, "bob"))).isPositive();
+    assertThat(restarted.read(1, 0, 3_001, 1 << 20)).hasSize(3_001).containsOnly(DELETE_ANN);
+  }
+
+  @Test
+  void aViewersBytesDoNotWaitUntilALargeShowIsErased() {
+    LingeringStorage disk = new LingeringStorage(random);
+    Ledger ledger = new Ledger(disk, 1, "nobody");
+    Entry.Chunk anns = chunk("ann");
+    ledger.add(anns);
+    IntStream.range(0, 45_000)
+        .forEach(n -> ledger.add(Chunks.of(Chunks.OTHER_SHOW, "v" + n, 0, 0)));
+    ledger.add(new ShowDelete(Chunks.OTHER_SHOW, 1).tombstone());
+    Purge purge = new Purge(ledger, disk);
+
+    for (long nowUs = 0; nowUs < 15_000_000; nowUs += 25_000) {
+      if (nowUs == 4_000_000) {
+        ledger.add(DELETE_ANN);
+        assertThat(rowsWith(disk, anns.bytes())).isOne();
+      }
+      purge.tick(nowUs);
+      disk.endRewrite();
+    }
+
+    assertThat(ledger.unpurgedDeletes()).as("the show's, and so ann's too").isEqualTo(2);
+    assertThat(rowsWith(disk, anns.bytes())).isZero();
+  }
+
+  private static long rowsWith(LingeringStorage disk, byte[] bytes) {
+    String wanted = new String(bytes, ISO_8859_1);
+    return disk.inFiles.stream()
+        .filter(row -> new String(Layout.join(row.key, row.value), ISO_8859_1).contains(wanted))
+        .count();
+  }
+
+  @Test
+  void aRewriteEndsThoughAReadHeldItsOldTables() {
+    try (RocksStorage storage = new RocksStorage(folder, 0)) {
+      byte[] row = Slot.rows(1);
+      for (int round = 0; round < 30; round++) {
+        byte[] value = new byte[1 << 20];
+        random.nextBytes(value);
+        storage.write(List.of(new Storage.Change(row, value)));
+        CompletableFuture<?> rewrite = storage.rewrite(List.of(row));
+        for (long endNs = System.nanoTime() + 20_000_000_000L;
+            !rewrite.isDone() && System.nanoTime() < endNs; ) {
+          assertThat(storage.get(row)).isNotNull();
+        }
+        assertThat(rewrite).isCompleted();
+      }
+    }
   }
 
   /** The rows read, and the living rows under the rewritten prefixes. */
