@@ -3,8 +3,6 @@ package com.lumendome.cli.shows;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.node.catalogue.CatalogueChange;
-import com.lumendome.node.catalogue.CatalogueChange.Remnant;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
@@ -18,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -45,7 +42,8 @@ public final class UnpublishCommand implements Callable<Integer> {
   @Parameters(
       index = "1",
       paramLabel = "SHOW",
-      description = "The id of one version, or a title, which stands for all its versions.")
+      description =
+          "The id of one version, with its twin in AV1, or a title, which stands for all its versions.")
   private String show;
 
   @Spec private CommandSpec spec;
@@ -58,20 +56,12 @@ public final class UnpublishCommand implements Callable<Integer> {
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
-      List<Remnant> remnants =
-          look.unfinished().stream()
-              .filter(copy -> copy.id().equalsIgnoreCase(show) || copy.title().equals(show))
-              .filter(_ -> !show.isEmpty())
-              .map(
-                  copy ->
-                      new Remnant(
-                          copy.id(),
-                          copy.title(),
-                          Optional.ofNullable(copy.date()).stream().toList()))
-              .distinct()
-              .toList();
-      CatalogueClient.Done done =
-          new CatalogueClient(log).commit(new CatalogueChange.Unpublish(show, remnants));
+      CatalogueClient catalogue = new CatalogueClient(log);
+      Takedown takedown = Takedown.of(show, catalogue);
+      takedown.checkShowings(
+          cluster.origins().stream().filter(it -> !look.silent().containsKey(it.id())).toList(),
+          quick);
+      CatalogueClient.Done done = catalogue.commit(takedown.change(look.unfinished()));
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
           CompletableFuture.supplyAsync(

@@ -107,18 +107,19 @@ final class TracesDeleteCommand implements Callable<Integer> {
     }
   }
 
-  /** An id needs no catalogue, since traces outlast their show. */
+  /** Traces outlast their show, so an id is deleted even if the catalogue does not know it. */
   private Set<String> ids(ClusterFile cluster, TraceClient stores, String idOrTitle)
       throws IOException {
     Set<String> held = stores.shows();
     String asId = idOrTitle.toLowerCase(Locale.ROOT);
-    if (held.contains(asId)) {
-      return Set.of(asId);
-    }
     try (ControlClient log = new ControlClient(cluster)) {
       CatalogueClient catalogue = new CatalogueClient(log);
       Set<String> ids = new TreeSet<>(catalogue.ids(idOrTitle));
       if (!ids.contains(asId)) {
+        if (held.contains(asId)) {
+          // Another show has this id for a title.
+          return Set.of(asId);
+        }
         doubtUntitled(stores, held, catalogue);
       }
       return ids;
@@ -126,10 +127,8 @@ final class TracesDeleteCommand implements Callable<Integer> {
       if (!asId.matches("[0-9a-f]{64}")) {
         throw e;
       }
-      spec.commandLine()
-          .getErr()
-          .println(
-              "lumen: the catalogue does not answer, so this is taken for an id and not a title");
+      doubts.add(
+          "the catalogue does not answer, so this is taken for one id, and not for a title or a film in two codecs; repeat the delete once it answers");
       return Set.of(asId);
     }
   }
@@ -151,8 +150,12 @@ final class TracesDeleteCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Deleted %s%d chunks of show %s. Nobody is banned, so later uploads are saved.%n",
-            chunks >= Ledger.MOST_COUNTED_IN_SHOW ? "at least " : "", chunks, id);
+            "Deleted %s chunks of show %s. Nobody is banned, so later uploads are saved.%n",
+            counted(chunks), id);
+  }
+
+  private static String counted(long chunks) {
+    return (chunks >= Ledger.MOST_COUNTED ? "at least " : "") + chunks;
   }
 
   private void report(long chunks, String where) {
@@ -162,7 +165,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
           "Found 0 chunks of '%s' in %s. Check the spelling and the case, unless this is a repeat.%n",
           viewer, where);
     } else {
-      out.printf("Deleted %d chunks of '%s' in %s.%n", chunks, viewer, where);
+      out.printf("Deleted %s chunks of '%s' in %s.%n", counted(chunks), viewer, where);
     }
     out.println("Later uploads under that name will be refused there.");
   }

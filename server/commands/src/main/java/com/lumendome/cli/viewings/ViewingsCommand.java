@@ -6,8 +6,11 @@ import com.lumendome.edge.viewings.FoundViewings;
 import com.lumendome.edge.viewings.ViewingQuery;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import java.io.IOException;
@@ -50,14 +53,17 @@ public final class ViewingsCommand implements Callable<Integer> {
       description = "Lists this viewer's viewings. The name is as in its tickets.")
   private @Nullable String viewer;
 
-  @Option(names = "--show", paramLabel = "SHOW", description = "Only this show: an id or a title.")
+  @Option(
+      names = "--show",
+      paramLabel = "SHOW",
+      description = "Only this show: a title, an id, or its first eight digits.")
   private String show = "";
 
   @Option(
       names = "--since",
       paramLabel = "TIME",
       description =
-          "Such as 90m, 12h or 7d ago, or 2027-03-01T19:30+01:00. Default: 24h, or with --viewer all that is kept.")
+          "Such as 90m, 12h or 7d ago, or 2027-03-01T19:30+01:00. Default: 24h, or with --viewer or --json all that is kept.")
   private @Nullable String since;
 
   @Option(names = "--until", paramLabel = "TIME", description = "Default: now.")
@@ -87,7 +93,7 @@ public final class ViewingsCommand implements Callable<Integer> {
         new ViewingQuery(
             Objects.requireNonNullElse(viewer, ""),
             show,
-            since == null && viewer != null ? 0 : timeMs(since == null ? "24h" : since),
+            since == null && (viewer != null || json) ? 0 : timeMs(since == null ? "24h" : since),
             until == null ? Long.MAX_VALUE : timeMs(until));
     if (query.sinceMs() > query.untilMs()) {
       throw new BadInputException("--since, which is 24h by default, must come before --until");
@@ -96,9 +102,14 @@ public final class ViewingsCommand implements Callable<Integer> {
     ClusterFile cluster = map.cluster();
     CompletableFuture<List<String>> removed = new RemovedSites(map).describe();
     FoundViewings found;
-    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
+    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT);
+        ControlClient log = new ControlClient(cluster)) {
+      List<Member> sites = cluster.sites().stream().map(SiteSpec::member).toList();
       found =
-          FoundViewings.ask(client, cluster.sites().stream().map(SiteSpec::member).toList(), query);
+          new ViewingSearch(
+                  each -> FoundViewings.ask(client, sites, query.forShow(each)),
+                  new CatalogueClient(log))
+              .of(show);
     }
     print(found);
     List<String> missing =

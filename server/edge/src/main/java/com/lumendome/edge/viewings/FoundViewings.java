@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -47,15 +48,37 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
   /** A site may answer with one line twice, as it was saved and as it stands. */
   private record Line(Identity viewing, String site, @Nullable Long came) {}
 
-  /** Asks all the sites at once. */
+  /**
+   * Asks all the sites at once. A viewing that reaches out of the span may have lines at other
+   * sites that lie wholly outside it, so it then asks for those too.
+   */
   public static FoundViewings ask(OperatorClient client, List<Member> sites, ViewingQuery query) {
     Map<Line, ViewingRecord> found = new ConcurrentHashMap<>();
+    Set<String> answered = ConcurrentHashMap.newKeySet();
     List<String> failures =
-        NodePoll.ask(sites, site -> gather(client, site, query, found)).stream()
-            .map(NodePoll.Answer::failure)
-            .filter(Objects::nonNull)
-            .toList();
-    return new FoundViewings(join(found.values()), failures);
+        new ArrayList<>(failures(sites, site -> answered.add(gather(client, site, query, found))));
+    List<Member> left = sites.stream().filter(site -> answered.contains(site.id())).toList();
+    for (ViewingQuery margin : query.marginsFor(found.values())) {
+      failures.addAll(failures(left, site -> gather(client, site, margin, found)));
+    }
+    return new FoundViewings(join(found.values()).stream().filter(query::spans).toList(), failures);
+  }
+
+  /** With the answer for another show. */
+  public FoundViewings and(FoundViewings other) {
+    return new FoundViewings(
+        Stream.concat(records.stream(), other.records.stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(ViewingRecord::started))
+            .toList(),
+        Stream.concat(failures.stream(), other.failures.stream()).distinct().toList());
+  }
+
+  private static <T> List<String> failures(List<Member> sites, NodePoll.Question<T> question) {
+    return NodePoll.ask(sites, question).stream()
+        .map(NodePoll.Answer::failure)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Makes one record of each viewing's lines. */

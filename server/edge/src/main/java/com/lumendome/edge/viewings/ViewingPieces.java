@@ -16,7 +16,7 @@ final class ViewingPieces {
   private static final long SLACK_MS = 2_000;
 
   /** A player that has lost its site finds another within this time, or its viewer gives up. */
-  private static final long GAP_MS = 120_000;
+  static final long GAP_MS = 120_000;
 
   private static final Comparator<ViewingRecord> BY_START =
       Comparator.comparingLong(ViewingRecord::started);

@@ -6,8 +6,11 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Request;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Which records are wanted: those of the viewings that were under way at some time in a span.
@@ -41,11 +44,32 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
         + ("&since=" + sinceMs + "&until=" + untilMs);
   }
 
+  public ViewingQuery forShow(String other) {
+    return new ViewingQuery(viewer, other, sinceMs, untilMs);
+  }
+
   boolean matches(ViewingRecord record) {
     return (viewer.isEmpty() || viewer.equals(record.viewer()))
         && (show.isEmpty() || show.equalsIgnoreCase(record.cid()) || show.equals(record.title()))
-        && record.ts() >= sinceMs
-        && record.started() <= untilMs;
+        && spans(record);
+  }
+
+  boolean spans(ViewingRecord record) {
+    return record.ts() >= sinceMs && record.started() <= untilMs;
+  }
+
+  /** The spans before and after this one in which these lines' viewings may have others. */
+  List<ViewingQuery> marginsFor(Collection<ViewingRecord> lines) {
+    if (lines.isEmpty()) {
+      return List.of();
+    }
+    long firstMs = lines.stream().mapToLong(ViewingRecord::started).min().orElseThrow();
+    long lastMs = lines.stream().mapToLong(ViewingRecord::ts).max().orElseThrow();
+    return Stream.of(
+            new ViewingQuery(viewer, show, firstMs - ViewingPieces.GAP_MS, sinceMs),
+            new ViewingQuery(viewer, show, untilMs, lastMs + ViewingPieces.GAP_MS))
+        .filter(margin -> margin.sinceMs < margin.untilMs)
+        .toList();
   }
 
   /** Rules most lines out without parsing them. An id may have been given in upper case. */

@@ -2,11 +2,13 @@ package com.lumendome.node.catalogue;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.Json;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The catalogue as a command sees it. Calls throw {@link LogUnavailableException}. */
 public record CatalogueClient(Proposer log) {
@@ -27,9 +29,35 @@ public record CatalogueClient(Proposer log) {
     return List.of(Json.read(outcome.orThrow().result(), ShowEntry[].class));
   }
 
-  /** The ids that an id or a title stands for, of which there is at least one. */
+  /** The versions of its title that were encoded from the same film, unpublished or not. */
+  public List<ShowEntry> encodingsOf(ShowEntry show, VideoCodec codec) {
+    FilmCoding film = show.film();
+    return film == null
+        ? List.of()
+        : named(show.title()).stream()
+            .filter(it -> new FilmCoding(film.source(), codec).equals(it.film()))
+            .toList();
+  }
+
+  /**
+   * As {@link #named}, and for the id of an H.264 show also its twins in AV1, under whose ids a
+   * part of its viewers are known. An AV1 id stands for itself alone.
+   */
+  public List<ShowEntry> withTwins(String idOrTitle) {
+    List<ShowEntry> named = named(idOrTitle);
+    if (named.size() != 1) {
+      return named;
+    }
+    FilmCoding film = named.getFirst().film();
+    return film == null || film.codec() == VideoCodec.AV1
+        ? named
+        : Stream.concat(named.stream(), encodingsOf(named.getFirst(), VideoCodec.AV1).stream())
+            .toList();
+  }
+
+  /** The ids of {@link #withTwins}, of which there is at least one. */
   public List<String> ids(String idOrTitle) {
-    List<String> ids = named(idOrTitle).stream().map(ShowEntry::id).toList();
+    List<String> ids = withTwins(idOrTitle).stream().map(ShowEntry::id).toList();
     if (ids.isEmpty()) {
       throw unknown(idOrTitle);
     }

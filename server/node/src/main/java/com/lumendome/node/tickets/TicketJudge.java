@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Decides who may watch, from what a node knows. It reads the control log only before it would
@@ -50,7 +51,7 @@ public record TicketJudge(
       boolean passed,
       Duration toExpiry,
       List<Digest> revocationKeys,
-      String showId) {}
+      List<String> showIds) {}
 
   /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
   public static void rehearse(Tickets tickets) {
@@ -130,8 +131,13 @@ public record TicketJudge(
     if (serial < floor) {
       return Optional.of(new Denial(Kind.TICKET, "the ticket expired long ago", ticket, floor));
     }
-    ShowEntry show = log.part(ShowCatalogue.KIND).listing(admitted.showId);
-    if (!show.unpublished()) {
+    ShowEntry show =
+        admitted.showIds.stream()
+            .map(log.part(ShowCatalogue.KIND)::listing)
+            .filter(ShowEntry::unpublished)
+            .findFirst()
+            .orElse(null);
+    if (show == null) {
       return cancellation(ticket, serial, heardOfSale && log.caughtUp());
     }
     return Optional.of(
@@ -197,7 +203,7 @@ public record TicketJudge(
           pass.isPresent(),
           Duration.between(timeOf(ticket.issuer()), ticket.expires()),
           RevocationKey.covering(sold),
-          ticket.show().toString());
+          Stream.of(sold, ticket).map(it -> it.show().toString()).distinct().toList());
     } catch (BadInputException e) {
       throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));
     } catch (NewerKeyException e) {

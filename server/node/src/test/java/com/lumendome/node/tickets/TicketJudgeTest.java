@@ -314,7 +314,7 @@ class TicketJudgeTest {
             new Ticket.OldSale("run", soldMs, 5_000));
     TicketJudge.Admitted admitted =
         new TicketJudge.Admitted(
-            dated, dated, "", false, HOUR, RevocationKey.covering(dated), SHOW.toString());
+            dated, dated, "", false, HOUR, RevocationKey.covering(dated), List.of(SHOW.toString()));
 
     commit(new OldRevocations(Map.of(RevocationKey.of("ann"), soldMs), Map.of()));
     assertThat(judge().objection(admitted)).isPresent();
@@ -352,6 +352,16 @@ class TicketJudgeTest {
 
     assertThat(judge().admit(ticket, true).revocationKeys())
         .containsExactlyInAnyOrderElementsOf(judge().admit(ticket).revocationKeys());
+  }
+
+  @Test
+  void aTicketForAnUnpublishedShowDoesNotPlayItsTwin() {
+    Optional<Digest> twin = Optional.of(new Digest(5, 6, 7, 8));
+    String ticket = issue("ann", Ticket.OPEN, new Ticket.Extras("", "", 0, twin));
+
+    new CatalogueChange.Unpublish(SHOW.toString(), List.of()).proposeTo(log).join().orThrow();
+
+    assertThatThrownBy(() -> judge().admit(ticket, true)).hasMessageContaining("unpublished");
   }
 
   @Test

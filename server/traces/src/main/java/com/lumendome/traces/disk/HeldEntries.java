@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * version wrote it, <em>loose</em> under its key, and never in both.
  */
 final class HeldEntries {
-  /** Counting holds the store's thread for about a microsecond a chunk. */
-  static final int MOST_COUNTED_IN_SHOW = 100_000;
-
   private final Storage storage;
   private final Slots slots;
   private boolean anyLoose;
@@ -55,18 +51,6 @@ final class HeldEntries {
     return inSlot == null && anyLoose ? storage.get(key) : inSlot;
   }
 
-  long countOfViewer(Tombstone tombstone) {
-    long count = 0;
-    for (byte[] prefix : prefixesUnder(tombstone)) {
-      count += count(prefix, MOST_COUNTED_IN_SHOW - count);
-    }
-    return count;
-  }
-
-  long countOfShow(Digest show) {
-    return count(Layout.chunksOf(show), MOST_COUNTED_IN_SHOW);
-  }
-
   /** What the keys of the chunks that a viewer's tombstone deletes begin with. */
   List<byte[]> prefixesUnder(Tombstone tombstone) {
     boolean everyShow = tombstone.show().equals(Tombstone.EVERY_SHOW);
@@ -90,13 +74,5 @@ final class HeldEntries {
       key = storage.firstKey(kind, Layout.afterAll(Layout.join(kind, shows.getLast().toBytes())));
     }
     return shows;
-  }
-
-  private long count(byte[] prefix, long most) {
-    long[] count = {0};
-    BiPredicate<byte[], byte[]> counter = (_, _) -> ++count[0] < most;
-    storage.scan(prefix, prefix, counter);
-    slots.scan(prefix, prefix, counter);
-    return Math.min(count[0], most);
   }
 }

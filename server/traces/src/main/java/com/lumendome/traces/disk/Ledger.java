@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * the heads alone say what a store has and what it lacks.
  */
 public final class Ledger {
-  public static final int MOST_COUNTED_IN_SHOW = HeldEntries.MOST_COUNTED_IN_SHOW;
+  /** Counting more could take longer than a command waits. */
+  public static final int MOST_COUNTED = 100_000;
 
   private final Storage storage;
   private final long ownStream;
@@ -218,18 +219,17 @@ public final class Ledger {
     };
   }
 
-  /**
-   * How many chunks the tombstone would erase; of a whole show, up to {@link
-   * #MOST_COUNTED_IN_SHOW}.
-   */
-  public long chunksUnder(Tombstone tombstone) {
-    return ShowDelete.in(tombstone)
-        .map(
-            delete ->
-                delete.generation() > deletes.generation(delete.show())
-                    ? held.countOfShow(delete.show())
-                    : 0)
-        .orElseGet(() -> held.countOfViewer(tombstone));
+  /** Those that the tombstone would erase. */
+  public ChunkCount chunksUnder(Tombstone tombstone) {
+    return new ChunkCount(
+        held,
+        ShowDelete.in(tombstone)
+            .map(
+                delete ->
+                    delete.generation() > deletes.generation(delete.show())
+                        ? List.of(Layout.chunksOf(delete.show()))
+                        : List.<byte[]>of())
+            .orElseGet(() -> held.prefixesUnder(tombstone)));
   }
 
   /** Those of which it holds chunks. */

@@ -176,7 +176,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
   /**
    * Deletes everybody's chunks of a show that were saved before the call, and bans nobody.
    *
-   * @return how many went, counted up to {@link Ledger#MOST_COUNTED_IN_SHOW}
+   * @return how many went, counted up to {@link Ledger#MOST_COUNTED}
    */
   public long deleteShow(String id, Instant now) throws IOException {
     String path = TraceServer.SHOWS_PATH + id;
@@ -191,10 +191,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
     long chunks =
-        countOnce(
-                byGroup,
-                () -> List.of(Layout.chunksOf(Digest.parse(id))),
-                Ledger.MOST_COUNTED_IN_SHOW)
+        countOnce(byGroup, () -> List.of(Layout.chunksOf(Digest.parse(id))), Ledger.MOST_COUNTED)
             .orElse(byGroup.stream().mapToLong(Long::longValue).sum());
     ShowDelete delete = log.begin(Digest.parse(id), generation);
     List<String> gaps = new ArrayList<>();

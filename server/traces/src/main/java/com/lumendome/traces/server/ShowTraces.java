@@ -5,6 +5,6 @@ package com.lumendome.traces.server;
  *
  * @param generation the highest that a {@link com.lumendome.traces.wire.ShowDelete} has used or
  *     announced
- * @param chunks counted up to {@link com.lumendome.traces.disk.Ledger#MOST_COUNTED_IN_SHOW}
+ * @param chunks counted up to {@link com.lumendome.traces.disk.Ledger#MOST_COUNTED}
  */
 public record ShowTraces(int generation, long chunks) {}

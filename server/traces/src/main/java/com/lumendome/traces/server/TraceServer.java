@@ -18,6 +18,7 @@ import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.disk.ChunkCount;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.RocksStorage;
 import com.lumendome.traces.disk.SharedMemoryWitness;
@@ -42,6 +43,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -322,7 +324,12 @@ public final class TraceServer implements PeerMachine {
   }
 
   private long chunksUnder(Tombstone tombstone) throws InterruptedException, ExecutionException {
-    return fromDisk(() -> store.chunksUnder(tombstone));
+    ChunkCount count = fromDisk(() -> store.chunksUnder(tombstone));
+    OptionalLong total = OptionalLong.empty();
+    while (total.isEmpty()) {
+      total = fromDisk(count::step);
+    }
+    return total.getAsLong();
   }
 
   private Response forget(Request request) throws InterruptedException, ExecutionException {

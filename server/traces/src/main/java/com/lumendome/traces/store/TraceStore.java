@@ -9,6 +9,7 @@ import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.ChunkAges;
+import com.lumendome.traces.disk.ChunkCount;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.ProgressWitness;
 import com.lumendome.traces.disk.Purge;
@@ -292,7 +293,7 @@ public final class TraceStore implements PeerMachine {
     return ledger.shows();
   }
 
-  public long chunksUnder(Tombstone tombstone) {
+  public ChunkCount chunksUnder(Tombstone tombstone) {
     return ledger.chunksUnder(tombstone);
   }
 

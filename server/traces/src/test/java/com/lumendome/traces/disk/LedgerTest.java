@@ -44,8 +44,8 @@ class LedgerTest {
     Tombstone first = new ShowDelete(SHOW, 1).tombstone();
     ledger.add(first);
     ledger.add(Chunks.of("ann", 0).inGeneration(1));
-    assertThat(ledger.chunksUnder(first)).isZero();
-    assertThat(ledger.chunksUnder(new ShowDelete(SHOW, 2).tombstone())).isOne();
+    assertThat(ledger.chunksUnder(first).total()).isZero();
+    assertThat(ledger.chunksUnder(new ShowDelete(SHOW, 2).tombstone()).total()).isOne();
   }
 
   @Test

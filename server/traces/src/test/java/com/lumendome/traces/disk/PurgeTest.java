@@ -157,6 +157,8 @@ class PurgeTest {
     IntStream.range(0, 3_000).forEach(_ -> ledger.add(chunk("ann")));
     Entry.Chunk kept = Chunks.of("bob", 1);
     List.of(Chunks.of("ann", 1), kept).forEach(ledger::add);
+    assertThat(ledger.chunksUnder(DELETE_ANN).step()).isEmpty();
+    assertThat(ledger.chunksUnder(DELETE_ANN).total()).isEqualTo(3_001);
     disk.rowsRead = 0;
 
     ledger.add(DELETE_ANN);
@@ -166,7 +168,7 @@ class PurgeTest {
     Ledger restarted = new Ledger(disk, 2, "");
     Purge purge = new Purge(restarted, disk);
     for (Ledger each : List.of(ledger, restarted)) {
-      assertThat(each.chunksUnder(DELETE_ANN)).isZero();
+      assertThat(each.chunksUnder(DELETE_ANN).total()).isZero();
       assertThat(each.read(1, 0, 3_001, 1 << 20)).hasSize(3_001).containsOnly(DELETE_ANN);
       assertThat(Chunks.ids(each.page(Layout.CHUNKS, 1 << 20, false)))
           .containsExactly(Chunks.id(kept));

@@ -59,7 +59,7 @@ class DeleteCountTest {
 
   private void serve(Node node, Ledger ledger) throws IOException {
     nodes.add(node);
-    long chunks = ledger.chunksUnder(new DeleteRequest("ann", null).tombstone());
+    long chunks = ledger.chunksUnder(new DeleteRequest("ann", null).tombstone()).total();
     node.routes()
         .get(
             TraceServer.READ_PATH,
