@@ -13,4 +13,6 @@ Without step 2, the site takes up the new keys despite its disk.
 
 **Cause.** `LiveConfig.refresh` begins with `MapInForce.save`, which writes a new map to the data disk. The same thread reads the cluster file and every key file.
 
-**Open.**
+**Fix.** The map is written on a thread of its own. After 2 s the node goes on with it unsaved, as it does when the write fails, and says so in its status.
+
+**Test.** `MapInForceTest`.

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
@@ -46,11 +47,9 @@ class WholeFilmTest {
   void publishBoth() throws IOException {
     file = folder.resolve("cluster.yaml");
     cluster = LocalCluster.create(file, 1);
+    start("registrar1", "registrar2", "registrar3", "origin1");
     h264 = store(1, VideoCodec.H264);
     av1 = store(2, VideoCodec.AV1);
-    start("registrar1", "registrar2", "registrar3", "origin1");
-    soon(() -> assertThat(listing(av1).film()).isNotNull());
-    soon(() -> assertThat(listing(h264).film()).isNotNull());
   }
 
   @AfterEach
@@ -147,12 +146,21 @@ class WholeFilmTest {
     assertThat(InProcess.lumen(file, 0, "viewings", "--json")).contains("ann");
   }
 
-  /** It is made apart, so that no origin finds it without its film. */
+  /** A synthetic show stands in, of which only the catalogue thinks that it is a film. */
   private String store(int seed, VideoCodec codec) throws IOException {
-    Path apart = folder.resolve("apart");
-    String id = new Publisher(apart).publish("encore", seed, 2, 0.01, _ -> {}).id().toString();
-    Files.writeString(apart.resolve(id).resolve("film"), new FilmCoding(SOURCE, codec).text());
-    Files.move(apart.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
+    String id =
+        new Publisher(cluster.settings().shows())
+            .publish("encore", seed, 2, 0.01, _ -> {})
+            .id()
+            .toString();
+    soon(() -> assertThat(InProcess.lumen(file, 0, "shows")).contains(id));
+    soon(() -> assertThat(listing(id).sellable()).isTrue());
+    CatalogueChange.Copy copy =
+        new CatalogueChange.Copy(
+            id, "encore", 2, 0.01, Instant.now(), id, new FilmCoding(SOURCE, codec));
+    try (ControlClient log = new ControlClient(cluster)) {
+      new CatalogueClient(log).commit(new CatalogueChange.Publish(copy, false));
+    }
     return id;
   }
 

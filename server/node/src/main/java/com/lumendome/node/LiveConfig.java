@@ -2,6 +2,7 @@ package com.lumendome.node;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.KeptMap;
 import com.lumendome.node.config.LastGoodCopy;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
@@ -65,7 +66,7 @@ final class LiveConfig {
     this.id = id;
     fileStamp = Folders.stamp(file);
     ClusterFile own = new LastGoodCopy(file).readAndKeep();
-    maps = new MapInForce(file, own, id);
+    maps = new MapInForce(file, own, id, KeptMap.of(own, id)::write);
     edition = maps.save();
     ClusterFile first = maps.choose(own, edition);
     mapTaken = NodeStatus.MapUsed.of(first);

@@ -7,14 +7,28 @@ import com.lumendome.node.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses between a node's cluster file and the cluster's map, and keeps the latter on disk. */
 final class MapInForce {
+  /** Its caller also follows keys, which must not wait for a disk that hangs. */
+  private static final int SAVE_WAIT_MS = 2_000;
+
+  interface Disk {
+    void write(MapEdition edition) throws IOException;
+  }
+
   private final Path file;
-  private final KeptMap kept;
+  private final Disk disk;
   private MapEdition onDisk;
+  private @Nullable FutureTask<MapEdition> saving;
   private volatile MapEdition heard;
 
   /** The file as it was when its map was last in force, or when it got its version. */
@@ -23,10 +37,10 @@ final class MapInForce {
   private Optional<String> overruledEdit = Optional.empty();
   private Optional<String> diskFailure = Optional.empty();
 
-  MapInForce(Path file, ClusterFile own, String id) {
+  MapInForce(Path file, ClusterFile own, String id, Disk disk) {
     this.file = file;
-    kept = KeptMap.of(own, id);
-    onDisk = kept.read();
+    this.disk = disk;
+    onDisk = KeptMap.of(own, id).read();
     heard = MapClient.atStart(own, id, file);
     accepted = own;
   }
@@ -45,17 +59,34 @@ final class MapInForce {
   /** The latest that it has heard. It is saved first, so that no restart goes back on it. */
   MapEdition save() {
     MapEdition edition = heard;
+    int waitMs = 0;
+    if (saving == null && !edition.equals(onDisk)) {
+      saving =
+          new FutureTask<>(
+              () -> {
+                disk.write(edition);
+                return edition;
+              });
+      Thread.ofPlatform().name("map-save").daemon().start(saving);
+      waitMs = SAVE_WAIT_MS;
+    }
     try {
-      if (!edition.equals(onDisk)) {
-        kept.write(edition);
-        onDisk = edition;
-      }
+      onDisk = saving == null ? onDisk : saving.get(waitMs, TimeUnit.MILLISECONDS);
+      saving = null;
       diskFailure = Optional.empty();
-    } catch (IOException e) {
-      diskFailure =
-          Optional.of("it cannot keep the cluster's map for its next start: " + Causes.describe(e));
+    } catch (ExecutionException e) {
+      saving = null;
+      cannotKeep(Causes.describe(Objects.requireNonNullElse(e.getCause(), e)));
+    } catch (TimeoutException e) {
+      cannotKeep("its disk does not answer");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
     return edition;
+  }
+
+  private void cannotKeep(String why) {
+    diskFailure = Optional.of("it cannot keep the cluster's map for its next start: " + why);
   }
 
   ClusterFile choose(ClusterFile own, MapEdition edition) {

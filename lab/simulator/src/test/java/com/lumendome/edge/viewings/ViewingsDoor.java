@@ -27,7 +27,7 @@ public final class ViewingsDoor {
     Path file = Files.write(folder.resolve("2027-01-01-000001.jsonl"), input);
     new ViewingFiles(folder, ViewingArchive.MAX_BYTES)
         .erase(record -> ANN.covers(record.viewer(), record.cid()));
-    for (ViewingRecord record : ViewingFiles.read(file, ALL)) {
+    for (ViewingRecord record : ViewingFiles.read(file, ALL).toList()) {
       assertThat(List.of(record.site(), record.title(), record.end())).doesNotContainNull();
       assertThat(record.viewer()).isNotEqualTo("ann");
       assertThat(record.cid()).hasSize(64);

@@ -60,7 +60,7 @@ class FoundViewingsTest {
         1_000_000,
         site,
         viewer,
-        "c",
+        "c".repeat(64),
         "encore",
         "sid",
         1,
