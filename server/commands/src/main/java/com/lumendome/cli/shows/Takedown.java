@@ -14,6 +14,7 @@ import com.lumendome.origin.ShowingOffice;
 import com.lumendome.origin.UnfinishedShow;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The versions that an unpublishing of an id or a title takes down. */
@@ -59,7 +60,10 @@ record Takedown(String show, List<ShowEntry> versions) {
                             || versions.stream().anyMatch(it -> it.id().equals(copy.id()))))
             .map(
                 copy ->
-                    new Remnant(copy.id(), copy.title(), Stream.ofNullable(copy.date()).toList()));
+                    new Remnant(
+                        copy.id(),
+                        copy.title(),
+                        Optional.ofNullable(copy.date()).stream().toList()));
     return new CatalogueChange.Unpublish(
         show,
         Stream.concat(stored, known.filter(it -> !it.title().equals(show))).distinct().toList());
