@@ -59,6 +59,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private final Path sealFile;
   private final String owner;
   private final String boot;
+  private final SyncWitness witness;
   private volatile @Nullable FileChannel channel;
   private @Nullable FileChannel lock;
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
@@ -76,6 +77,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     sealFile = folder.resolve("seal");
     this.owner = owner;
     this.boot = boot;
+    witness = new SyncWitness(folder);
   }
 
   public static Path fileIn(Path folder) {
@@ -113,13 +115,17 @@ public final class LogFile implements LogDisk, AutoCloseable {
         int length = in.readInt();
         int crc = in.readInt();
         left -= 2L * Integer.BYTES + length;
-        byte[] record = in.readNBytes(length < 0 || left < 0 ? 0 : length);
+        byte[] record = exactly(in, length < 0 || left < 0 ? 0 : length);
         if (record.length == 0 || crc != crcOf(record)) {
           throw new IOException("a record is damaged");
         }
         take(new DataInputStream(new ByteArrayInputStream(record)));
       }
       own = era().equals(sealedIn);
+      if (own && witness.sawLaterThan(era(), Files.size(file))) {
+        LOG.warn("{} has been rolled back", file);
+        unseal();
+      }
     } catch (NoSuchFileException empty) {
       sealedIn = null;
     } catch (IOException e) {
@@ -133,12 +139,19 @@ public final class LogFile implements LogDisk, AutoCloseable {
     return found;
   }
 
+  /** Unlike {@code readNBytes}, it does not hold a large snapshot twice. */
+  private static byte[] exactly(DataInputStream in, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    in.readFully(bytes);
+    return bytes;
+  }
+
   private void take(DataInputStream in) throws IOException {
     switch (in.readByte()) {
       case SNAPSHOT -> {
         LogPosition at = new LogPosition(in.readUTF(), in.readInt(), in.readLong(), in.readLong());
         List<String> members = in.readUTF().lines().toList();
-        loaded = new LogHistory(new LogSnapshot(at, members, in.readAllBytes()));
+        loaded = new LogHistory(new LogSnapshot(at, members, exactly(in, in.available())));
       }
       case ENTRY ->
           loaded.put(
@@ -185,7 +198,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     if (sealedIn != null && Files.exists(sealFile)) {
       appendSeal(draft, sealedIn);
     }
-    sync();
+    Objects.requireNonNull(channel).force(false);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     AtomicFiles.sync(folder);
     if (own && Files.exists(sealFile)) {
@@ -218,6 +231,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
   public void seal() throws IOException {
     if (sealedIn == null) {
       AtomicFiles.write(sealFile, new byte[0]);
+      SyncWitness.tidy();
     }
     sealedIn = era();
     own = true;
@@ -243,6 +257,9 @@ public final class LogFile implements LogDisk, AutoCloseable {
   @Override
   public void sync() throws IOException {
     Objects.requireNonNull(channel).force(false);
+    if (own && sealedIn != null) {
+      witness.note(sealedIn, Objects.requireNonNull(channel).size());
+    }
   }
 
   @Override

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.control.Tally;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -86,5 +88,31 @@ class LogFileTest {
       Files.write(folder.resolve("log"), damaged);
       assertThat(load(folder, "boot").trust()).as("byte %d", at).isNotEqualTo(DiskTrust.OWN);
     }
+  }
+
+  /**
+   * Cutting the file leaves the inodes and the folders' times, as a rollback of a snapshot does.
+   */
+  @Test
+  void aRollbackInPlaceIsNoticedAndStaysSo() throws IOException {
+    Path folder = sealedFolder();
+    long earlierBytes;
+    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+      file.rewrite(file.load().history(), 3);
+      earlierBytes = Files.size(folder.resolve("log"));
+      file.append(entry(6, 88));
+      file.sync();
+    }
+    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.OWN);
+    try (FileChannel log = FileChannel.open(folder.resolve("log"), StandardOpenOption.WRITE)) {
+      log.truncate(earlierBytes);
+    }
+
+    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+      LogDisk.Found found = file.load();
+      assertThat(found.trust()).isEqualTo(DiskTrust.UNSURE);
+      file.rewrite(found.history(), 3);
+    }
+    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
   }
 }
