@@ -68,6 +68,7 @@ class Plan:
     one_link: bool = False
     garbled: bool = False
     deleted: int = 40
+    deletes_from_s: float = 0
     show_deletes: dict[str, float] = field(default_factory=dict)
     keep_traces_s: float = 0
 

@@ -52,6 +52,7 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
         faults_plan.deleted,
         Withdrawals(lumen, deployment.file, faults_plan.revoked, deployment.brief_titles),
         faults_plan.crowded, ShowDeletes(lumen, deployment.file, faults_plan.show_deletes),
+        deletes_from_s=faults_plan.deletes_from_s,
     )
     with (folder / "faults.log").open("w") as log, _playing(audience):
         faults = Faults(deployment, operator, faults_plan, log.write)

@@ -39,6 +39,7 @@ class Audience:
     show_deletes: ShowDeletes | None = None  # some of the viewers watch those shows
     backups: Backups | None = None  # every other leaver is then deleted by the command
     scattered_s: float = 0  # viewers join at any time, and start anywhere up to this position
+    deletes_from_s: float = 0  # no leaver is deleted sooner
 
     def play(self) -> None:
         with ProcessPoolExecutor(self.processes) as pool:
@@ -94,7 +95,9 @@ class Audience:
         if self.withdrawals and outcast >= 0:
             await self.withdrawals.visit(player, home.url, operator, end, bool(title))
         elif leaves:
-            await leave(player, home.url, operator, end, self.backups if number % 2 else None)
+            earliest = end - int((self.seconds - self.deletes_from_s) * SECOND)
+            command = self.backups if number % 2 else None
+            await leave(player, home.url, operator, earliest, end, command)
         else:
             with suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(habit.act(player, home.url), (end - now()) / SECOND)

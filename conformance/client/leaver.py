@@ -14,10 +14,11 @@ VISIT_S = 4
 
 
 async def leave(
-    player: Player, home: str, operator: Operator, end: int, command: Backups | None
+    player: Player, home: str, operator: Operator, earliest: int, end: int, command: Backups | None
 ) -> None:
     """The delete comes at a random time, so that some fall amid each fault."""
     await _visit(player, home)
+    await asyncio.sleep(max(0, (earliest - now()) / SECOND))
     await asyncio.sleep(player.random.uniform(0, max(0, (end - now()) / SECOND - 3 * VISIT_S)))
     while not await (command.delete(player.name) if command else _delete(player, operator)):
         await asyncio.sleep(0.2)
