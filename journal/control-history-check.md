@@ -82,3 +82,15 @@ Each ran on three cores of a shared machine. The columns count calls: sales, tic
 | 14031901 | `lost-disks` | 4 | 1,890 | 3,071 | 181 | 19 | 216 | Held |
 | 14031901 | `two-down` | 4 | 1,316 | 1,976 | 141 | 19 | 157 | Held |
 | 14031901 | `amnesia` | 4 | 14 | 14 | 4 | 0 | 0 | The loss was seen |
+
+## Restores in the simulation
+
+Fixes for restores had been made case by case, and each left a smaller one. `LogRestoreFaultsTest` now draws them at random: files and images put back on any nodes, moves that are taken back, rebuilds, new first groups, any order of starts, long logs, stepping clocks and late retries. `RestoreHistory` judges three things after every step.
+
+- A confirmed change that any node's disk holds goes only on the operator's word.
+- A revocation ends every earlier ticket, and no later one. The sites' own judge answers.
+- A command acts once.
+
+The first version was too gentle. With its retries left out, release 0.6.0 passed all of 20 seeds, because backups were rare and few revocations came soon after a restore. Now one follows each restore, and the members often start first. Release 0.6.0 then fails 19 of 24 seeds: 14 by a revocation that ends nothing, and 5 by a dropped change. With the retries it failed all five that were tried.
+
+It does not model `retire-tickets`, or a backup that is put back after a `rebuild --from` gave it up.

@@ -6,4 +6,8 @@
 
 **Cause.** An origin signs with the newest key in its own folder. Its copy of the log shows that a newer key has signed, but only sites look at that, and a retirement is not in the log at all.
 
-**Open.**
+**Fix.** Any origin or site whose files have retired a key notes that in the log. An origin that would sign with such a key answers 503, is not ready, and says what to do.
+
+**Rejected.** Refusing as soon as a newer key has signed elsewhere would stop an origin that merely gets its keys late, though its tickets are good.
+
+**Test.** `RetiredKeyTest`.

@@ -7,6 +7,6 @@
 **Fix.** The schedule keeps the log's index of each scheduling, and a ticket must have been sold at or after it. Tickets already held that index, for revocations.
 
 **A second fault.** A request with `in_s` that was repeated after a lost answer came to another start, and was refused as another showing. Within a minute it now gets the first one's start.
-A `cancel` that is repeated in that way still says that there is no such showing.
+A `cancel` that is repeated in that way still said that there is no such showing. [An id for each command](late-cancel-ends-next-showing.md) later mended that, and replaced the minute.
 
 **Tests.** `TicketJudgeTest.aCancelledShowingsTicketStaysDeadWhenTheSameIsScheduledAgain` and `BrowserFrontDoorIT.aRequestForAShowingMayBeRepeatedAtAnotherOrigin`.

@@ -20,6 +20,7 @@ import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.RevocationKey;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +129,22 @@ class ControlLogIT {
     await()
         .atMost(PATIENCE)
         .until(() -> log.part(AccessState.KIND).use(key).lastExpiryS() >= aYearOnS);
+  }
+
+  @Test
+  void aCancelNamesTheSiteThatHasNotConfirmedIt() throws Exception {
+    origin.close();
+    start("origin1");
+    awaitStatus("origin1 +origin +ready");
+    lumen("publish", "cluster.yaml", "encore", "--seconds", 2).exitsWith(0);
+    lumen("showing", "schedule", "cluster.yaml", "encore", "--name", "gala", "--in-s", 500)
+        .exitsWith(0);
+
+    try (ServerSocket silent = new ServerSocket()) {
+      silent.bind(cluster.member("s1").address().resolve());
+      assertThat(lumen("showing", "cancel", "cluster.yaml", "gala").exitsWith(3))
+          .contains("gala is cancelled", "not confirmed by s1");
+    }
   }
 
   private Outcome propose(String viewer) {

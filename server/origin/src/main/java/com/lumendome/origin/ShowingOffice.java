@@ -2,10 +2,13 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.showings.Showing;
@@ -14,21 +17,25 @@ import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Schedules and cancels showings. The storefront may schedule private ones, for its customers. */
-public record ShowingOffice(
-    String origin, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
+public final class ShowingOffice {
   public static final String PATH = "/v1/showings";
   public static final String PRIVATE_PATH = "/v1/private-showings";
 
-  /** Four times as long as the command waits for one origin. */
-  private static final Duration REPEATED_WITHIN = Duration.ofMinutes(1);
+  /** Waiting players spread their dials over 2 s, and then fill their buffers. */
+  private static final int LEAST_LOBBY_S = 5;
+
+  /** Requests that are under way together all find the same room in the schedule. */
+  private static final int MOST_PRIVATE_AT_ONCE = 1_000;
 
   /**
    * A request for a showing, as it was sent.
@@ -45,20 +52,35 @@ public record ShowingOffice(
       @Nullable Integer inS,
       @Nullable Integer lobbyS) {}
 
+  private final String origin;
+  private final NodeAccess access;
+  private final Function<String, Optional<ShowEntry>> shows;
+  private final Semaphore privateAtOnce = new Semaphore(MOST_PRIVATE_AT_ONCE);
+
+  ShowingOffice(String origin, NodeAccess access, Function<String, Optional<ShowEntry>> shows) {
+    this.origin = origin;
+    this.access = access;
+    this.shows = shows;
+  }
+
   void addTo(Routes routes) {
     routes
-        .post(PATH, Access.OPERATOR, request -> schedule(request.json(Plan.class), false))
-        .post(PRIVATE_PATH, Access.TICKETS, request -> schedule(request.json(Plan.class), true))
+        .post(PATH, Access.OPERATOR, request -> schedule(request, false))
+        .post(PRIVATE_PATH, Access.TICKETS, this::schedulePrivate)
         .get(PATH, Access.TICKETS, _ -> Response.json(current().toPlace()))
         .get(
             PATH + "/{name}",
             Access.TICKETS,
             request -> Response.json(find(current(), request.path("name"))))
-        .delete(PATH + "/{name}", Access.OPERATOR, request -> cancel(request.path("name")));
+        .delete(PATH + "/{name}", Access.OPERATOR, this::cancel);
   }
 
   static Showing find(Showings showings, String name) {
-    return showings.named(name).orElseThrow(() -> new HttpError(404, "no showing has this name"));
+    return showings.named(name).orElseThrow(ShowingOffice::noSuchShowing);
+  }
+
+  private static HttpError noSuchShowing() {
+    return new HttpError(404, "no showing has this name");
   }
 
   private Showings current() {
@@ -66,20 +88,81 @@ public record ShowingOffice(
     return access.log().part(Showings.KIND);
   }
 
-  private Response schedule(Plan plan, boolean unlisted) {
+  private Response schedulePrivate(Request request) {
+    if (!privateAtOnce.tryAcquire()) {
+      throw new HttpError(503, "this origin has too many showings to schedule; ask again later");
+    }
+    try {
+      return schedule(request, true);
+    } finally {
+      privateAtOnce.release();
+    }
+  }
+
+  private Response schedule(Request request, boolean unlisted) {
+    Plan plan = request.json(Plan.class);
+    Optional<ChangeId> id = ChangeId.of(request);
+    Showing showing;
+    try {
+      showing = planned(id.isPresent() ? plan : asBefore(plan), unlisted);
+    } catch (BadInputException | HttpError refusal) {
+      boolean goesOn = refusal instanceof HttpError error && error.status() == 503;
+      if (goesOn || id.isEmpty() || !anotherTryActed(id.get())) {
+        throw refusal;
+      }
+      return Response.json(
+          current()
+              .named(String.valueOf(plan.name))
+              .orElseThrow(
+                  () -> new HttpError(409, "it was scheduled, and has been cancelled since")));
+    }
+    long index =
+        decided(Showings.schedule(proposerFor(id), showing, Instant.now())).orThrow().index();
+    return Response.json(asScheduled(showing, index));
+  }
+
+  /** An earlier try leaves the showing with the start and the clock of its own origin. */
+  private Showing asScheduled(Showing planned, long index) {
+    access.log().await(index).exceptionally(_ -> index).join();
+    Showings showings = access.log().part(Showings.KIND);
+    return showings
+        .named(planned.name())
+        .filter(it -> showings.indexOf(it) <= index)
+        .orElse(planned);
+  }
+
+  /**
+   * A request without an id that is repeated within a minute means the start that it got before.
+   */
+  private Plan asBefore(Plan plan) {
+    if (plan.name == null || plan.inS == null || plan.starts != null) {
+      return plan;
+    }
+    Instant byNow = Instant.now().plusSeconds(plan.inS);
+    return current()
+        .named(plan.name)
+        .filter(it -> Duration.between(it.start(), byNow).abs().toMinutes() == 0)
+        .map(it -> new Plan(plan.show, plan.name, it.start(), null, plan.lobbyS))
+        .orElse(plan);
+  }
+
+  private Showing planned(Plan plan, boolean unlisted) {
     if (plan.show == null || (plan.starts == null) == (plan.inS == null)) {
       throw new BadInputException("name a show, and give either starts or in_s");
     }
-    new SaleOrder(access).catchUp();
+    int lobbyS = Objects.requireNonNullElse(plan.lobbyS, Showing.USUAL_LOBBY_S);
+    if (lobbyS < LEAST_LOBBY_S || lobbyS > Showing.MAX_LOBBY_S) {
+      throw new BadInputException(
+          "a lobby lasts %d to %d s, not %d".formatted(LEAST_LOBBY_S, Showing.MAX_LOBBY_S, lobbyS));
+    }
+    Showings showings = current();
     ShowEntry show =
         shows
             .apply(plan.show)
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
     Instant now = Instant.now();
     Instant start =
-        plan.inS != null
-            ? startOf(plan.name, now.plusSeconds(plan.inS))
-            : Objects.requireNonNull(plan.starts);
+        plan.inS != null ? now.plusSeconds(plan.inS) : Objects.requireNonNull(plan.starts);
     if (start.isBefore(now.minusSeconds(show.seconds()))) {
       throw new BadInputException("a showing from " + start + " would be over already");
     }
@@ -87,37 +170,64 @@ public record ShowingOffice(
       throw new BadInputException(
           "a showing starts within " + TicketOffice.LONGEST_ADVANCE.toDays() + " days");
     }
-    Showing showing =
-        new Showing(
-            Objects.requireNonNullElseGet(plan.name, () -> UUID.randomUUID().toString()),
-            show.id(),
-            start.toEpochMilli(),
-            origin,
-            Objects.requireNonNullElse(plan.lobbyS, Showing.USUAL_LOBBY_S),
-            unlisted);
-    commit(Showings.schedule(access.log(), showing, now));
-    // A repeated request leaves the showing with the first origin's clock.
-    return Response.json(access.log().part(Showings.KIND).named(showing.name()).orElse(showing));
+    if (unlisted && !showings.hasRoomForPrivate(now)) {
+      throw new HttpError(
+          503, "the cluster holds at most " + Showings.MAX_PRIVATE + " private showings");
+    }
+    return new Showing(
+        Objects.requireNonNullElseGet(plan.name, () -> UUID.randomUUID().toString()),
+        show.id(),
+        start.toEpochMilli(),
+        origin,
+        lobbyS,
+        unlisted);
   }
 
-  /** A request that is repeated, as after a lost answer, means the start that it got before. */
-  private Instant startOf(@Nullable String name, Instant byNow) {
-    return Optional.ofNullable(name)
-        .flatMap(access.log().part(Showings.KIND)::named)
-        .map(Showing::start)
-        .filter(earlier -> Duration.between(earlier, byNow).abs().compareTo(REPEATED_WITHIN) <= 0)
-        .orElse(byNow);
+  /** A showing that was scheduled after the command began is not the one that it means. */
+  private Response cancel(Request request) {
+    String name = request.path("name");
+    Optional<ChangeId> id = ChangeId.of(request);
+    long begunAt = id.map(ChangeId::after).orElse(Long.MAX_VALUE);
+    Showings showings = current();
+    Optional<Showing> showing = showings.named(name).filter(it -> showings.indexOf(it) <= begunAt);
+    boolean cancelled =
+        showing.isPresent()
+            ? decided(Showings.cancel(proposerFor(id), name)) instanceof Outcome.Committed
+            : id.isPresent() && anotherTryActed(id.get());
+    if (!cancelled) {
+      throw noSuchShowing();
+    }
+    return Response.json(showing.isPresent() ? showing.get() : Map.of("name", name));
   }
 
-  private Response cancel(String name) {
-    Showing showing = find(current(), name);
-    commit(Showings.cancel(access.log(), name));
-    return Response.json(showing);
+  /**
+   * For a try that is about to be refused. It spends the id on a cancel that no showing matches. So
+   * it hears if an earlier try has acted, and otherwise no later one will.
+   */
+  private boolean anotherTryActed(ChangeId id) {
+    return decided(Showings.cancel(proposerFor(Optional.of(id)), "")) instanceof Outcome.Committed;
   }
 
-  private static void commit(CompletableFuture<Outcome> change) {
+  /** One origin cannot tell that a command's other tries will never act. */
+  private Proposer proposerFor(Optional<ChangeId> id) {
+    return id.isEmpty()
+        ? access.log()
+        : (part, change) ->
+            access
+                .log()
+                .propose(id.get(), part, change)
+                .thenApply(
+                    it ->
+                        it instanceof Outcome.NotCommitted(String why)
+                            ? new Outcome.Unknown(why)
+                            : it);
+  }
+
+  /** A commit or a refusal. Anything else is status 503. */
+  private static Outcome decided(CompletableFuture<Outcome> change) {
+    Outcome outcome = change.join();
     try {
-      change.join().orThrow();
+      return outcome instanceof Outcome.Refused ? outcome : outcome.orThrow();
     } catch (LogUnavailableException e) {
       throw new HttpError(503, String.valueOf(e.getMessage()));
     }

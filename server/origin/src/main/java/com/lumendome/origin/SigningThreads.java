@@ -1,14 +1,10 @@
 package com.lumendome.origin;
 
 import com.lumendome.node.ThreadPriority;
-import com.lumendome.node.http.HttpError;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -27,9 +23,6 @@ final class SigningThreads implements AutoCloseable {
 
   private static final int SLICE = 16;
 
-  /** A minute of one core's work, and about 200 MB by the time that it is done. */
-  private static final int MAX_WAITING = 40 * TicketOffice.MAX_BATCH;
-
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREADS,
@@ -42,38 +35,21 @@ final class SigningThreads implements AutoCloseable {
                         ThreadPriority.set(NICE);
                         work.run();
                       }));
-  private final Semaphore room = new Semaphore(MAX_WAITING);
-  private final Counter refused;
 
-  SigningThreads(MeterRegistry metrics) {
-    refused = metrics.counter("lumen.tickets.refused.busy");
-  }
-
-  /**
-   * Makes so many tickets, by their numbers, and blocks meanwhile. Throws status 503 if too many
-   * tickets wait already.
-   */
+  /** Makes so many tickets, by their numbers, and blocks meanwhile. */
   <T> List<T> sign(int count, IntFunction<T> ticket) {
-    if (!room.tryAcquire(count)) {
-      refused.increment();
-      throw new HttpError(503, "this origin has too many tickets to sign; ask again later");
-    }
-    try {
-      return IntStream.range(0, count)
-          .boxed()
-          .gather(Gatherers.windowFixed(SLICE))
-          .gather(
-              Gatherers.mapConcurrent(
-                  2 * THREADS,
-                  (List<Integer> slice) ->
-                      CompletableFuture.supplyAsync(
-                              () -> slice.stream().map(ticket::apply).toList(), threads)
-                          .join()))
-          .flatMap(List::stream)
-          .toList();
-    } finally {
-      room.release(count);
-    }
+    return IntStream.range(0, count)
+        .boxed()
+        .gather(Gatherers.windowFixed(SLICE))
+        .gather(
+            Gatherers.mapConcurrent(
+                2 * THREADS,
+                (List<Integer> slice) ->
+                    CompletableFuture.supplyAsync(
+                            () -> slice.stream().map(ticket::apply).toList(), threads)
+                        .join()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override

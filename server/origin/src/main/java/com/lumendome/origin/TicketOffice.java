@@ -20,6 +20,7 @@ import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.node.tickets.RetiredKeys;
 import com.lumendome.node.tickets.SaleOrder;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Issues tickets to the operator's storefront. */
@@ -97,7 +99,7 @@ public final class TicketOffice {
     this.shows = shows;
     this.access = access;
     this.door = door;
-    threads = node.own(new SigningThreads(node.metrics()));
+    threads = node.own(new SigningThreads());
     issued = node.metrics().counter("lumen.tickets.issued");
     signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }
@@ -107,10 +109,16 @@ public final class TicketOffice {
     TicketOffice office = new TicketOffice(node, access, door, shows);
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
+    access.keepChecking(office::reportKey);
     access.keepAfterRestore(office::keysUsedSoFar);
     access.routes().reportSigningKeyWith(() -> office.keyId(office.signing));
+    OrderRoom room = new OrderRoom(node.metrics());
     node.routes()
-        .post(ISSUE_PATH, Access.TICKETS, request -> office.issue(request.json(Order.class)));
+        .post(
+            ISSUE_PATH,
+            Access.TICKETS,
+            request ->
+                room.admit(request, makeRoom -> office.issue(request.json(Order.class), makeRoom)));
   }
 
   private Signing readKeys(SigningSchedule schedule) {
@@ -126,6 +134,22 @@ public final class TicketOffice {
     return signer
         .schedule()
         .keyId(MachineLoop.nowUs(), key -> access.state().use(key).lastExpiryS() > 0);
+  }
+
+  private Optional<String> faultOf(String keyId) {
+    return RetiredKeys.include(access.state(), keyId)
+        ? Optional.of(
+            "other nodes have retired the key "
+                + keyId
+                + ". Copy the present keys here, or run 'lumen keys rotate-tickets --after-s 0'")
+        : Optional.empty();
+  }
+
+  private void reportKey() {
+    String part = "the signing of tickets";
+    faultOf(keyId(signing))
+        .ifPresentOrElse(
+            why -> node.parts().failsAndStopsNode(part, why), () -> node.parts().works(part));
   }
 
   private List<String> keysUsedSoFar() {
@@ -144,7 +168,7 @@ public final class TicketOffice {
     }
   }
 
-  private Response issue(Order order) {
+  private Response issue(Order order, IntConsumer makeRoom) {
     List<@Nullable String> viewers = order.viewers();
     if ((order.show() == null && order.showing() == null)
         || viewers == null
@@ -154,6 +178,7 @@ public final class TicketOffice {
     }
     int lifeS = Objects.requireNonNullElse(order.lifeS(), node.cluster().settings().ticketLifeS());
     checkLife(lifeS);
+    makeRoom.accept(viewers.size());
     List<String> names =
         viewers.stream()
             .map(name -> Ticket.checkViewer(Objects.requireNonNullElse(name, "")))
@@ -176,7 +201,8 @@ public final class TicketOffice {
       throw new BadInputException(
           "a showing has its own show, and its tickets open with its lobby");
     }
-    Instant now = Instant.now();
+    String clock = showing.map(Showing::clock).orElse(node.id());
+    Instant now = showing.map(access::timeOf).orElseGet(Instant::now);
     Instant opens =
         showing
             .map(it -> it.start().minusSeconds(it.lobbyS()))
@@ -195,6 +221,10 @@ public final class TicketOffice {
     Digest showId = Digest.parse(show.id());
     Signing signer = signing;
     String keyId = keyId(signer);
+    Optional<String> fault = faultOf(keyId);
+    if (fault.isPresent()) {
+      throw new HttpError(503, "no ticket was sold: " + fault.get());
+    }
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
     long epoch = access.state().epochOf(serial);
@@ -214,7 +244,7 @@ public final class TicketOffice {
                       names.get(i),
                       showId,
                       keyId,
-                      node.id(),
+                      clock,
                       opens,
                       expires,
                       serial,

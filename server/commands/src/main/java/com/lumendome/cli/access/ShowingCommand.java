@@ -1,14 +1,18 @@
 package com.lumendome.cli.access;
 
+import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.Table;
 import com.lumendome.node.showings.Showing;
+import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.ShowingOffice;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,20 +46,25 @@ public final class ShowingCommand {
 
   /** Asks the origins, and prints the showings that they answer with. */
   abstract static class Action implements Callable<Integer> {
-    @Mixin private ClusterArgument clusterFile;
-    @Spec private CommandSpec spec;
+    @Mixin ClusterArgument clusterFile;
+    @Spec CommandSpec spec;
 
     abstract String ask(OriginClient origins, OperatorClient client) throws IOException;
+
+    /** Returns the exit status. */
+    int report(String answer, ClusterFile cluster) {
+      spec.commandLine().getOut().println(answer);
+      return ExitStatus.OK;
+    }
 
     @Override
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.readOrLastGood();
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
-        spec.commandLine().getOut().println(ask(new OriginClient(cluster, client), client).strip());
+        return report(ask(new OriginClient(cluster, client), client).strip(), cluster);
       } catch (HttpError refusal) {
         throw refusal.status() == 400 ? new BadInputException(Causes.describe(refusal)) : refusal;
       }
-      return ExitStatus.OK;
     }
   }
 
@@ -79,7 +89,8 @@ public final class ShowingCommand {
 
     @Option(
         names = "--lobby-s",
-        description = "How long before the start viewers are let in; 600 by default.")
+        description =
+            "How long before the start viewers are let in, from 5 to 7200; 600 by default.")
     private @Nullable Integer lobbyS;
 
     @Option(
@@ -96,13 +107,15 @@ public final class ShowingCommand {
       String named = Objects.requireNonNullElseGet(name, () -> UUID.randomUUID().toString());
       ShowingOffice.Plan plan =
           new ShowingOffice.Plan(show, named, at == null ? null : at.toInstant(), inS, lobbyS);
-      String path = unlisted ? ShowingOffice.PRIVATE_PATH : ShowingOffice.PATH;
-      return table(
-          List.of(
-              origins.<Showing>fromAny(
-                  "schedule the showing",
-                  OriginClient.unknown(show),
-                  id -> client.post(id, path, plan, Showing.class))));
+      String path =
+          (unlisted ? ShowingOffice.PRIVATE_PATH : ShowingOffice.PATH) + changeId(origins);
+      Showing scheduled =
+          changeAtAny(
+              origins,
+              "schedule the showing",
+              OriginClient.unknown(show),
+              id -> client.post(id, path, plan, Showing.class));
+      return table(List.of(scheduled));
     }
   }
 
@@ -128,11 +141,47 @@ public final class ShowingCommand {
     @Override
     String ask(OriginClient origins, OperatorClient client) throws IOException {
       Showing.checkName(name);
-      origins.fromAny(
+      String path = ShowingOffice.PATH + "/" + name + changeId(origins);
+      changeAtAny(
+          origins,
           "cancel the showing",
           OriginClient.unknownShowing(name),
-          id -> client.call(id, "DELETE", ShowingOffice.PATH + "/" + name, new byte[0]));
+          id -> client.call(id, "DELETE", path, new byte[0]));
       return name + " is cancelled.";
+    }
+
+    /** A site that is cut off goes on with the showing. */
+    @Override
+    int report(String answer, ClusterFile cluster) {
+      AccessClient.Delivery delivery;
+      try (ControlClient log = new ControlClient(cluster)) {
+        long index = log.readIndex().join();
+        delivery =
+            AccessClient.confirmAtSites(clusterFile.readCommitted(), AccessReport.TIMEOUT, index);
+      } catch (CompletionException e) {
+        delivery =
+            new AccessClient.Delivery(
+                0, List.of(), List.of("any site: " + Causes.describe(e)), List.of());
+      }
+      return AccessReport.print(delivery, answer, spec.commandLine());
+    }
+  }
+
+  private static String changeId(OriginClient origins) {
+    try (ControlClient log = new ControlClient(origins.cluster())) {
+      return log.newChangeId().join().asQuery();
+    } catch (CompletionException e) {
+      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+    }
+  }
+
+  /** An origin that gave no answer may yet propose the change. */
+  private static <T> T changeAtAny(
+      OriginClient origins, String job, BadInputException unknown, OriginClient.Call<T> call) {
+    try {
+      return origins.fromAny(job, unknown, call);
+    } catch (IOException e) {
+      throw new Outcome.Unknown(Causes.describe(e)).failure();
     }
   }
 

@@ -68,6 +68,11 @@ public final class ControlClient implements Proposer, AutoCloseable {
     return host.submit(caller::read).thenApply(LogPosition::index);
   }
 
+  /** For a change that origins are to propose. It fails like {@link ControlLog#read}. */
+  public CompletableFuture<ChangeId> newChangeId() {
+    return readIndex().thenApply(after -> new ChangeId(host.random().nextLong(), after));
+  }
+
   /** What a member, an origin or a site says of its copy. The metrics credential will do. */
   public static LogStanding standing(OperatorClient client, String node) throws IOException {
     return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);

@@ -31,6 +31,9 @@ public interface ControlLog extends Proposer {
    */
   CompletableFuture<Long> read();
 
+  /** Proposes one try of a change that other nodes may be trying too. */
+  CompletableFuture<Outcome> propose(ChangeId id, PartKind<?> part, byte[] change);
+
   /** Completes once this copy has reached the index, or fails like {@link #read}. */
   CompletableFuture<Long> await(long index);
 

@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.media.BadInputException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ public final class MemoryLog implements ControlLog {
 
   private final Map<PartKind<?>, ControlPart> parts = new ConcurrentHashMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Map<Long, Outcome> answered = new HashMap<>();
   private final String clusterId;
   private volatile long index = 1;
   private volatile boolean reachable = true;
@@ -50,6 +52,15 @@ public final class MemoryLog implements ControlLog {
     } catch (BadInputException e) {
       return CompletableFuture.completedFuture(new Outcome.Refused(String.valueOf(e.getMessage())));
     }
+  }
+
+  @Override
+  public synchronized CompletableFuture<Outcome> propose(
+      ChangeId id, PartKind<?> kind, byte[] change) {
+    return reachable
+        ? CompletableFuture.completedFuture(
+            answered.computeIfAbsent(id.id(), _ -> propose(kind, change).join()))
+        : propose(kind, change);
   }
 
   @Override

@@ -11,10 +11,18 @@ public sealed interface Outcome {
   record Refused(String why) implements Outcome {}
 
   /** The log was out of reach. The change has not taken effect, and never will. */
-  record NotCommitted(String why) implements Outcome {}
+  record NotCommitted(String why) implements Outcome {
+    public LogUnavailableException failure() {
+      return new LogUnavailableException(why + ". Nothing was changed, and nothing will be");
+    }
+  }
 
   /** The log went out of reach. The change may have taken effect, or may still do so. */
-  record Unknown(String why) implements Outcome {}
+  record Unknown(String why) implements Outcome {
+    public LogUnavailableException failure() {
+      return new LogUnavailableException(why + ". The change may still take effect");
+    }
+  }
 
   /**
    * This, if it is a commit.
@@ -26,10 +34,8 @@ public sealed interface Outcome {
     return switch (this) {
       case Committed committed -> committed;
       case Refused(String why) -> throw new BadInputException(why);
-      case NotCommitted(String why) ->
-          throw new LogUnavailableException(why + ". Nothing was changed, and nothing will be");
-      case Unknown(String why) ->
-          throw new LogUnavailableException(why + ". The change may still take effect");
+      case NotCommitted denied -> throw denied.failure();
+      case Unknown unknown -> throw unknown.failure();
     };
   }
 }

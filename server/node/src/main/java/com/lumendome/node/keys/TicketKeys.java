@@ -43,6 +43,13 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     return id.matches() ? Integer.parseInt(id.group(1)) : 0;
   }
 
+  /**
+   * A new keys folder numbers its keys anew, and then a higher number need not be the newer key.
+   */
+  public static boolean areOfOneSeries(List<String> keyIds) {
+    return keyIds.stream().map(TicketKeys::number).distinct().count() == keyIds.size();
+  }
+
   static boolean isPassesOnly(JWK key) {
     return key.getExpirationTime() != null;
   }

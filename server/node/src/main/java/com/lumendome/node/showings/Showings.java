@@ -34,6 +34,9 @@ public final class Showings implements ControlPart {
   /** At this many, a new one takes the place of the earliest if that is over, or is refused. */
   static final int MAX = 50_000;
 
+  /** The rest of the places are the operator's, since the storefront cannot cancel a showing. */
+  public static final int MAX_PRIVATE = 45_000;
+
   /** By then the last viewing of the longest show has ended, with tickets of the longest life. */
   static final Duration OVER_AFTER = Duration.ofDays(10);
 
@@ -47,6 +50,7 @@ public final class Showings implements ControlPart {
   private final Map<String, Long> scheduledAt = new ConcurrentHashMap<>();
   private final NavigableSet<Showing> all = new TreeSet<>(BY_START);
   private final NavigableSet<Showing> listed = new ConcurrentSkipListSet<>(BY_START);
+  private final NavigableSet<Showing> unlisted = new ConcurrentSkipListSet<>(BY_START);
 
   public static CompletableFuture<Outcome> schedule(Proposer log, Showing showing, Instant now) {
     return log.propose(KIND, Json.write(new Change(showing, null, now.toEpochMilli())));
@@ -68,6 +72,16 @@ public final class Showings implements ControlPart {
   /** Those that are not private, the earliest first. Sites fetch their shows beforehand. */
   public List<Showing> toPlace() {
     return List.copyOf(listed);
+  }
+
+  /** For a proposer to check, since a stored change must do what it did. */
+  public boolean hasRoomForPrivate(Instant now) {
+    int needed = Math.max(0, unlisted.size() + 1 - MAX_PRIVATE);
+    return unlisted.stream().limit(needed).allMatch(it -> isOver(it, now.toEpochMilli()));
+  }
+
+  private static boolean isOver(Showing showing, long nowMs) {
+    return showing.startMs() <= nowMs - OVER_AFTER.toMillis();
   }
 
   @Override
@@ -120,7 +134,7 @@ public final class Showings implements ControlPart {
       return;
     }
     if (all.size() >= MAX) {
-      if (all.first().startMs() > nowMs - OVER_AFTER.toMillis()) {
+      if (!isOver(all.first(), nowMs)) {
         throw new BadInputException("the cluster holds at most " + MAX + " showings");
       }
       remove(all.first());
@@ -132,9 +146,7 @@ public final class Showings implements ControlPart {
     scheduledAt.put(showing.name(), index);
     byName.put(showing.name(), showing);
     all.add(showing);
-    if (!showing.unlisted()) {
-      listed.add(showing);
-    }
+    (showing.unlisted() ? unlisted : listed).add(showing);
   }
 
   private void remove(Showing showing) {
@@ -142,5 +154,6 @@ public final class Showings implements ControlPart {
     scheduledAt.remove(showing.name());
     all.remove(showing);
     listed.remove(showing);
+    unlisted.remove(showing);
   }
 }

@@ -7,6 +7,7 @@ import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessChange.HourPassed;
 import com.lumendome.node.tickets.AccessChange.OldRevocations;
 import com.lumendome.node.tickets.AccessChange.RegistrarMerged;
@@ -197,6 +198,11 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     Map<String, Long> expiries = new TreeMap<>();
     uses.forEach((id, use) -> expiries.put(id, use.lastExpiryS()));
     return expiries;
+  }
+
+  /** The numbered keys that origins have told the cluster of. */
+  public synchronized List<String> ticketKeyIds() {
+    return uses.keySet().stream().filter(id -> TicketKeys.number(id) > 0).toList();
   }
 
   /** Those whose disks may hold viewing records, even if the cluster file has dropped them. */

@@ -23,7 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +73,9 @@ final class ClockExchange implements AutoCloseable {
 
   /** Not a virtual one, since a disk may hang. */
   private final Thread asker = Thread.ofPlatform().name("clocks").daemon().unstarted(this::run);
+
+  /** The partners that have answered before. */
+  private final Set<String> met = ConcurrentHashMap.newKeySet();
 
   private Map<String, Long> saved = Map.of();
 
@@ -155,18 +160,21 @@ final class ClockExchange implements AutoCloseable {
     List<CompletableFuture<Boolean>> asked =
         partners
             .filter(id -> !id.equals(node.id()))
-            // A first answer is often slow, and a site that has just started needs the clocks.
+            // A first answer is not taken, and a site that has just started needs the clocks.
             .map(
                 id ->
                     hear(id)
                         .thenCompose(
-                            prompt -> prompt ? CompletableFuture.completedFuture(true) : hear(id)))
+                            taken -> taken ? CompletableFuture.completedFuture(true) : hear(id)))
             .map(heard -> heard.exceptionally(_ -> false))
             .toList();
     return !asked.stream().map(CompletableFuture::join).toList().contains(false);
   }
 
-  /** Says whether the answer was prompt, and so was taken. */
+  /**
+   * Says whether the answer was taken. A partner's first is not: that exchange spans the handshakes
+   * of TCP and TLS, so its middle is over a round trip too early.
+   */
   private CompletableFuture<Boolean> hear(String partner) {
     long askedMs = nowMs();
     return node.client()
@@ -174,7 +182,7 @@ final class ClockExchange implements AutoCloseable {
         .thenApply(
             json -> {
               long arrivedMs = nowMs();
-              if (arrivedMs - askedMs > PROMPT_MS) {
+              if (met.add(partner) || arrivedMs - askedMs > PROMPT_MS) {
                 return false;
               }
               Json.read(json, Told.class)
@@ -193,7 +201,11 @@ final class ClockExchange implements AutoCloseable {
         file.atBootMs()
             .forEach(
                 (origin, ms) ->
-                    clocks.hear(origin, new Reading(ms + upMs, upMs, 0L), nowMs, nowMs));
+                    clocks.hear(
+                        origin,
+                        new Reading(ms + upMs - SAVED_ERROR_MS, upMs, 2 * SAVED_ERROR_MS),
+                        nowMs,
+                        nowMs));
       }
     } catch (NoSuchFileException e) {
       LOG.debug("no origin's clock is saved", e);

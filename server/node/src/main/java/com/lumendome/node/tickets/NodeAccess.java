@@ -12,6 +12,7 @@ import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessChange.SiteDisk;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class NodeAccess {
     clocks = node.own(new ClockExchange(node));
     upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(node.membership().isOrigin() ? this::countHours : this::noteDisk);
+    upkeep.add(state -> RetiredKeys.notes(state, node.tickets()));
     routes = new AccessRoutes(node, log, () -> informed() && LostSales.keysAreKept(log), clocks);
     node.metrics().gauge("lumen.access.entries", log, _ -> state().revocations());
     node.metrics()
@@ -114,7 +116,12 @@ public final class NodeAccess {
 
   /** Negative once it has started. */
   public Duration untilStartOf(Showing showing) {
-    return Duration.between(clocks.likeliestTimeAt(showing.clock()), showing.start());
+    return Duration.between(timeOf(showing), showing.start());
+  }
+
+  /** The present time on the showing's clock. */
+  public Instant timeOf(Showing showing) {
+    return clocks.likeliestTimeAt(showing.clock());
   }
 
   /** One that judges by the keys of this moment. */
@@ -136,6 +143,15 @@ public final class NodeAccess {
   /** For an origin: the ids of the keys with which it could have sold tickets so far. */
   public void keepAfterRestore(Supplier<List<String>> keyIds) {
     upkeep.add(_ -> LostSales.keepKeys(log, keyIds.get(), node.tickets().now()));
+  }
+
+  /** Runs the check each second, once this node has caught up. */
+  public void keepChecking(Runnable check) {
+    upkeep.add(
+        _ -> {
+          check.run();
+          return List.of();
+        });
   }
 
   public AccessRoutes routes() {

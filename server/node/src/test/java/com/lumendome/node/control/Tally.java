@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** A part that lists the numbers proposed to it, and answers how many it has by then. */
+/**
+ * A part that lists the numbers proposed to it, and answers how many it has by then, at the length
+ * of the change.
+ */
 public final class Tally implements ControlPart {
   public static final PartKind<Tally> KIND = new PartKind<>("tally", Tally::new);
 
@@ -25,7 +28,7 @@ public final class Tally implements ControlPart {
       throw new BadInputException("no number");
     }
     numbers.add(ByteBuffer.wrap(change).getLong());
-    return change(numbers.size(), Long.BYTES);
+    return change(numbers.size(), change.length);
   }
 
   @Override

@@ -14,21 +14,35 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The parts, and what makes a repeated proposal harmless. One thread changes it. */
 public final class ControlState {
   /** Many more than can be committed while one proposer keeps trying. */
   public static final int REMEMBERED = 8_192;
 
+  /**
+   * Of the results that are longer than {@link #SHORT_RESULT_BYTES}, the newest so many are kept.
+   */
+  private static final int LONG_RESULTS_BYTES = 4 << 20;
+
+  private static final int SHORT_RESULT_BYTES = 256;
+
+  /** Stands for a result that is no longer kept. No text or JSON has this byte. */
+  private static final byte[] GONE = {(byte) 0xff};
+
   /** What a change came to: at index 0 if it came too late to tell whether it is a repeat. */
   public record Applied(long index, boolean refused, byte[] result) {
     public Outcome outcome() {
-      if (index == 0) {
+      if (index == 0 || Arrays.equals(result, GONE)) {
         return new Outcome.Unknown("the control log's answer came too late");
       }
       return refused
@@ -40,6 +54,12 @@ public final class ControlState {
   private final Map<String, ControlPart> parts = new TreeMap<>();
   private final LinkedHashMap<Long, Applied> recent = new LinkedHashMap<>();
   private final Ancestry ancestry;
+  private final SequencedSet<Long> withLongResults = new LinkedHashSet<>();
+  private long longResultsBytes;
+
+  /** The snapshot that this was made from, if that has more results than are kept. */
+  private @Nullable LogPosition overweight;
+
   private long forgottenUpTo;
   private List<String> members;
   private volatile LogPosition at;
@@ -107,8 +127,9 @@ public final class ControlState {
       applied = recent.get(change.id());
     } else if (change.after() >= forgottenUpTo) {
       applied = applyToPart(entry.index(), change);
-      recent.put(change.id(), applied);
+      remember(change.id(), applied);
       if (recent.size() > REMEMBERED) {
+        dropLongResult(recent.firstEntry().getKey());
         forgottenUpTo = recent.pollFirstEntry().getValue().index();
       }
     }
@@ -117,6 +138,35 @@ public final class ControlState {
     String cluster = at.cluster().isEmpty() ? "%016x".formatted(change.id()) : at.cluster();
     at = new LogPosition(cluster, entry.term(), entry.index(), change.id());
     return applied;
+  }
+
+  /** Says whether an older result had to go. Its id stays, since ids decide what a replay does. */
+  private boolean remember(long id, Applied applied) {
+    recent.put(id, applied);
+    if (applied.result().length > SHORT_RESULT_BYTES) {
+      withLongResults.add(id);
+      longResultsBytes += applied.result().length;
+    }
+    boolean full = longResultsBytes > LONG_RESULTS_BYTES;
+    while (longResultsBytes > LONG_RESULTS_BYTES) {
+      dropLongResult(withLongResults.getFirst());
+    }
+    return full;
+  }
+
+  private void dropLongResult(long id) {
+    if (withLongResults.remove(id)) {
+      Applied whole = Objects.requireNonNull(recent.get(id));
+      longResultsBytes -= whole.result().length;
+      recent.put(id, new Applied(whole.index(), whole.refused(), GONE));
+    }
+  }
+
+  /** Whether this state should become the snapshot of its history. */
+  public boolean isDueToBeSaved(LogHistory history) {
+    LogPosition saved = history.snapshot().at();
+    return history.isDueForCompaction(at.index())
+        || (saved.equals(overweight) && at.index() > saved.index());
   }
 
   /** A change that a part cannot read fails alike on every node, and must not stop them all. */
@@ -157,8 +207,11 @@ public final class ControlState {
   private void load(DataInputStream in) throws IOException {
     forgottenUpTo = in.readLong();
     for (int left = in.readInt(); left > 0; left--) {
-      recent.put(
-          in.readLong(), new Applied(in.readLong(), in.readBoolean(), in.readNBytes(in.readInt())));
+      if (remember(
+          in.readLong(),
+          new Applied(in.readLong(), in.readBoolean(), in.readNBytes(in.readInt())))) {
+        overweight = at;
+      }
     }
     while (in.available() > 0) {
       String name = in.readUTF();

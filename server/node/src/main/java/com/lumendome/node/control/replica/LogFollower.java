@@ -89,12 +89,30 @@ public final class LogFollower extends LogReplica {
 
   @Override
   public LogHealth health() {
-    boolean cutOff = via.isEmpty() && host.nowMs() - heardLeaderMs > LogHealth.QUIET_MS;
+
     String silence = "it hears no leader, so it learns of no revocation or new show";
     boolean refuses = refusal() != null || !(caughtUp() || wasLatelyFit());
     String behind = refuses ? "it has not caught up since it started" : null;
-    String trouble = refusal() != null ? refusal() : cutOff ? silence : behind;
+    String trouble = refusal() != null ? refusal() : isCutOff() ? silence : behind;
     return new LogHealth(index(), !via.isEmpty(), false, trouble, refuses, saver.failure());
+  }
+
+  /** While it was cut off, the log may have been restored, and have used the index again. */
+  @Override
+  public CompletableFuture<Long> await(long index) {
+    return super.await(index)
+        .thenApplyAsync(
+            reached -> {
+              if (isCutOff()) {
+                throw new LogUnavailableException(self + " hears no leader");
+              }
+              return reached;
+            },
+            task -> host.after(0, task));
+  }
+
+  private boolean isCutOff() {
+    return via.isEmpty() && host.nowMs() - heardLeaderMs > LogHealth.QUIET_MS;
   }
 
   /** Its own source may be the member that has just failed. */
@@ -203,6 +221,7 @@ public final class LogFollower extends LogReplica {
                   && (live || page.vouches())) {
                 download(source, page);
               } else if (!page.entries().isEmpty() && (live || page.vouches())) {
+                heardLeaderMs = live ? host.nowMs() : heardLeaderMs;
                 apply(asked, page.entries());
               }
               return page;
@@ -251,7 +270,7 @@ public final class LogFollower extends LogReplica {
       previousId = entry.change().id();
     }
     changed();
-    if (history.isDueForCompaction(index())) {
+    if (state.isDueToBeSaved(history)) {
       history.compact(state.snapshot());
     }
   }

@@ -194,8 +194,11 @@ public final class LogMember extends LogReplica {
         || letter.base().generation() < last.generation()) {
       return false;
     }
-    if (letter.base().generation() > last.generation() || isFarBehind(letter)) {
+    if (letter.base().generation() > last.generation()) {
       joinAfter(0);
+    } else if (isFarBehind(letter)) {
+      // The leader's log will do, and if the third member is silent, every commit waits for this.
+      joinAfter(0, trust == DiskTrust.OWN ? List.of(letter.from()) : host.members());
     } else {
       noteCommit(letter.commit());
       voter.receive(letter);
@@ -282,8 +285,12 @@ public final class LogMember extends LogReplica {
 
   /** Stops voting, and then tries to join until it has. */
   private void joinAfter(int delayMs) {
+    joinAfter(delayMs, host.members());
+  }
+
+  private void joinAfter(int delayMs, List<String> askedFirst) {
     int mine = stepOut();
-    host.after(delayMs, () -> join(mine));
+    host.after(delayMs, () -> join(mine, askedFirst));
   }
 
   private int stepOut() {
@@ -296,9 +303,9 @@ public final class LogMember extends LogReplica {
     return ++attempt;
   }
 
-  private void join(int mine) {
+  private void join(int mine, List<String> asked) {
     if (mine == attempt) {
-      askMembers(CENSUS_MS)
+      ask(asked, CENSUS_MS)
           .thenCompose(members -> act(mine, members, null))
           .whenComplete((_, failure) -> retryIfFailed(mine, failure));
     }
@@ -312,7 +319,11 @@ public final class LogMember extends LogReplica {
   }
 
   CompletableFuture<LogCensus> askMembers(int timeoutMs) {
-    List<String> others = host.members().stream().filter(other -> !other.equals(self)).toList();
+    return ask(host.members(), timeoutMs);
+  }
+
+  private CompletableFuture<LogCensus> ask(List<String> members, int timeoutMs) {
+    List<String> others = members.stream().filter(other -> !other.equals(self)).toList();
     return LogCensus.take(host, others, timeoutMs)
         .thenApply(census -> census.and(new LogCensus(Map.of(self, standing()))));
   }

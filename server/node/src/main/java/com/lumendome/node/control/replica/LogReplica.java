@@ -3,6 +3,7 @@ package com.lumendome.node.control.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.node.Background;
+import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlPart;
 import com.lumendome.node.control.LogUnavailableException;
@@ -105,6 +106,11 @@ public abstract class LogReplica implements ControlLog {
   @Override
   public CompletableFuture<Outcome> propose(PartKind<?> part, byte[] change) {
     return host.submit(() -> caller.propose(checked(caller.read()), part, change));
+  }
+
+  @Override
+  public CompletableFuture<Outcome> propose(ChangeId id, PartKind<?> part, byte[] change) {
+    return host.submit(() -> caller.propose(checked(caller.read()), _ -> id, part, change));
   }
 
   /** Completes when this copy has reached the position that a read, begun just now, gives. */

@@ -168,7 +168,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   private boolean isDueForCompaction() {
     long applied = state.at().index();
-    return storage.history().isDueForCompaction(applied)
+    return state.isDueToBeSaved(storage.history())
         || applied - storage.history().snapshot().at().index() >= RING_ENTRIES;
   }
 

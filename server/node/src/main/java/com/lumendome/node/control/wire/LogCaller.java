@@ -3,6 +3,7 @@ package com.lumendome.node.control.wire;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.node.Causes;
+import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Brings reads and proposals to the leader, through whichever member can reach it. */
@@ -65,12 +67,20 @@ public final class LogCaller {
    */
   public CompletableFuture<Outcome> propose(
       CompletableFuture<LogPosition> read, PartKind<?> part, byte[] bytes) {
+    return propose(read, at -> new ChangeId(host.random().nextLong(), at.index()), part, bytes);
+  }
+
+  public CompletableFuture<Outcome> propose(
+      CompletableFuture<LogPosition> read,
+      Function<LogPosition, ChangeId> idAfter,
+      PartKind<?> part,
+      byte[] bytes) {
     if (bytes.length > Proposer.MAX_CHANGE_BYTES) {
       return completedFuture(
           new Outcome.Refused("a change has at most " + Proposer.MAX_CHANGE_BYTES + " bytes"));
     }
-    return read.thenCompose(
-            at -> send(new LogChange(host.random().nextLong(), at.index(), part.name(), bytes)))
+    return read.thenApply(idAfter)
+        .thenCompose(id -> send(new LogChange(id.id(), id.after(), part.name(), bytes)))
         .exceptionally(failure -> new Outcome.NotCommitted(Causes.describe(failure)));
   }
 

@@ -6,6 +6,8 @@ import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Tally;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ControlStateTest {
@@ -47,5 +49,20 @@ class ControlStateTest {
       }
     }
     assertThat(history.entries()).hasSizeLessThan(100_000);
+  }
+
+  @Test
+  void onlyTheNewestLongResultsAreKeptButNoRepeatActs() {
+    LongFunction<LoggedChange> asking =
+        id ->
+            new LoggedChange(
+                state.at().index() + 1, 1, new LogChange(id, 0, "tally", Tally.change(id, 40_000)));
+    LongStream.range(0, 1_000).forEach(id -> state.apply(asking.apply(id)));
+    assertThat(state.snapshot().bytes().length).isLessThan(5 << 20);
+    state = new ControlState(kinds, state.snapshot());
+
+    assertThat(state.apply(asking.apply(0)).outcome()).isInstanceOf(Outcome.Unknown.class);
+    assertThat(state.apply(asking.apply(999)).outcome().orThrow().result()).hasSize(40_000);
+    assertThat(state.part(Tally.KIND).numbers).hasSize(1_000);
   }
 }

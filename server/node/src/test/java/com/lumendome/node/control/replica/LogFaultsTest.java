@@ -18,15 +18,7 @@ import org.junit.jupiter.api.Test;
 class LogFaultsTest {
   @Test
   void everyHistoryIsLinearizable() {
-    long first = Long.getLong("log.seed", 0);
-    long seeds = Long.getLong("log.seeds", Long.getLong("log.seed") == null ? 40 : 1);
-    for (long seed = first; seed < first + seeds; seed++) {
-      try {
-        new Story(seed).play();
-      } catch (RuntimeException | AssertionError e) {
-        throw new AssertionError("replay with -Dlog.seed=" + seed + ": " + e, e);
-      }
-    }
+    LogWorld.playSeeds(40, seed -> new Story(seed).play());
   }
 
   @Test

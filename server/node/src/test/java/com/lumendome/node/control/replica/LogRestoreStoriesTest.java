@@ -138,6 +138,24 @@ class LogRestoreStoriesTest {
   }
 
   @Test
+  void aSiteThatIsCutOffConfirmsNoIndexThatARestoredLogUsesAgain() {
+    world.run(100);
+    Map<String, SimulatedDisk> images =
+        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"), DiskTrust.UNSURE);
+    LongStream.range(0, 5).forEach(world::commit);
+    world.run(100);
+    world.separate("s1", ALL);
+    world.restore(images);
+    world.run(5_000);
+    images.keySet().forEach(world::start);
+    long index = world.commit(9);
+
+    assertThat(world.log("s1").index()).isGreaterThan(index);
+    assertThatThrownBy(() -> world.finish(world.log("s1").await(index)))
+        .hasMessageContaining("no leader");
+  }
+
+  @Test
   void oneMembersDiskFromAnAbandonedRestoreDoesNotReplaceTheLog() {
     world.run(100);
     Map<String, SimulatedDisk> originals = world.backUp(ALL, DiskTrust.OWN);

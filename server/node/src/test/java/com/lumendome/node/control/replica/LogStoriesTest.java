@@ -53,6 +53,26 @@ class LogStoriesTest {
   }
 
   @Test
+  void nothingStopsForThreeSecondsWhenAMemberIsPausedJustAsAnotherResumesFarBehind() {
+    for (int seed = 0; seed < 150; seed++) {
+      world = LogWorld.founded(seed);
+      world.mostDelayMs = 10;
+      world.run(world.random.nextInt(2_000));
+      for (String member : MEMBERS) {
+        world.pause(member, 10_000);
+        long faultMs = world.nowMs;
+        long index = world.commit(1);
+        world.runUntil(
+            3_000, () -> FOLLOWERS.stream().allMatch(id -> world.log(id).index() >= index));
+        assertThat(world.nowMs - faultMs).as("seed %d", seed).isLessThan(3_000);
+
+        LongStream.range(0, 60).forEach(world::commit);
+        world.run(Math.max(0, faultMs + 10_000 - world.nowMs));
+      }
+    }
+  }
+
+  @Test
   void followersLeaveAMemberThatHearsTheLeaderButGetsNoEntries() {
     for (int seed = 0; seed < 20; seed++) {
       world = LogWorld.founded(seed);

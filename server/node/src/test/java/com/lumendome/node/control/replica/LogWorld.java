@@ -10,12 +10,12 @@ import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.Tally;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.DiskTrust;
+import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.showings.Showings;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +38,9 @@ final class LogWorld {
   static final List<String> MEMBERS = List.of("r1", "r2", "r3");
   static final List<String> FOLLOWERS = List.of("o1", "s1", "s2");
   static final List<String> ALL = Stream.concat(MEMBERS.stream(), FOLLOWERS.stream()).toList();
+
+  private static final List<PartKind<?>> KINDS =
+      Stream.<PartKind<?>>concat(ControlParts.all().stream(), Stream.of(Tally.KIND)).toList();
 
   private record Event(long atMs, long order, Runnable task) {}
 
@@ -70,6 +74,19 @@ final class LogWorld {
     random = new Random(seed);
   }
 
+  /** Plays the usual number of seeds, or those that the system properties name. */
+  static void playSeeds(long usual, LongConsumer story) {
+    long first = Long.getLong("log.seed", 0);
+    long seeds = Long.getLong("log.seeds", Long.getLong("log.seed") == null ? usual : 1);
+    for (long seed = first; seed < first + seeds; seed++) {
+      try {
+        story.accept(seed);
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("replay with -Dlog.seed=" + seed + ": " + e, e);
+      }
+    }
+  }
+
   /** All nodes, caught up with a new log. */
   static LogWorld founded(long seed) {
     LogWorld world = new LogWorld(seed);
@@ -94,13 +111,12 @@ final class LogWorld {
   void start(String id) {
     Run run = new Run(id);
     SimulatedDisk disk = disks.computeIfAbsent(id, _ -> new SimulatedDisk());
-    List<PartKind<?>> kinds = new ArrayList<>(ControlParts.all());
-    kinds.add(Tally.KIND);
+
     List<String> relays = FOLLOWERS.stream().filter(other -> !other.equals(id)).toList();
     run.log =
         FOLLOWERS.contains(id)
-            ? new LogFollower(id, run, disk, disk.load().history(), kinds, () -> relays)
-            : new LogMember(id, run, disk, disk.load(), kinds);
+            ? new LogFollower(id, run, disk, disk.load().history(), KINDS, () -> relays)
+            : new LogMember(id, run, disk, disk.load(), KINDS);
     running.put(id, run);
     run.after(0, run.log::start);
   }
@@ -157,6 +173,16 @@ final class LogWorld {
     return List.copyOf(log(id).part(Tally.KIND).numbers);
   }
 
+  /** Committed or not. */
+  List<Long> numbersOnDisk(String id) {
+    LogHistory history = disks.get(id).load().history();
+    ControlState state = new ControlState(KINDS, history.snapshot());
+    history.entries().stream()
+        .filter(entry -> entry.change().part().equals(Tally.KIND.name()))
+        .forEach(state::apply);
+    return state.part(Tally.KIND).numbers;
+  }
+
   String leader() {
     return members.stream()
         .filter(id -> isUp(id) && log(id).health().leads())
@@ -177,6 +203,27 @@ final class LogWorld {
     for (int i = 0; i < 6; i++) {
       finish(log("o1").propose(Showings.KIND, new byte[Proposer.MAX_CHANGE_BYTES]));
     }
+  }
+
+  /** Makes the state large, and then commits more small changes than the library's ring holds. */
+  void outgrowTheRing() {
+    for (int i = 1; i <= 40; i++) {
+      finish(log("o1").propose(Tally.KIND, Tally.change(-i, 200_000)));
+    }
+    for (long saved = savedIndex(); savedIndex() == saved; ) {
+      finish(log("o1").propose(Showings.KIND, new byte[50_000]));
+    }
+    for (int i = 1; i <= 28_000; i++) {
+      CompletableFuture<Outcome> refused =
+          log("o1").propose(new PartKind<>("none", Tally::new), new byte[0]);
+      if (i % 500 == 0) {
+        finish(refused);
+      }
+    }
+  }
+
+  private long savedIndex() {
+    return disks.get(leader()).load().history().snapshot().at().index();
   }
 
   void assertLogIsDown() {
