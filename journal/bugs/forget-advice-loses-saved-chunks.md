@@ -6,4 +6,8 @@
 
 **Cause.** `SiteStores.checkUnused` is the only check that no site uses the group, and it runs in `forget`, after the backup. Nothing ties the backup to it, and its advice does not mention a new backup.
 
-**Open.**
+**Fix.** With several groups, `traces backup` first asks the sites which they use. If only some use a group, it names those and exits with 3. The advice of `forget` now includes a new backup, for a site that was silent at the first.
+
+**Cost.** A backup also exits with 3, though it is whole, while sites are being restarted for a new group.
+
+**Test.** `TraceBackupsTest.aBackupNamesTheSitesThatStillUseAGroupWhichOthersHaveLeft`.

@@ -13,4 +13,8 @@ After a pause of 7 s, two of ten came back in one of five tries, since the idle 
 
 **Cause.** The site reads the uploads from its closed sockets. A store turns them away for their old generation, and `TraceRelay.resend` sends them again in the new one.
 
-**Open.**
+**Fix.** `TraceRelay` notices when it has stood still for 350 ms, after which players leave a site. Uploads from then, and from the next second, are not moved to a later generation. They hear retry, and only a player that still wants the chunk saved sends it again.
+
+**Not taken.** Retry for every upload of an old generation: each site would then refuse its first chunks of such a show after every start. An upload that the network delays past the delete still counts as a later one, since stores must forget the hashes of what they erase.
+
+**Test.** `TraceRelayTest.anUploadThatWaitedOutAPauseIsNotMovedPastAShowsDelete`.

@@ -6,4 +6,6 @@
 
 **Cause.** The stores that stay stop speaking to the group as soon as it leaves their file (`RunningCluster.trusted`). But until they restart, `MembershipCheck` holds each upload of a newly started site until two stores of that group answer.
 
-**Open.**
+**Fix.** A store stops waiting for a group once all three of its stores have left its cluster file, which is what its restart would do.
+
+**Test.** `MembershipCheckTest`.

@@ -433,7 +433,7 @@ class TraceStoresIT {
     MergedRead read =
         new MergedRead(List.of(List.of("x", "y")), (_, after) -> ledger.page(after, 1 << 20, true));
     Path backup = Files.createDirectory(folder.resolve(name));
-    Backup.write(read, deletes, null, Set.of(), Instant.now(), backup, _ -> {});
+    Backup.write(read, deletes, null, List.of(), Instant.now(), backup, _ -> {});
     return backup;
   }
 

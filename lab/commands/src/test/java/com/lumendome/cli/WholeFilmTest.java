@@ -1,17 +1,14 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.Publisher;
@@ -22,11 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,29 +30,26 @@ class WholeFilmTest {
   private static final String SOURCE = "f".repeat(64);
 
   @TempDir Path folder;
-  private final Map<String, Node> nodes = new HashMap<>();
-  private Path file;
-  private ClusterFile cluster;
+  private InProcessCluster club;
   private String h264;
   private String av1;
 
   @BeforeEach
   void publishBoth() throws IOException {
-    file = folder.resolve("cluster.yaml");
-    cluster = LocalCluster.create(file, 1);
-    start("registrar1", "registrar2", "registrar3", "origin1");
+    club = new InProcessCluster(folder, 1);
+    club.start("registrar1", "registrar2", "registrar3", "origin1");
     h264 = store(1, VideoCodec.H264);
     av1 = store(2, VideoCodec.AV1);
   }
 
   @AfterEach
   void stopAll() {
-    nodes.values().forEach(Node::close);
+    club.close();
   }
 
   @Test
   void anUnpublishingTakesTheTwinDownToo() {
-    InProcess.lumen(file, 0, "unpublish", h264);
+    club.lumen(0, "unpublish", h264);
 
     assertThat(List.of(listing(h264), listing(av1))).allMatch(ShowEntry::unpublished);
   }
@@ -68,38 +58,33 @@ class WholeFilmTest {
   void theTwinStaysForAnotherVersionOfItsFilmAndCanGoAlone() throws IOException {
     String newer = store(3, VideoCodec.H264);
 
-    InProcess.lumen(file, 0, "unpublish", h264);
+    club.lumen(0, "unpublish", h264);
     assertThat(listing(av1).sellable()).isTrue();
-    InProcess.lumen(file, 0, "unpublish", av1);
+    club.lumen(0, "unpublish", av1);
     assertThat(listing(newer).sellable()).isTrue();
   }
 
   @Test
   void aShowWithAComingShowingStaysUntilThatIsCancelled() {
-    soon(() -> InProcess.lumen(file, 0, "ticket", "encore", "ann"));
-    InProcess.lumen(file, 0, "showing schedule", "encore", "--name=gala", "--in-s=500");
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    club.lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=500");
 
-    assertThat(InProcess.lumen(file, 2, "unpublish", h264)).contains("gala");
+    assertThat(club.lumen(2, "unpublish", h264)).contains("gala");
     assertThat(listing(h264).sellable()).isTrue();
-    InProcess.lumen(file, 0, "showing cancel", "gala");
-    InProcess.lumen(file, 0, "unpublish", h264);
+    club.lumen(0, "showing cancel", "gala");
+    club.lumen(0, "unpublish", h264);
   }
 
   @Test
   void aDeleteCoversTheTwinAlsoOnceThatIsUnpublished() throws IOException {
-    start("traces1", "traces2", "traces3");
-    InProcess.lumen(file, 0, "unpublish", av1);
+    club.start("traces1", "traces2", "traces3");
+    club.lumen(0, "unpublish", av1);
 
-    soon(
-        () ->
-            assertThat(InProcess.lumen(file, 0, "traces delete", "--show", h264))
-                .contains(h264, av1));
-    assertThat(InProcess.lumen(file, 0, "traces delete", "--viewer=ann", "--show", h264))
-        .contains(h264, av1);
-    assertThat(InProcess.lumen(file, 0, "traces delete", "--show", av1)).doesNotContain(h264);
-    Stream.of("registrar1", "registrar2").map(nodes::remove).forEach(Node::close);
-    assertThat(InProcess.lumen(file, 3, "traces delete", "--show", h264))
-        .contains("repeat the delete");
+    soon(() -> assertThat(club.lumen(0, "traces delete", "--show", h264)).contains(h264, av1));
+    assertThat(club.lumen(0, "traces delete", "--viewer=ann", "--show", h264)).contains(h264, av1);
+    assertThat(club.lumen(0, "traces delete", "--show", av1)).doesNotContain(h264);
+    club.stop("registrar1", "registrar2");
+    assertThat(club.lumen(3, "traces delete", "--show", h264)).contains("repeat the delete");
   }
 
   @Test
@@ -132,51 +117,41 @@ class WholeFilmTest {
             null,
             List.of(),
             null);
-    Path records = Files.createDirectories(cluster.dataFolder("s1").resolve("viewings"));
+    Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(
         records.resolve(LocalDate.ofInstant(then, ZoneOffset.UTC) + "-000001.jsonl"),
         Json.write(viewing));
-    start("traces1", "traces2", "traces3", "s1");
+    club.start("traces1", "traces2", "traces3", "s1");
 
-    soon(() -> assertThat(InProcess.lumen(file, 0, "viewings", "--viewer=ann")).contains("encore"));
+    soon(() -> assertThat(club.lumen(0, "viewings", "--viewer=ann")).contains("encore"));
     for (String show : List.of(h264, h264.substring(0, 8), av1.substring(0, 8))) {
-      assertThat(InProcess.lumen(file, 0, "viewings", "--json", "--since=7d", "--show", show))
+      assertThat(club.lumen(0, "viewings", "--json", "--since=7d", "--show", show))
           .containsOnlyOnce("ann");
     }
-    assertThat(InProcess.lumen(file, 0, "viewings", "--json")).contains("ann");
+    assertThat(club.lumen(0, "viewings", "--json")).contains("ann");
   }
 
   /** A synthetic show stands in, of which only the catalogue thinks that it is a film. */
   private String store(int seed, VideoCodec codec) throws IOException {
     String id =
-        new Publisher(cluster.settings().shows())
+        new Publisher(club.cluster().settings().shows())
             .publish("encore", seed, 2, 0.01, _ -> {})
             .id()
             .toString();
-    soon(() -> assertThat(InProcess.lumen(file, 0, "shows")).contains(id));
+    soon(() -> assertThat(club.lumen(0, "shows")).contains(id));
     soon(() -> assertThat(listing(id).sellable()).isTrue());
     CatalogueChange.Copy copy =
         new CatalogueChange.Copy(
             id, "encore", 2, 0.01, Instant.now(), id, new FilmCoding(SOURCE, codec));
-    try (ControlClient log = new ControlClient(cluster)) {
+    try (ControlClient log = new ControlClient(club.cluster())) {
       new CatalogueClient(log).commit(new CatalogueChange.Publish(copy, false));
     }
     return id;
   }
 
   private ShowEntry listing(String id) {
-    try (ControlClient log = new ControlClient(cluster)) {
+    try (ControlClient log = new ControlClient(club.cluster())) {
       return new CatalogueClient(log).named(id).getFirst();
-    }
-  }
-
-  private static void soon(ThrowingRunnable holds) {
-    await().atMost(Duration.ofSeconds(60)).ignoreExceptions().untilAsserted(holds);
-  }
-
-  private void start(String... ids) throws IOException {
-    for (String id : ids) {
-      nodes.put(id, InProcess.start(file, id, cluster.member(id).role()));
     }
   }
 }

@@ -39,6 +39,9 @@ public final class TraceRelay implements PeerMachine {
   /** Two syncs and two round trips between regions, with room to spare. */
   static final long ATTEMPT_US = 1_000_000;
 
+  /** A player leaves a site that has been silent for this long, and saves its chunks elsewhere. */
+  static final long PAUSE_US = 350_000;
+
   private static final class Attempt {
     final Entry.Chunk chunk;
     final byte[] message;
@@ -46,6 +49,9 @@ public final class TraceRelay implements PeerMachine {
     final List<Consumer<UploadResult>> callers = new ArrayList<>(1);
     String store = "";
     long sentUs;
+
+    /** Elsewhere, while this site stood still. A delete since then must not be undone. */
+    boolean mayBeSaved;
 
     Attempt(Entry.Chunk chunk, byte[] message, List<String> stores) {
       this.chunk = chunk;
@@ -69,6 +75,11 @@ public final class TraceRelay implements PeerMachine {
 
   /** The stores of the groups that have saved a chunk for this run; see {@link Upload#first}. */
   private final Set<String> confirmed = new HashSet<>();
+
+  private long awakeUs = Long.MAX_VALUE;
+
+  /** Until then, uploads may have waited out a pause of this site. */
+  private long backlogUntilUs = Long.MIN_VALUE;
 
   private int waiting;
   private long turnedAway;
@@ -106,6 +117,7 @@ public final class TraceRelay implements PeerMachine {
       done.accept(UploadResult.RETRY);
       return;
     }
+    wake(nowUs);
     waiting++;
     Entry.Chunk entry = new Entry.Chunk(show, viewer, chunk, generations.getOrDefault(show, 0));
     begin(entry, groups.forViewer(viewer), List.of(done), nowUs);
@@ -118,6 +130,7 @@ public final class TraceRelay implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] message, long nowUs) {
+    wake(nowUs);
     try {
       switch (TraceCodec.decode(message)) {
         case Outcome outcome ->
@@ -133,6 +146,7 @@ public final class TraceRelay implements PeerMachine {
 
   @Override
   public void tick(long nowUs) {
+    wake(nowUs);
     while (!oldestFirst.isEmpty()) {
       var oldest = oldestFirst.firstEntry();
       if (nowUs - oldest.getValue().sentUs < ATTEMPT_US) {
@@ -157,12 +171,21 @@ public final class TraceRelay implements PeerMachine {
     return badMessages;
   }
 
+  private void wake(long nowUs) {
+    if (nowUs - PAUSE_US > awakeUs) {
+      backlogUntilUs = nowUs + ATTEMPT_US;
+      oldestFirst.values().forEach(attempt -> attempt.mayBeSaved = true);
+    }
+    awakeUs = nowUs;
+  }
+
   private void begin(
       Entry.Chunk chunk, List<String> untried, List<Consumer<UploadResult>> callers, long nowUs) {
     boolean first = !confirmed.contains(groups.forViewer(chunk.viewer()).getFirst());
     byte[] message = TraceCodec.encode(new Upload(chunk, first));
     Digest id = Digest.of(message);
     Attempt attempt = oldestFirst.computeIfAbsent(id, _ -> new Attempt(chunk, message, untried));
+    attempt.mayBeSaved |= nowUs < backlogUntilUs;
     attempt.callers.addAll(callers);
     if (attempt.callers.size() == callers.size()) {
       tryNextStore(id, attempt, nowUs);
@@ -171,10 +194,12 @@ public final class TraceRelay implements PeerMachine {
 
   /**
    * Uploads that the store turns away for their generation are sent again, in the one that it
-   * names.
+   * names. One that may be saved already is left to its player, who knows.
    */
   private void resend(String store, ShowGeneration news, long nowUs) {
-    generations.put(news.show(), news.generation());
+    if (nowUs >= backlogUntilUs) {
+      generations.put(news.show(), news.generation());
+    }
     List<Attempt> stale =
         oldestFirst.values().stream()
             .filter(
@@ -183,6 +208,10 @@ public final class TraceRelay implements PeerMachine {
             .toList();
     oldestFirst.values().removeAll(Set.copyOf(stale));
     for (Attempt attempt : stale) {
+      if (attempt.mayBeSaved) {
+        finish(Digest.of(attempt.message), attempt, UploadResult.RETRY);
+        continue;
+      }
       // A store that lags behind the delete has had its turn.
       List<String> untried = new ArrayList<>(attempt.untried);
       if (news.generation() > attempt.chunk.generation()) {

@@ -8,10 +8,13 @@ import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Outcome;
+import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceRelayTest {
   private final List<String> asked = new ArrayList<>();
@@ -54,6 +57,19 @@ class TraceRelayTest {
     upload(Chunks.of("bob", 0));
     assertThat(results).containsExactly(RETRY);
     assertThat(relay.turnedAway()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUploadThatWaitedOutAPauseIsNotMovedPastAShowsDelete(boolean paused) {
+    long nowUs = TraceRelay.PAUSE_US + (paused ? 1 : 0);
+    relay.tick(0);
+    relay.upload(Chunks.SHOW, "ann", Chunks.of("ann", 0).bytes(), results::add, nowUs);
+
+    relay.receive(asked.getFirst(), TraceCodec.encode(new ShowGeneration(Chunks.SHOW, 1)), nowUs);
+
+    assertThat(asked).hasSize(paused ? 1 : 2);
+    assertThat(results).isEqualTo(paused ? List.of(RETRY) : List.of());
   }
 
   private void upload(Entry.Chunk chunk) {

@@ -42,7 +42,7 @@ final class OperatorTargets {
             List.of(List.of("t1", "t2", "t3")), (_, after) -> after == null ? page : List.of()),
         Set.of(),
         null,
-        Set.of(),
+        List.of(),
         Instant.EPOCH,
         backup,
         _ -> {});

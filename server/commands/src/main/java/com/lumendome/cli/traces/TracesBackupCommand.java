@@ -3,11 +3,14 @@ package com.lumendome.cli.traces;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.operator.Backup;
+import com.lumendome.traces.operator.SiteStores;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,14 +36,21 @@ final class TracesBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ClusterFile cluster = clusterFile.read();
+    List<String> late = SiteStores.usingAChangingGroup(cluster);
     Backup.Summary made;
-    try (TraceClient client = new TraceClient(clusterFile.read());
+    try (TraceClient client = new TraceClient(cluster);
         Progress progress = new Progress("Chunks")) {
       made = Backup.write(client, Instant.now(), out, chunks -> progress.show(chunks, -1));
     }
     spec.commandLine()
         .getOut()
         .printf("Wrote %d chunks and %d deletes to %s%n", made.chunks(), made.deletes(), out);
+    if (!late.isEmpty()) {
+      throw new IOException(
+          "the backup is whole, but only some sites send uploads to one of its groups: %s. If that group is being removed, restart them without it, and make the backup again"
+              .formatted(String.join(", ", late)));
+    }
     return ExitStatus.OK;
   }
 }

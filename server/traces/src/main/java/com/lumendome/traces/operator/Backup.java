@@ -2,7 +2,6 @@ package com.lumendome.traces.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.files.AtomicFiles;
@@ -61,7 +60,7 @@ public final class Backup {
    * @param began it has every chunk that was saved, and every delete that succeeded, before this
    * @param intents the stores' {@link DeleteIntent}s; null up to version 0.4.0
    * @param authority tells clusters apart: the digest of their {@code ca.pem}; null up to 0.4.0
-   * @param lineages those of the groups that it was read from; null in earlier backups
+   * @param heads those of the groups when it began; null up to 0.6.0
    */
   public record Summary(
       int format,
@@ -71,7 +70,7 @@ public final class Backup {
       int parts,
       @Nullable List<String> intents,
       @Nullable String authority,
-      @JsonProperty("origins") @Nullable Set<Long> lineages) {}
+      @Nullable List<GroupHeads> heads) {}
 
   private final Path folder;
   private final Map<String, Digest> sums = new HashMap<>();
@@ -122,14 +121,14 @@ public final class Backup {
     Folders.makePrivate(Folders.createEmpty(folder));
     // Before the stores are read, or a show's delete could be here together with its chunks.
     Set<Entry> logged = client.log().finished();
-    Set<Long> lineages = client.lineages();
+    List<GroupHeads> heads = client.heads();
     MergedRead read = client.readAll();
     Set<Entry> news = DeleteLog.portable(read.deletes());
     news.addAll(ShowHistory.in(read.deletes().all()));
     news.removeAll(logged);
     news.removeAll(client.log().showHistory());
     client.log().addOrWarn(news);
-    return write(read, logged, client.authority(), lineages, now, folder, progress);
+    return write(read, logged, client.authority(), heads, now, folder, progress);
   }
 
   /** The folder is empty. {@code progress} is told how many chunks are written. */
@@ -137,7 +136,7 @@ public final class Backup {
       MergedRead read,
       Set<Entry> moreDeletes,
       @Nullable String authority,
-      Set<Long> lineages,
+      List<GroupHeads> heads,
       Instant began,
       Path folder,
       LongConsumer progress)
@@ -174,7 +173,7 @@ public final class Backup {
             .sorted()
             .toList();
     Summary summary =
-        new Summary(FORMAT, began, chunks, deletes.size(), parts, intents, authority, lineages);
+        new Summary(FORMAT, began, chunks, deletes.size(), parts, intents, authority, heads);
     sums.append(save(folder, SUMMARY, Json.write(summary)));
     save(folder, SUMS, sums.toString().getBytes(UTF_8));
     AtomicFiles.sync(AtomicFiles.folderOf(folder));

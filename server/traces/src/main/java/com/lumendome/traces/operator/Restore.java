@@ -19,7 +19,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -132,14 +131,15 @@ public final class Restore {
 
   /** Every group has every delete, so one that has lasted since the backup needs no site. */
   private void checkNoDeleteIsMissed(Backup.Summary backup, KnownMap map) throws IOException {
-    Set<Long> then = Objects.requireNonNullElse(backup.lineages(), Set.of());
+    List<GroupHeads> then = Objects.requireNonNullElse(backup.heads(), List.of());
     Optional<String> unasked =
         sites.silent().isEmpty()
             ? map.doubt().map(doubt -> doubt + ". Mend that")
             : Optional.of(
                 "these sites, which would know them, did not answer: %s. Start them"
                     .formatted(String.join(", ", sites.silent())));
-    if (unasked.isPresent() && Collections.disjoint(then, client.lineages())) {
+    if (unasked.isPresent()
+        && client.heads().stream().noneMatch(now -> then.stream().anyMatch(now::follow))) {
       throw new IOException(
           "nothing was restored. The stores may have lost deletes since the backup, and %s, or add --despite-silent-sites"
               .formatted(unasked.get()));

@@ -10,23 +10,17 @@ import com.lumendome.node.http.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** The trace stores to which a site sends uploads. It keeps them until it restarts. */
 public final class SiteStores {
   private static final String PATH = "/v1/traces/stores";
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int SITES_AT_ONCE = 128;
-
-  private enum Use {
-    NONE,
-    SOME,
-    UNKNOWN
-  }
-
-  private record Answer(String site, Use use) {}
 
   private SiteStores() {}
 
@@ -41,23 +35,15 @@ public final class SiteStores {
       throws IOException {
     List<String> listed = storesIn(cluster);
     List<String> gone = stores.stream().filter(store -> !listed.contains(store)).toList();
-    List<Answer> answers;
-    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
-      answers =
-          cluster.sites().stream()
-              .map(SiteSpec::id)
-              .gather(Gatherers.mapConcurrent(SITES_AT_ONCE, site -> ask(client, site, gone)))
-              .toList();
-    }
-    List<String> using =
-        answers.stream().filter(it -> it.use() == Use.SOME).map(Answer::site).toList();
+    Map<String, List<String>> used = ask(cluster);
+    List<String> using = using(gone, used);
     if (!using.isEmpty()) {
       throw new IOException(
-          "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: "
-              + String.join(", ", using));
+          "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: %s. To keep its traces, then start the group and make its backup again"
+              .formatted(String.join(", ", using)));
     }
     List<String> silent =
-        answers.stream().filter(it -> it.use() == Use.UNKNOWN).map(Answer::site).toList();
+        cluster.sites().stream().map(SiteSpec::id).filter(id -> !used.containsKey(id)).toList();
     if (!deadSites.containsAll(silent)) {
       throw new IOException(
           "nothing was forgotten, since a site that does not answer may still send uploads to the group. If you know that these do not run, add --dead-sites "
@@ -65,12 +51,43 @@ public final class SiteStores {
     }
   }
 
-  private static Answer ask(OperatorClient client, String site, List<String> stores) {
+  /** The sites that send uploads to a group which other sites have left, or have yet to take up. */
+  public static List<String> usingAChangingGroup(ClusterFile cluster) {
+    Map<String, List<String>> used = cluster.traceIds().size() > 1 ? ask(cluster) : Map.of();
+    return cluster.traceIds().stream()
+        .map(group -> using(group, used))
+        .filter(sites -> sites.size() < used.size())
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> using(List<String> stores, Map<String, List<String>> used) {
+    return used.entrySet().stream()
+        .filter(site -> !Collections.disjoint(site.getValue(), stores))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** By each site that answers. */
+  private static Map<String, List<String>> ask(ClusterFile cluster) {
+    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
+      return cluster.sites().stream()
+          .map(SiteSpec::id)
+          .gather(
+              Gatherers.mapConcurrent(
+                  SITES_AT_ONCE, (String site) -> Map.entry(site, ask(client, site))))
+          .filter(site -> !site.getValue().isEmpty())
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+  }
+
+  private static List<String> ask(OperatorClient client, String site) {
     try {
-      boolean uses = Stream.of(client.get(site, PATH, String[].class)).anyMatch(stores::contains);
-      return new Answer(site, uses ? Use.SOME : Use.NONE);
+      return List.of(client.get(site, PATH, String[].class));
     } catch (IOException | HttpError silent) {
-      return new Answer(site, Use.UNKNOWN);
+      return List.of();
     }
   }
 

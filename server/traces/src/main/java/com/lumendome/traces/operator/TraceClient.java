@@ -30,7 +30,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -92,24 +91,19 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
   }
 
-  /** The lineage of each group in which two stores name the same. One may have an older disk. */
-  Set<Long> lineages() throws IOException {
-    Set<Long> lineages = new TreeSet<>();
+  List<GroupHeads> heads() throws IOException {
+    List<GroupHeads> heads = new ArrayList<>();
     for (List<String> group : groups) {
-      List<Long> named =
+      GroupAnswers answers =
           GroupAnswers.ask(
-                  group,
-                  store -> client.call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]),
-                  THIRD_STORE_WAIT)
-              .bodies()
-              .stream()
-              .map(body -> Json.read(body, Long.class))
-              .toList();
-      named.stream()
-          .filter(it -> it != 0 && Collections.frequency(named, it) >= GroupAnswers.ENOUGH)
-          .forEach(lineages::add);
+              group,
+              store -> client.call(store, "GET", TraceServer.HEADS_PATH, new byte[0]),
+              THIRD_STORE_WAIT);
+      heads.add(
+          GroupHeads.ofTwoAmong(
+              answers.bodies().stream().map(body -> Json.read(body, GroupHeads.class)).toList()));
     }
-    return lineages;
+    return heads;
   }
 
   /** Whether the stores hold this chunk, in any generation. */

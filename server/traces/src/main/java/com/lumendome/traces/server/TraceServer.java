@@ -61,6 +61,8 @@ public final class TraceServer implements PeerMachine {
   public static final String SHOW_LIST_PATH = "/v1/traces/shows";
   public static final String SHOWS_PATH = "/v1/traces/shows/";
   public static final String LINEAGE_PATH = "/v1/traces/origin";
+
+  public static final String HEADS_PATH = "/v1/traces/heads";
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   public static final String RESTORE_PATH = "/v1/traces/restore";
@@ -133,6 +135,7 @@ public final class TraceServer implements PeerMachine {
     node.routes()
         .get(READ_PATH, Access.OPERATOR, server::read)
         .get(LINEAGE_PATH, Access.OPERATOR, server::lineage)
+        .get(HEADS_PATH, Access.OPERATOR, server::heads)
         .post(DELETE_PATH, Access.OPERATOR, server::delete)
         .post(COUNT_PATH, Access.OPERATOR, server::count)
         .get(SHOW_LIST_PATH, Access.OPERATOR, server::listShows)
@@ -163,6 +166,7 @@ public final class TraceServer implements PeerMachine {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
       forgotten.ask();
+      store.heedOnly(id -> node.membership().find(id).isPresent());
       if (store.isInTheWay()) {
         // Peers answer on the newest connection, so the store that they expect would hear nothing.
         node.hangUpOnPeers();
@@ -248,6 +252,10 @@ public final class TraceServer implements PeerMachine {
               .encode());
     }
     return Response.bytes("application/octet-stream", body.toByteArray());
+  }
+
+  private Response heads(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(Map.of("by_stream", fromDisk(store::heads)));
   }
 
   private Response lineage(Request request) throws InterruptedException, ExecutionException {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Holds the uploads of a site that has just started, until the other groups say that this one still
@@ -28,21 +29,28 @@ final class MembershipCheck {
    */
   private record Held(long query, long sinceUs, LongConsumer save) {}
 
-  private final List<List<String>> otherGroups;
+  private final List<List<String>> groupsAtStart;
   private final Peers peers;
   private final Deque<Held> oldestFirst = new ArrayDeque<>();
   private final Map<String, Long> answered = new HashMap<>();
   private final long firstQuery;
   private long lastQuery;
+  private List<List<String>> otherGroups;
 
   /**
    * @param incarnation keeps an answer to an earlier process from counting
    */
   MembershipCheck(List<List<String>> otherGroups, Peers peers, long incarnation) {
+    this.groupsAtStart = otherGroups;
     this.otherGroups = otherGroups;
     this.peers = peers;
     firstQuery = incarnation >>> 2;
     lastQuery = firstQuery;
+  }
+
+  /** Stops waiting for a group that has left the cluster file whole, as a restart would. */
+  void heedOnly(Predicate<String> listed) {
+    otherGroups = groupsAtStart.stream().filter(group -> group.stream().anyMatch(listed)).toList();
   }
 
   /** Calls {@code save} with the time, or never. False if too many wait already. */

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -286,6 +287,15 @@ public final class TraceStore implements PeerMachine {
   /** Changes only when the whole group begins from nothing; 0 until this disk has learned it. */
   public long lineage() {
     return ledger.lineage();
+  }
+
+  public Map<Long, Long> heads() {
+    return Map.copyOf(ledger.heads());
+  }
+
+  /** The node no longer speaks to a store that has left its cluster file. */
+  public void heedOnly(Predicate<String> listed) {
+    membership.heedOnly(listed);
   }
 
   /** Those of which it holds chunks. */

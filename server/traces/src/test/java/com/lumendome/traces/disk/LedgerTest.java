@@ -4,6 +4,7 @@ import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -16,6 +17,20 @@ class LedgerTest {
   private static final Tombstone DELETE_ANN = new Tombstone(SHOW, "ann");
 
   private final Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+
+  @Test
+  @KnownBug(journal = "new-disk-puts-left-out-chunks-in-maps", failsWith = "left out before")
+  void aChunkThatWasLeftOutOfCrowdMapsStaysOutOnANewDisk() {
+    Ledger first = new Ledger(new MemoryStorage(), 1, "agreed-");
+    Position position = first.add(Chunks.of("ann", 0));
+    Ledger replacement = new Ledger(new MemoryStorage(), 2, "");
+
+    replacement.copy(position, first.read(1, 0, 1, 1 << 20).getFirst());
+
+    assertThat(replacement.index().sample(new MapWindow(Chunks.SHOW, 0), 48, 1 << 20))
+        .as("left out before")
+        .isEmpty();
+  }
 
   @Test
   void aStreamIsCopiedOnlyInOrder() {

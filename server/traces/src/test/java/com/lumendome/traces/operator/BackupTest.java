@@ -103,7 +103,7 @@ class BackupTest {
 
   private void write(StorePages pages) throws IOException {
     Backup.write(
-        new MergedRead(GROUPS, pages), Set.of(), null, Set.of(), Instant.EPOCH, folder, _ -> {});
+        new MergedRead(GROUPS, pages), Set.of(), null, List.of(), Instant.EPOCH, folder, _ -> {});
   }
 
   private void assertRefused() {

@@ -1,0 +1,56 @@
+package com.lumendome.cli;
+
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.node.Node;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+
+/** A new cluster on loopback, whose nodes a test starts and stops in its own process. */
+final class InProcessCluster implements AutoCloseable {
+  private final Map<String, Node> nodes = new HashMap<>();
+  private final Path file;
+
+  InProcessCluster(Path folder, int sites) throws IOException {
+    file = folder.resolve("cluster.yaml");
+    LocalCluster.create(file, sites);
+  }
+
+  static void soon(ThrowingRunnable holds) {
+    await().atMost(Duration.ofSeconds(60)).ignoreExceptions().untilAsserted(holds);
+  }
+
+  Path file() {
+    return file;
+  }
+
+  ClusterFile cluster() {
+    return ClusterFile.read(file);
+  }
+
+  void start(String... ids) throws IOException {
+    for (String id : ids) {
+      nodes.put(id, InProcess.start(file, id, cluster().member(id).role()));
+    }
+  }
+
+  void stop(String... ids) {
+    Stream.of(ids).map(nodes::remove).forEach(Node::close);
+  }
+
+  String lumen(int status, String command, String... arguments) {
+    return InProcess.lumen(file, status, command, arguments);
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(Node::close);
+  }
+}
