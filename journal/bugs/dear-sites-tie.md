@@ -6,4 +6,6 @@
 
 **Cause.** `Router.Weighing.of` caps every cost at 60, and sites at the cap tie. A price of 0.4 reaches it. By the formula, so can one of 0.23 at a site that holds only other shows, which is below that of a full site at the default capacity.
 
-**Open.**
+**Fix.** Costs above 30 are squeezed in under 60, which keeps their order. A first try broke ties by price, which would have ignored distance and content.
+
+**Test.** `RouterTest.ofVeryDearSitesTheNearestAndCheapestStillWins`.

@@ -86,7 +86,8 @@ public final class FailingParts {
     }
   }
 
-  Optional<String> problem() {
+  /** Why these parts keep the node from being ready, if they do. */
+  public Optional<String> problem() {
     return Optional.of(texts(true).collect(Collectors.joining("; "))).filter(all -> !all.isEmpty());
   }
 

@@ -24,6 +24,11 @@ public interface ControlLog extends Proposer {
    */
   boolean caughtUp();
 
+  /** Whether this follower hears the leader now, if only through other nodes. */
+  default boolean followsLeader() {
+    return false;
+  }
+
   /**
    * A linearizable read: completes with an index that this copy has reached, and that is at least
    * that of every change committed before the call. Callers of one moment share one request. It

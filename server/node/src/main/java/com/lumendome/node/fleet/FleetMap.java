@@ -66,6 +66,12 @@ public final class FleetMap {
     return List.copyOf(sites.values());
   }
 
+  /** The site that a machine belongs to. One that is not in the map counts as a site of its own. */
+  public String siteOf(String machine) {
+    Entry entry = sites.get(machine);
+    return entry == null ? machine : entry.place.machinesWith(machine).site();
+  }
+
   public String regionOf(String site) {
     return Objects.requireNonNull(regions.get(site), site);
   }
@@ -105,7 +111,13 @@ public final class FleetMap {
   /** Those with which a viewer can begin while its home's whole region is down. */
   public List<String> refugesInALink(String home) {
     return refugesInLinks.computeIfAbsent(
-        home, _ -> refugesOf(home).stream().limit(REFUGES_IN_A_LINK).map(Refuge::id).toList());
+        home,
+        _ ->
+            Shortlist.of(
+                refugesOf(home).stream().map(Refuge::id).toList(),
+                REFUGES_IN_A_LINK,
+                this::siteOf,
+                _ -> true));
   }
 
   Set<String> beside(String site) {
@@ -131,7 +143,8 @@ public final class FleetMap {
     return -Math.log(1 - draw(home.id, other.id)) / (other.capacity * closeness(home, other));
   }
 
-  private static double draw(String home, String other) {
+  /** From 0 to 1, and the same at every node. */
+  public static double draw(String home, String other) {
     return new SplittableRandom((long) home.hashCode() << Integer.SIZE ^ other.hashCode())
         .nextDouble();
   }

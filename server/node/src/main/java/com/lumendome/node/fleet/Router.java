@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -83,13 +84,16 @@ public final class Router {
   private final SiteDistances distances;
   private final List<SentViewers> sent;
 
+  /** Likewise for tickets that open later. */
+  private final List<SentViewers> booked;
+
   /** How many viewers each of this node's choices stands for. An origin sells by itself. */
   private final int doors;
 
-  /** The machines of a site share its capacity. */
-  private final double[] capacities;
+  /** The other machines of each one's site. */
+  private final List<List<String>> siblings;
 
-  private final Map<String, List<Refuge>> refuges = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> refuges = new ConcurrentHashMap<>();
 
   public Router(FleetMap map, FleetGossip gossip) {
     this.map = map;
@@ -98,10 +102,8 @@ public final class Router {
     boolean atSite = sites.stream().anyMatch(it -> it.id().equals(gossip.self()));
     doors = atSite ? Math.min(SITES_THAT_CHOOSE_ALIKE, sites.size()) : 1;
     distances = new SiteDistances(map);
-    capacities =
-        sites.stream()
-            .mapToDouble(it -> (double) it.capacity() / it.place().machinesWith(it.id()).count())
-            .toArray();
+    siblings = sites.stream().map(it -> it.place().machinesWith(it.id()).without(it.id())).toList();
+    booked = Stream.generate(SentViewers::new).limit(sites.size()).toList();
     sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
   }
 
@@ -120,6 +122,12 @@ public final class Router {
     return price * scarcity * scarcity * scarcity;
   }
 
+  /** Squeezes high costs in under {@link #MAX_DETOUR_MS}, and keeps their order. */
+  private static double belowTheLimit(double cost) {
+    double half = MAX_DETOUR_MS / 2;
+    return cost <= half ? cost : MAX_DETOUR_MS - half * half / cost;
+  }
+
   /** Whether the place says which sites are near, as a location does not where no site has one. */
   public boolean canUse(ViewerPlace place) {
     return distances.knows(place);
@@ -127,15 +135,26 @@ public final class Router {
 
   /** Chooses, and counts the viewer as on its way. The order of the cluster file settles a tie. */
   public Routing route(ViewerPlace place, Digest show, long nowUs) {
-    double[] ms = msFrom(place);
+    return choose(place, show, false, nowUs);
+  }
+
+  /**
+   * Chooses for a ticket that opens later. Those of one sale spread over the sites as their viewers
+   * would, but take no place from anybody who comes now.
+   */
+  public Routing routeInAdvance(ViewerPlace place, Digest show, long nowUs) {
+    return choose(place, show, true, nowUs);
+  }
+
+  private Routing choose(ViewerPlace place, Digest show, boolean inAdvance, long nowUs) {
     return sites.isEmpty()
         ? new Routing(List.of(), List.of())
-        : new Weighing(ms, show, nowUs).route();
+        : new Weighing(msFrom(place), show, inAdvance, nowUs).route();
   }
 
   /** Every site, the best first. It counts nobody. */
   public List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
-    Weighing weighing = new Weighing(msFrom(place), show, nowUs);
+    Weighing weighing = new Weighing(msFrom(place), show, false, nowUs);
     return IntStream.range(0, sites.size())
         .mapToObj(weighing::of)
         .sorted(SiteChoice.BEST_FIRST)
@@ -172,6 +191,11 @@ public final class Router {
     return chosen;
   }
 
+  private List<String> bestRefugesOf(String home) {
+    List<String> all = map.refugesOf(home).stream().map(Refuge::id).toList();
+    return Shortlist.of(all, 2 * LISTED, map::siteOf, _ -> true);
+  }
+
   private double[] msFrom(ViewerPlace place) {
     return distances.from(place).orElseGet(() -> new double[sites.size()]);
   }
@@ -180,13 +204,15 @@ public final class Router {
   private final class Weighing {
     private final double[] ms;
     private final int show;
+    private final boolean inAdvance;
     private final long nowUs;
     private int nearest;
 
     /** The nearest of those in the best state. */
     private int nearestUsable;
 
-    Weighing(double[] ms, Digest show, long nowUs) {
+    Weighing(double[] ms, Digest show, boolean inAdvance, long nowUs) {
+      this.inAdvance = inAdvance;
       this.ms = ms;
       this.show = HeldShows.key(show);
       this.nowUs = nowUs;
@@ -216,36 +242,49 @@ public final class Router {
               .orElseThrow()
               .site();
       int number = distances.numberOf(home);
-      sent.get(number).add(show, nowUs);
+      (inAdvance ? booked : sent).get(number).add(show, nowUs);
       Stream<String> neighbors =
           sites.get(number).neighbors().stream()
               .map(id -> of(distances.numberOf(id)))
               .sorted(SiteChoice.BEST_FIRST)
               .map(SiteChoice::site);
-      List<Refuge> ranked =
-          refuges.computeIfAbsent(
-              home, id -> map.refugesOf(id).stream().limit(2 * LISTED).toList());
-      Stream<Refuge> open =
-          ranked.stream().filter(it -> of(distances.numberOf(it.id())).state() == State.OPEN);
+      Predicate<String> isOpen = id -> of(distances.numberOf(id)).state() == State.OPEN;
+      List<String> near = Shortlist.of(neighbors.toList(), LISTED - 1, map::siteOf, isOpen);
+      List<String> ranked = refuges.computeIfAbsent(home, Router.this::bestRefugesOf);
+      List<String> open = ranked.stream().filter(isOpen).toList();
+      List<String> openFirst = Stream.concat(open.stream(), ranked.stream()).distinct().toList();
       return new Routing(
-          Stream.concat(Stream.of(home), neighbors).limit(LISTED).toList(),
-          Stream.concat(open, ranked.stream())
-              .map(Refuge::id)
-              .distinct()
-              .limit(FleetMap.REFUGES_IN_A_LINK)
-              .toList());
+          Stream.concat(Stream.of(home), near.stream()).toList(),
+          Shortlist.of(openFirst, FleetMap.REFUGES_IN_A_LINK, map::siteOf, open::contains));
+    }
+
+    /** A machine shares with its open siblings what the viewers at the closed ones leave. */
+    private double capacityOf(int number) {
+      int left = sites.get(number).capacity();
+      int sharing = 1;
+      for (String sibling : siblings.get(number)) {
+        FleetGossip.News news = gossip.of(sibling, nowUs);
+        if (news != null && news.load().open()) {
+          sharing++;
+        } else if (news != null) {
+          left -= news.load().viewers();
+        }
+      }
+      return (double) Math.max(1, left) / sharing;
     }
 
     SiteChoice of(int number) {
       FleetMap.Entry site = sites.get(number);
       FleetGossip.News news = gossip.of(site.id(), nowUs);
-      int coming =
-          sent.get(number).since(news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US);
+      long uncountedUs = news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US;
+      int coming = sent.get(number).since(uncountedUs);
+      int later = inAdvance ? booked.get(number).since(uncountedUs) : 0;
+      double capacity = capacityOf(number);
       SiteLoad load = news == null ? new SiteLoad(false, 0, 0) : news.load();
       HeldShows shows = news == null ? HeldShows.NONE : news.shows();
       boolean open =
           load.open()
-              && load.viewers() + coming < capacities[number]
+              && load.viewers() + coming < capacity
               && site.realSize() == sites.get(nearest).realSize();
       State state = news == null ? State.SILENT : open ? State.OPEN : State.CLOSED;
       // A site says 0 while all its viewers have enough, however close it is to having none to
@@ -253,25 +292,22 @@ public final class Router {
       double price =
           Math.max(
               IDLE_PRICE,
-              Math.max(
-                      load.price(),
-                      Math.min(AMPLE_PRICE, FULL_PRICE * load.viewers() / capacities[number]))
-                  + FULL_PRICE * doors * coming / capacities[number]);
-      double holds =
-          Math.max(
-              shows.share(show),
-              sent.get(number).anyOf(show, nowUs - LISTING_US) ? HeldShows.ONLY_WATCHED : 0);
+              Math.max(load.price(), Math.min(AMPLE_PRICE, FULL_PRICE * load.viewers() / capacity))
+                  + FULL_PRICE * doors * (coming + later) / capacity);
+      boolean sentBefore =
+          sent.get(number).anyOf(show, nowUs - LISTING_US)
+              || (inAdvance && booked.get(number).anyOf(show, nowUs - LISTING_US));
+      double holds = Math.max(shows.share(show), sentBefore ? HeldShows.ONLY_WATCHED : 0);
       double draw =
           new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)
               .nextDouble(1, NOT_ITS_SHOW);
-      int others = shows.count() - (holds > 0 ? 1 : 0) + Math.min(1, coming);
+      int others = shows.count() - (holds > 0 ? 1 : 0) + Math.min(1, coming + later);
       double crowded = Math.clamp(others / CROWDED_SHOWS, 0, 1);
       double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
       double felt = price * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
       // Past the limit, a millisecond outweighs any price.
-      double cost =
-          detourMs > MAX_DETOUR_MS ? detourMs : Math.min(MAX_DETOUR_MS, costOf(felt) * forShow);
+      double cost = detourMs > MAX_DETOUR_MS ? detourMs : belowTheLimit(costOf(felt) * forShow);
       return new SiteChoice(site.id(), state, load.viewers(), coming, detourMs, price, holds, cost);
     }
   }

@@ -8,6 +8,7 @@ import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.Coordinates;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.config.SitePlace;
 import com.lumendome.node.fleet.SiteChoice.State;
 import java.io.IOException;
@@ -110,6 +111,54 @@ class RouterTest {
     assertThat(counts).containsKey("s5").doesNotContainKey("s15");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theMachinesThatAreLeftHaveTheSitesWholeCapacity(boolean dead) {
+    start(osloAndSydney(2));
+    loads.put("m0", new SiteLoad(true, 12, 0));
+    loads.put("m1", new SiteLoad(dead, 0, 0));
+    down.addAll(dead ? Set.of("m1") : Set.of());
+    run(6);
+
+    assertThat(
+            Stream.generate(
+                    () -> router.route(new ViewerPlace.Near("m0"), SHOW, nowUs).sites().getFirst())
+                .limit(10))
+        .filteredOn("m0"::equals)
+        .hasSize(8);
+  }
+
+  @Test
+  void aLargeSitesMachinesLeaveRoomInTheListForItsNeighbor() {
+    start(osloAndSydney(16));
+    assertThat(router.route(new ViewerPlace.Near("m0"), SHOW, nowUs).sites())
+        .hasSize(8)
+        .endsWith("sydney");
+  }
+
+  @Test
+  void anAdvanceSaleClosesNoSite() {
+    start(osloAndSydney(2));
+    ViewerPlace oslo = new ViewerPlace.Near("m0");
+    Map<String, Integer> counts = new HashMap<>();
+    for (int viewer = 0; viewer < 300; viewer++) {
+      counts.merge(router.routeInAdvance(oslo, SHOW, nowUs).sites().getFirst(), 1, Integer::sum);
+    }
+
+    assertThat(counts).isEqualTo(Map.of("m0", 150, "m1", 150));
+    assertThat(router.explain(oslo, SHOW, nowUs))
+        .allMatch(it -> it.state() == State.OPEN && it.onTheirWay() == 0);
+  }
+
+  @Test
+  void ofVeryDearSitesTheNearestAndCheapestStillWins() {
+    start(4);
+    IntStream.range(0, 4)
+        .forEach(i -> loads.put("s" + i, new SiteLoad(true, 900, i == 2 ? 0.52 : 0.73)));
+    run(3);
+    assertThat(best(new ViewerPlace.Near("s2"))).isEqualTo("s2");
+  }
+
   @Test
   void landmarksAreAliveAndSpreadOverTheFleet() {
     start(36);
@@ -179,8 +228,27 @@ class RouterTest {
             .toList());
   }
 
+  /** Oslo has 20 places on so many machines. Its neighbor is very far away. */
+  private static FleetMap osloAndSydney(int machines) {
+    SiteMachines oslo =
+        new SiteMachines("oslo", IntStream.range(0, machines).mapToObj(i -> "m" + i).toList());
+    SitePlace north =
+        new SitePlace(Optional.empty(), Optional.of(new Coordinates(60, 11))).on(oslo);
+    SitePlace south = new SitePlace(Optional.empty(), Optional.of(new Coordinates(-34, 151)));
+    List<FleetMap.Entry> entries = new ArrayList<>();
+    for (String id : oslo.ids()) {
+      List<String> near = oslo.neighborsOf(id, Stream.of(SiteMachines.alone("sydney")));
+      entries.add(new FleetMap.Entry(id, near, north, 20, false));
+    }
+    entries.add(new FleetMap.Entry("sydney", oslo.ids(), south, 20, false));
+    return new FleetMap(entries);
+  }
+
   private void start(int count) {
-    FleetMap map = ring(count);
+    start(ring(count));
+  }
+
+  private void start(FleetMap map) {
     for (FleetMap.Entry site : map.entries()) {
       String id = site.id();
       PeerMachine idle = new FleetGossip(id, new FleetMap(List.of()), (_, _) -> {}, 0);

@@ -51,7 +51,7 @@ public final class LogFollower extends LogReplica {
   private LogHistory history;
 
   /** The nodes through which it hears the leader, its source last. Empty while it seeks one. */
-  private List<String> via = List.of();
+  private volatile List<String> via = List.of();
 
   private long heardLeaderMs;
   private boolean downloading;
@@ -85,6 +85,11 @@ public final class LogFollower extends LogReplica {
   @Override
   public void start() {
     seek();
+  }
+
+  @Override
+  public boolean followsLeader() {
+    return !via.isEmpty();
   }
 
   @Override
