@@ -6,4 +6,6 @@
 
 **Cause.** `Player.replaceTicket` closes every connection before it has dialed the new one. The site frees the place, and keeps it for the head of its `WaitingLine`.
 
-**Open.**
+**Fix.** The site [keeps the place for 5 s](place-follows-the-socket.md), and the player dials that site first, even if it is not its home.
+
+**Test.** `WaitingViewersTest.aViewerWhoReloadsKeepsItsPlace` and `FailoverTest.aNewTicketIsShownFirstWhereThePlayerHasItsPlace`.

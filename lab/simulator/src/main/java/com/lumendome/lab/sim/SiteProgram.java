@@ -169,6 +169,7 @@ final class SiteProgram implements Program, SiteLog {
                 ShardRunner.inTurn(shards())),
             host.clockUs());
     site.useLink(lease(config, host));
+    site.sitesOfMachines(scenario.fleetMap()::siteOf);
     site.siblings(spec.machines().without(spec.id()));
     Map<String, Reach.Entry> entries = new HashMap<>();
     scenario

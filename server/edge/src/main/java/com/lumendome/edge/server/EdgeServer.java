@@ -43,6 +43,7 @@ import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.node.fleet.HeldShows;
 import com.lumendome.node.keys.FirstRegistrars;
@@ -142,7 +143,7 @@ public final class EdgeServer {
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
     SiteStores.install(node);
-    node.readyUnless(this::problem);
+    node.readyUnless(() -> problem(access.log()));
     node.describeWith(this::status);
     node.onChange(this::follow);
     SiteInsight insight = new SiteInsight(cache::baseSupply, startUs);
@@ -242,7 +243,7 @@ public final class EdgeServer {
     return link.status(driver.site().linkShare(), nowUs);
   }
 
-  private Optional<String> problem() {
+  private Optional<String> problem(ControlLog log) {
     if (warmUp.cold()) {
       return Optional.of("it is warming its code up");
     }
@@ -255,6 +256,9 @@ public final class EdgeServer {
     }
     if (tickets.isCatchingUp()) {
       return Optional.of("it is catching up with the control log");
+    }
+    if (log.followsLeader() && !await(node.loop().call(_ -> driver.site().hasHeardRegistrars()))) {
+      return Optional.of("the first registrars are running, but it has yet to reach them");
     }
     boolean draining = await(node.loop().call(_ -> driver.site().isDraining()));
     return draining ? Optional.of("it is draining") : Optional.empty();

@@ -101,10 +101,12 @@ record SitePlan(ClusterFile cluster, String id) {
     Map<String, String> urls = new HashMap<>();
     cluster.sites().forEach(site -> urls.put(site.id(), url(site)));
     Map<String, String> neighbors = neighborUrls();
-    List<Refuge> refuges = FleetMap.of(cluster).refugesOf(id);
+    FleetMap map = FleetMap.of(cluster);
+    List<Refuge> refuges = map.refugesOf(id);
     SteeringConfig steering = steering();
     List<String> siblings = spec().siblings();
     return site -> {
+      site.sitesOfMachines(map::siteOf);
       site.siblings(siblings);
       site.neighbors(neighbors);
       site.refuges(refuges, other -> Objects.requireNonNull(urls.get(other)));

@@ -210,10 +210,17 @@ final class Admission {
         : null;
   }
 
+  /** For one of the site's own viewers that steering moves. For a moment it is counted twice. */
+  @Nullable AdmissionState admitFromSibling(double rate, long nowUs) {
+    return !isOverworked() && !overloaded() && fits(rate)
+        ? book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs))
+        : null;
+  }
+
   /** How many guests fit in all. */
   int guestLimit() {
     double more = Math.floor((baseRateForGuests() - guestsBaseRate) / usualBaseRate);
-    return (int) Math.clamp(guests + more, 0, capacity);
+    return (int) Math.clamp(guests + more, 0, Math.ceilDiv(capacity, machines));
   }
 
   /** How many more newcomers fit. Guests count against none of the site's limits. */

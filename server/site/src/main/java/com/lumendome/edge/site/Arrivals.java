@@ -115,10 +115,13 @@ final class Arrivals {
     double rate = baseRates.of(session.show);
     AdmissionState place = null;
     if (line.letsPass(session.viewer, rate, nowUs)) {
+      // A reloaded page does not know on what ground it had its place.
+      Need need =
+          line.keepsPlaceOf(session.viewer) && !draining ? Need.LAST_RESORT : session.hello.need();
       place =
           session.hello.can(Ability.INVITED)
               ? admitInvited(session, rate, draining, nowUs)
-              : admission.admit(session, session.hello.need(), rate, draining, nowUs);
+              : admission.admit(session, need, rate, draining, nowUs);
     }
     if (place == null) {
       refuse(session, nowUs);
@@ -141,8 +144,11 @@ final class Arrivals {
       return null;
     }
     session.reside(kept);
-    return kept.isGuest()
-        ? admission.admitGuest(rate, nowUs)
+    if (kept.isForeign()) {
+      return admission.admitGuest(rate, nowUs);
+    }
+    return kept.isFromSibling()
+        ? admission.admitFromSibling(rate, nowUs)
         : admission.admit(session, Need.NEWCOMER, rate, false, nowUs);
   }
 

@@ -17,6 +17,8 @@ import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteLists;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.Agenda;
 import com.lumendome.edge.site.session.BaseDemand;
 import com.lumendome.edge.site.session.BaseSchedule;
@@ -65,6 +67,9 @@ public final class Site implements PeerMachine {
   /** A larger site asks as many as empty it in so many ticks. */
   private static final int DRAIN_TICKS = 400;
 
+  /** Five seconds. A change of keeper takes up to three of the longest leases, and moves nobody. */
+  private static final int MOST_UNLEASED_TICKS = 200;
+
   /**
    * What a site works with.
    *
@@ -105,12 +110,16 @@ public final class Site implements PeerMachine {
   private final SiteMeter meter = new SiteMeter();
   private LinkSupply supply;
   private LinkShare share;
+  private List<String> siblings = List.of();
   private boolean draining;
   private boolean cutOff;
 
   /** An empty site has no session that would show it to be cut off. */
   private boolean reachesRegistrars = true;
 
+  private boolean hasHeardRegistrars;
+  private long unleasedTicks;
+  private Fitness fitness = Fitness.FIT;
   private boolean warming;
   private boolean cpuOnlyForBase;
   private long clearedAtUs;
@@ -133,7 +142,7 @@ public final class Site implements PeerMachine {
     traces = new TraceDesk(relay);
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
     watch = new NeighborWatch(ports.peers(), nowUs);
-    siteLists = new SiteLists(config.neighbors(), watch);
+    siteLists = new SiteLists(config.id(), config.neighbors(), watch);
     condition = new OwnCondition(roster, ports.runner());
     admission = new Admission(config, roster, watch, capacity, cpu, ports.runner());
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
@@ -149,6 +158,7 @@ public final class Site implements PeerMachine {
     SteeringView view =
         new SteeringView(
             config.id(),
+            () -> siblings,
             this::linkShare,
             roster,
             admission,
@@ -157,12 +167,12 @@ public final class Site implements PeerMachine {
             () ->
                 !draining
                     && !cutOff
-                    && reachesRegistrars
+                    && suitsNewcomers()
                     && !warming
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
     claims = new ClaimExchange(seats, ports.peers(), this::nearbySites, steering::otherSites);
-    line = new WaitingLine(admission, watch);
+    line = new WaitingLine(admission, watch, roster);
     arrivals =
         new Arrivals(
             config, ports, roster, admission, line, baseRates, steering, standbys, siteLists,
@@ -247,6 +257,7 @@ public final class Site implements PeerMachine {
   /** The connection has ended. */
   public void closed(Session session) {
     standbys.end(session.inUse());
+    line.keepPlaceOf(session.inUse(), clearedAtUs);
     roster.release(session.inUse());
   }
 
@@ -274,6 +285,14 @@ public final class Site implements PeerMachine {
   /** Says which of the neighbors are machines of this same site. Viewers turn to them first. */
   public void siblings(List<String> ids) {
     siteLists.changeSiblings(ids);
+    siblings = ids;
+  }
+
+  /**
+   * Says which site each other machine belongs to. At first each is taken for a site of its own.
+   */
+  public void sitesOfMachines(UnaryOperator<String> siteOf) {
+    siteLists.changeSites(siteOf);
   }
 
   /** Replaces the other sites that viewers may turn to; the best first. A site begins with none. */
@@ -318,6 +337,11 @@ public final class Site implements PeerMachine {
   /** While its code is still being compiled, a site invites nobody from another. */
   public void warming(boolean still) {
     warming = still;
+  }
+
+  /** Its neighbors, steering and the router all go by this. A site begins fit. */
+  public void fitness(Fitness latest) {
+    fitness = latest;
   }
 
   public boolean shortOfCpu() {
@@ -404,6 +428,8 @@ public final class Site implements PeerMachine {
         admission.demandAt(ports.allocator().price(), draining || condition.isUnheard(nowUs));
     share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
     budget.fill(share);
+    unleasedTicks = share.leased() || !reachesRegistrars ? 0 : unleasedTicks + 1;
+    budget.giveUpOnLease(lacksLease());
     capacity.resize(budget.bytesPerSecond());
     admission.resize(share);
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
@@ -457,8 +483,9 @@ public final class Site implements PeerMachine {
   public void keepUp(long nowUs) {
     shards.step(shard -> shard.review(nowUs));
     shards.all().forEach(shard -> shard.finished.forEach(it -> roster.review(it, nowUs)));
-    cutOff = shards.mostlyCutOff();
+    cutOff = shards.mostlyCutOff() || lacksLease();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
+    hasHeardRegistrars = hasHeardRegistrars || seats.firstGroupAnswers(nowUs);
     roster.tick(nowUs);
     seats.tick(nowUs);
     claims.tick(nowUs);
@@ -466,7 +493,7 @@ public final class Site implements PeerMachine {
     if (watch.tick(nowUs)) {
       long lateUs = Math.max(cpu.writesLateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
-      watch.report(condition.report(admission.offer(), draining, cutOff, lateUs, nowUs), nowUs);
+      watch.report(condition.report(offer(), draining, cutOff, lateUs, nowUs), nowUs);
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
@@ -476,6 +503,25 @@ public final class Site implements PeerMachine {
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
+  }
+
+  private boolean suitsNewcomers() {
+    return reachesRegistrars && fitness == Fitness.FIT;
+  }
+
+  private Offer offer() {
+    Offer offer = admission.offer();
+    if (fitness == Fitness.FOR_NOBODY) {
+      return new Offer(Room.NOBODY, 0, offer.capacity());
+    }
+    return offer.room() == Room.NEWCOMERS && !suitsNewcomers()
+        ? new Offer(Room.DISPLACED, offer.places(), offer.capacity())
+        : offer;
+  }
+
+  /** Whether it has long had no lease on its link, though it reaches the registrars. */
+  public boolean lacksLease() {
+    return unleasedTicks > MOST_UNLEASED_TICKS;
   }
 
   /** What the front door goes by. */
@@ -518,14 +564,19 @@ public final class Site implements PeerMachine {
     return (int) sessions.stream().filter(session -> session.bid() == null).count();
   }
 
+  /** Whether most of the first registrars have answered it at any time since it started. */
+  public boolean hasHeardRegistrars() {
+    return hasHeardRegistrars;
+  }
+
   /** The groups of registrars of which no majority has answered for a lease. */
   public List<List<String>> unreachableRegistrars(long nowUs) {
     return seats.unreachableGroups(nowUs);
   }
 
-  /** Whether a neighbor says that it cannot reach its registrars. */
+  /** Whether a neighbor site says that it is cut off too, and no neighbor can do better. */
   public boolean neighborIsCutOff() {
-    return watch.neighborIsCutOff();
+    return watch.neighborIsCutOff() && !watch.roomForNewcomers();
   }
 
   private List<String> nearbySites() {
@@ -541,6 +592,6 @@ public final class Site implements PeerMachine {
       Session other = roster.of(viewer);
       return other != null && other.isWatched(nowUs) ? 1 : 0;
     }
-    return draining ? 0 : admission.room();
+    return draining || fitness == Fitness.FOR_NOBODY ? 0 : admission.room();
   }
 }

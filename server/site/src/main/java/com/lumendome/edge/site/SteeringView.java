@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SteeringView(
     String id,
+    Supplier<List<String>> siblingIds,
     Supplier<LinkShare> share,
     Roster roster,
     Admission admission,
@@ -41,6 +42,11 @@ record SteeringView(
   @Override
   public <T, R> List<R> inParts(List<T> items, Function<List<T>, R> walk) {
     return ports.runner().inParts(items, walk);
+  }
+
+  @Override
+  public List<String> siblings() {
+    return siblingIds.get();
   }
 
   @Override

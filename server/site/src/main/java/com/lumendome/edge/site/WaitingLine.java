@@ -1,12 +1,14 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.session.AdmissionState.Ground;
+import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.YourTurn;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * The viewers that have found no place here or anywhere else. A place that comes free is kept for
@@ -22,14 +24,21 @@ final class WaitingLine {
   /** A viewer with no connection has given up after so long. */
   private static final long GONE_US = 2_000_000;
 
+  /** A page that is reloaded is back within this time. */
+  private static final long RELOAD_US = 5_000_000;
+
+  /** A player at the show's end has this long to save its last trace chunk. */
+  private static final long LAST_UPLOAD_US = 3_000_000;
+
   private static final long SWEEP_EVERY_US = 1_000_000;
   private static final long NOT_CALLED = Long.MAX_VALUE;
 
   private final Admission admission;
   private final NeighborWatch watch;
+  private final Roster roster;
 
   /** By viewer, the longest waiting first. */
-  private final Map<String, Waiter> line = new LinkedHashMap<>();
+  private final SequencedMap<String, Waiter> line = new LinkedHashMap<>();
 
   private int called;
   private double calledBaseRate;
@@ -41,6 +50,9 @@ final class WaitingLine {
     final long askedAtUs;
     long calledAtUs = NOT_CALLED;
 
+    /** It was not refused, but had a place until its connection ended. */
+    boolean hadPlace;
+
     Waiter(Session refused, double baseRate, long askedAtUs) {
       this.refused = refused;
       this.baseRate = baseRate;
@@ -48,12 +60,16 @@ final class WaitingLine {
     }
 
     boolean isGone(long nowUs) {
+      if (hadPlace) {
+        return nowUs - askedAtUs > RELOAD_US;
+      }
       return nowUs - KEPT_US > calledAtUs
           || (!refused.inUse().open() && nowUs - askedAtUs > GONE_US);
     }
   }
 
-  WaitingLine(Admission admission, NeighborWatch watch) {
+  WaitingLine(Admission admission, NeighborWatch watch, Roster roster) {
+    this.roster = roster;
     this.admission = admission;
     this.watch = watch;
   }
@@ -63,6 +79,31 @@ final class WaitingLine {
     if (line.size() < MAX || line.containsKey(refused.viewer)) {
       line.put(refused.viewer, new Waiter(refused, baseRate, nowUs));
     }
+  }
+
+  /** A connection is ending. If that was unasked and others wait, its place is kept for a while. */
+  void keepPlaceOf(Session session, long nowUs) {
+    if (!line.isEmpty()
+        && session.equals(roster.of(session.viewer))
+        && session.place().ground != Ground.GUEST
+        && !Roster.isSent(session)
+        && !hasStoppedWatching(session)) {
+      Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
+      waiter.hadPlace = true;
+      line.putFirst(session.viewer, waiter);
+    }
+  }
+
+  /** A player that has reached the end, or is leaving, stands still and bids for nothing. */
+  private static boolean hasStoppedWatching(Session session) {
+    return session.bid() != null
+        && session.playhead().paused()
+        && session.bid().windows().isEmpty();
+  }
+
+  boolean keepsPlaceOf(String viewer) {
+    Waiter waiter = line.get(viewer);
+    return waiter != null && waiter.hadPlace;
   }
 
   void leave(String viewer) {
@@ -80,11 +121,14 @@ final class WaitingLine {
   }
 
   void tick(long nowUs) {
+    call(nowUs);
     if (nowUs >= sweepAtUs) {
       sweepAtUs = nowUs + SWEEP_EVERY_US;
       line.values().removeIf(waiter -> waiter.isGone(nowUs));
+      if (line.size() > called) {
+        roster.dismissFinished(line.size() - called, nowUs - LAST_UPLOAD_US);
+      }
     }
-    call(nowUs);
   }
 
   /** Calls as many as there are places for. */

@@ -21,6 +21,7 @@ record Census(
     long atUs,
     List<Steerable> staying,
     Map<String, List<Steerable>> guests,
+    List<String> siblings,
     Set<Digest> shows,
     LinkPrice price) {
 
@@ -70,11 +71,15 @@ record Census(
         mode == SteeringMode.LOAD
             ? new LinkPrice(staying.size(), site.linkRate())
             : LinkPrice.of(parts.stream().map(Part::rates).toList(), rate);
-    return new Census(mode, nowUs, staying, guests, shows, price.with(arriving));
+    return new Census(mode, nowUs, staying, guests, site.siblings(), shows, price.with(arriving));
   }
 
+  /** Those of other sites, and not of this site's other machines. */
   int guestCount() {
-    return guests.values().stream().mapToInt(List::size).sum();
+    return guests.entrySet().stream()
+        .filter(home -> !siblings.contains(home.getKey()))
+        .mapToInt(home -> home.getValue().size())
+        .sum();
   }
 
   /** What a viewer adds to a price. */

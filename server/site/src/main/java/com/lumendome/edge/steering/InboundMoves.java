@@ -71,7 +71,7 @@ final class InboundMoves {
   Quote quote(String asker, Census census, int maxGuests, double level, long nowUs) {
     Quote brief = brief(asker, census.price(), census, maxGuests, nowUs);
     Obstacle obstacle = maxGuests < 0 ? Obstacle.NOT_STEERING : capacity.obstacle();
-    if (obstacle == Obstacle.NONE && hostedAndExpected(census) >= maxGuests) {
+    if (obstacle == Obstacle.NONE && roomFor(asker, census, maxGuests) <= 0) {
       obstacle = Obstacle.NO_ROOM;
     }
     Set<Integer> shows = new LinkedHashSet<>();
@@ -104,7 +104,9 @@ final class InboundMoves {
       String home = proposal.returning() ? null : named;
       boolean inReach = named.equals(from) || reach.hostsOf(named).containsKey(site.id());
       double price = census.price().valueWith(budgets + viewer.budget());
-      if ((home == null || inReach)
+      boolean needsOwnRoom = !isForeign(home) && isForeign(from);
+      if ((!needsOwnRoom || ownRoom() > 0)
+          && (home == null || (inReach && roomFor(home, census, maxGuests) > 0))
           && price + termsOf(home, nowUs).surcharge() <= viewer.ceiling()
           && site.hasShow(viewer.show())) {
         expected.put(viewer.viewer(), new Place(from, home, viewer, nowUs + PLACE_KEPT_US));
@@ -127,6 +129,8 @@ final class InboundMoves {
     History history = histories.merge(viewer, place.viewer().past().history(), nowUs);
     histories.put(viewer, place.home() == null ? history : history.movedAway(), nowUs);
     Residence residence = new Residence(place.home(), true, true);
+    residence.foreign = isForeign(place.home());
+    residence.fromSibling = site.siblings().contains(place.from());
     residence.homeRoundTripMs = place.viewer().roundTripMs();
     residence.formerLevel = place.viewer().past().level();
     return residence;
@@ -140,21 +144,37 @@ final class InboundMoves {
 
   private Quote brief(String asker, LinkPrice price, Census census, int maxGuests, long nowUs) {
     int atOnce = Math.max(0, MAX_EXPECTED - expected.size());
-    long returning = expected.values().stream().filter(place -> place.home() == null).count();
     Obstacle obstacle = capacity.obstacle();
     // Poor sources are in the price. A lack of CPU is too, but each arrival costs a handshake.
     boolean takesOwn = obstacle == Obstacle.NONE || obstacle == Obstacle.SHORT_OF_SOURCES;
     return new Quote(
         price,
-        obstacle == Obstacle.NONE
-            ? Math.clamp(maxGuests - hostedAndExpected(census), 0, atOnce)
-            : 0,
-        takesOwn ? Math.clamp(site.ownRoom() - returning, 0, atOnce) : 0,
+        obstacle == Obstacle.NONE ? Math.clamp(roomFor(asker, census, maxGuests), 0, atOnce) : 0,
+        takesOwn ? Math.clamp(isForeign(asker) ? ownRoom() : atOnce, 0, atOnce) : 0,
         termsOf(asker, nowUs).detourMs(),
         null);
   }
 
-  private long hostedAndExpected(Census census) {
-    return census.guestCount() + expected.values().stream().filter(it -> it.home() != null).count();
+  /**
+   * How many more of this home's viewers fit. A sibling's have their places in the site already.
+   */
+  private long roomFor(String home, Census census, int maxGuests) {
+    if (maxGuests >= 0 && !isForeign(home)) {
+      return MAX_EXPECTED;
+    }
+    long coming = expected.values().stream().filter(it -> isForeign(it.home())).count();
+    return maxGuests - coming - census.guestCount();
+  }
+
+  /** How many more of the site's own viewers may come back from other sites. */
+  private long ownRoom() {
+    return site.ownRoom()
+        - expected.values().stream()
+            .filter(it -> !isForeign(it.home()) && isForeign(it.from()))
+            .count();
+  }
+
+  private boolean isForeign(@Nullable String home) {
+    return home != null && !site.siblings().contains(home);
   }
 }

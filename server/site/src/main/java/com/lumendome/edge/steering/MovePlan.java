@@ -83,8 +83,10 @@ final class MovePlan {
     int excess = excessGuests;
     List<Steerable> guests = census.guests().values().stream().flatMap(List::stream).toList();
     for (Mover guest : movers(guests, it -> excessGuests > 0 || isWorseOff(it))) {
-      if (excess > 0 || isWorseOff(guest.viewer())) {
-        excess -= offer(guest, true, true) || offer(guest, false, true) ? 1 : 0;
+      boolean counts = !census.siblings().contains(homeOf(guest.viewer()));
+      if ((counts && excess > 0) || isWorseOff(guest.viewer())) {
+        boolean offered = offer(guest, true, true) || offer(guest, false, true);
+        excess -= counts && offered ? 1 : 0;
       }
     }
     offerIfCheaper(guests, true);

@@ -13,6 +13,11 @@ public final class Residence {
   /** Whether steering has brought it here. */
   final boolean invited;
 
+  /** Whether its home is in another site, and not this machine or a sibling. */
+  boolean foreign;
+
+  boolean fromSibling;
+
   final Picture picture = new Picture();
 
   /** For a guest: its round trip at home, or 0, and its level before it came, or NaN. */
@@ -43,6 +48,16 @@ public final class Residence {
 
   public boolean isGuest() {
     return home != null;
+  }
+
+  /** Whether it counts against {@code max_guests}, and not against the site's capacity. */
+  public boolean isForeign() {
+    return foreign;
+  }
+
+  /** Whether another machine of this site has sent it. */
+  public boolean isFromSibling() {
+    return fromSibling;
   }
 
   /** Whether it is on its way to a site that has been told of its debt. */

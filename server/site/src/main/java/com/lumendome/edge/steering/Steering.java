@@ -198,7 +198,14 @@ public final class Steering implements PeerMachine {
   private int maxGuests(SteeringMode senders) {
     return config.mode() == SteeringMode.OFF || config.mode() != senders
         ? -1
-        : Math.min(site.guestLimit(), config.maxGuests().orElse(Integer.MAX_VALUE));
+        : Math.min(site.guestLimit(), partOf(config.maxGuests().orElse(Integer.MAX_VALUE)));
+  }
+
+  /** This machine's part of a limit of the whole site. The first by id take what is left over. */
+  private int partOf(int limit) {
+    int machines = site.siblings().size() + 1;
+    long before = site.siblings().stream().filter(id -> id.compareTo(site.id()) < 0).count();
+    return limit / machines + (before < limit % machines ? 1 : 0);
   }
 
   private Dealings dealings(String id, int guests) {

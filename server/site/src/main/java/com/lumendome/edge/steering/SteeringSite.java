@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 public interface SteeringSite {
   String id();
 
+  /**
+   * The other machines of its site. Their viewers are steered as guests are, since each player
+   * knows one machine as its home, but they count against the site's capacity and not as guests.
+   */
+  default List<String> siblings() {
+    return List.of();
+  }
+
   /** Those that it has admitted, oldest first. */
   List<? extends Steerable> viewers();
 

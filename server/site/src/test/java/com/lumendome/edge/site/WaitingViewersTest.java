@@ -9,7 +9,9 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Pace;
+import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.YourTurn;
+import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +33,7 @@ class WaitingViewersTest {
     fill();
     Viewer first = ask("first");
     Viewer second = ask("second");
-    rig.site.closed(playing.getLast().session);
+    leave(playing.getLast());
     rig.run(50);
 
     assertThat(first.got(YourTurn.class)).hasSize(1);
@@ -46,7 +48,7 @@ class WaitingViewersTest {
     fill();
     ask("first");
     Viewer second = ask("second");
-    rig.site.closed(playing.getLast().session);
+    leave(playing.getLast());
     rig.run(1_300);
     assertThat(second.got(YourTurn.class)).isEmpty();
     rig.run(100);
@@ -59,8 +61,8 @@ class WaitingViewersTest {
   void placesThatNobodyWaitsForAreOpenToAll() {
     fill();
     ask("first");
-    rig.site.closed(playing.removeLast().session);
-    rig.site.closed(playing.removeLast().session);
+    leave(playing.removeLast());
+    leave(playing.removeLast());
     rig.run(50);
 
     assertThat(isRefused(ask("newcomer"))).isFalse();
@@ -87,6 +89,70 @@ class WaitingViewersTest {
     rig.run(60_100);
 
     assertThat(viewer.closed).isTrue();
+  }
+
+  @Test
+  void aViewerWhoReloadsKeepsItsPlace() {
+    fill();
+    Viewer first = ask("first");
+    rig.site.closed(playing.getLast().session);
+    rig.run(4_900);
+
+    assertThat(first.got(YourTurn.class)).isEmpty();
+    assertThat(isRefused(ask("first"))).isTrue();
+    assertThat(isRefused(rig.join(playing.getLast().session.viewer, Need.NEWCOMER))).isFalse();
+  }
+
+  @Test
+  void aClosedTabsPlaceComesFreeAfterFiveSeconds() {
+    fill();
+    Viewer first = ask("first");
+    rig.site.closed(playing.getLast().session);
+    rig.run(5_100);
+
+    assertThat(first.got(YourTurn.class)).hasSize(1);
+    assertThat(isRefused(ask("first"))).isFalse();
+  }
+
+  @Test
+  void aViewerAtTheEndGivesItsPlaceUpOnlyToOneWhoWaits() {
+    fill();
+    playing.forEach(this::reachTheEnd);
+    rig.run(10_000);
+    assertThat(playing).noneMatch(viewer -> viewer.closed);
+
+    Viewer first = ask("first");
+    rig.run(1_100);
+    assertThat(first.got(YourTurn.class)).hasSize(1);
+    assertThat(isRefused(ask("first"))).isFalse();
+    rig.run(2_000);
+    assertThat(playing)
+        .flatMap(viewer -> viewer.got(Goodbye.class))
+        .singleElement()
+        .as("with a counter that is not its own, the player stays away")
+        .matches(goodbye -> goodbye.reason() == Reason.IDLE && goodbye.counter() > 1);
+  }
+
+  @Test
+  void butItHasTimeForItsLastUploadAndAPauseCostsNoPlace() {
+    fill();
+    ask("first");
+    ask("second");
+    playing.forEach(viewer -> viewer.paused = true);
+    reachTheEnd(playing.getLast());
+    rig.run(3_000);
+    assertThat(playing).noneMatch(viewer -> viewer.closed);
+    rig.run(3_000);
+    assertThat(playing).filteredOn(viewer -> viewer.closed).containsExactly(playing.getLast());
+  }
+
+  private void reachTheEnd(Viewer viewer) {
+    viewer.paused = true;
+    viewer.startUs = rig.nowUs - SiteRig.SEGMENTS * 1_000_000L;
+  }
+
+  private void leave(Viewer viewer) {
+    rig.site.receive(viewer.session, new ViewerMessage.Rest(), rig.nowUs);
   }
 
   /** Leaves nobody in line. */

@@ -147,6 +147,7 @@ final class Region {
     final Map<String, Double> balances = new HashMap<>();
     final Steering steering;
     final String id;
+    List<String> siblings = List.of();
     Obstacle obstacle = Obstacle.NONE;
     double capacityShare = 1;
     boolean lacksSources;
@@ -194,6 +195,11 @@ final class Region {
     public List<Viewer> viewers() {
       walks++;
       return viewers;
+    }
+
+    @Override
+    public List<String> siblings() {
+      return siblings;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.monitoring;
 
+import com.lumendome.edge.site.Fitness;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.lease.LinkStatus;
 import com.lumendome.node.Background;
@@ -32,8 +33,17 @@ public final class SiteHealth implements AutoCloseable {
   /** The other nodes may be starting too. */
   private static final long START_US = 8_000_000;
 
+  /** Viewers who come sooner wait for a site that is about to catch up. */
+  private static final long FIT_AT_FIRST_MS = 2_000;
+
+  private static final long FITNESS_MS = 100;
+
   private record Contact(
-      List<List<String>> unreachable, boolean neighborIsCutOff, LinkStatus link, long atUs) {}
+      List<List<String>> unreachable,
+      boolean neighborIsCutOff,
+      boolean lacksLease,
+      LinkStatus link,
+      long atUs) {}
 
   private final Node node;
   private final NodeAccess access;
@@ -59,12 +69,30 @@ public final class SiteHealth implements AutoCloseable {
                         new Contact(
                             site.unreachableRegistrars(nowUs),
                             site.neighborIsCutOff(),
+                            site.lacksLease(),
                             link.apply(nowUs),
                             nowUs))
                 .thenAccept(contact -> timer.execute(() -> look(contact))),
         1,
         1,
         TimeUnit.SECONDS);
+    timer.scheduleWithFixedDelay(
+        () -> {
+          Fitness fitness = fitness();
+          node.loop().execute(_ -> site.fitness(fitness));
+        },
+        FIT_AT_FIRST_MS,
+        FITNESS_MS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private Fitness fitness() {
+    if (!access.informed()) {
+      return Fitness.FOR_NOBODY;
+    }
+    return node.parts().problem().isEmpty() && access.hasHeardAnOrigin()
+        ? Fitness.FIT
+        : Fitness.NOT_FOR_NEWCOMERS;
   }
 
   @Override
@@ -76,7 +104,7 @@ public final class SiteHealth implements AutoCloseable {
     lookAtKeys();
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
-    lookAtLink(contact.link(), !contact.unreachable().contains(groups.getFirst()));
+    lookAtLink(contact.link(), contact.lacksLease());
     hasHadRegistrars |=
         contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
     for (List<String> group : groups) {
@@ -98,18 +126,20 @@ public final class SiteHealth implements AutoCloseable {
     }
   }
 
-  private void lookAtLink(LinkStatus link, boolean hasRegistrars) {
+  private void lookAtLink(LinkStatus link, boolean lacksLease) {
     if (failsLong(SIBLINGS, !link.silent().isEmpty())) {
       String why =
           "it does not hear %s, for which a part of the link stays set aside"
               .formatted(String.join(", ", link.silent()));
       node.parts().isSilent(SIBLINGS, why);
     }
-    if (failsLong(LEASE, hasRegistrars && !link.leased())) {
+    if (lacksLease) {
       String why =
           "the machine that divides the link of %s does not answer, or their cluster files list other edges"
               .formatted(link.site());
-      node.parts().isSilent(LEASE, why);
+      node.parts().isSilentAndStopsNode(LEASE, why);
+    } else {
+      node.parts().works(LEASE);
     }
   }
 

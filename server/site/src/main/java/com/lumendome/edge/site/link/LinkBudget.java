@@ -29,6 +29,7 @@ public final class LinkBudget {
 
   private final List<LinkSlice> slices = new ArrayList<>();
   private double bytesPerSecond;
+  private boolean leaseIsLost;
   private boolean leased = true;
   private boolean started;
   private long openedAtUs;
@@ -83,6 +84,15 @@ public final class LinkBudget {
     owed = Math.min(owed - repaid, (long) bytesPerSecond);
     left = bytes - repaid;
     peerBytes = 0;
+  }
+
+  /** Says whether a lease has been lacking for so long that viewers should not wait for one. */
+  public void giveUpOnLease(boolean lost) {
+    leaseIsLost = lost;
+  }
+
+  boolean leaseIsLost() {
+    return leaseIsLost;
   }
 
   /** Gives up all but so much of what the tick has left. */

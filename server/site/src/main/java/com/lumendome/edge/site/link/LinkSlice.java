@@ -56,6 +56,11 @@ public final class LinkSlice {
     return tick.untilUs();
   }
 
+  /** See {@link LinkBudget#giveUpOnLease}. */
+  public boolean leaseIsLost() {
+    return tick.leaseIsLost();
+  }
+
   public long left() {
     return own + tick.left();
   }

@@ -274,9 +274,15 @@ public final class NeighborWatch {
     return anyNeighbor(site -> site.takesNewcomers() && awakeUs - site.roomSinceUs > STEADY_US);
   }
 
+  /**
+   * The machines of a site share its path to the registrars, so they say nothing of other sites.
+   */
   public boolean neighborIsCutOff() {
-    return anyNeighbor(
-        site -> site.last != null && !site.lost() && site.last.condition == Condition.CUT_OFF);
+    return neighbors.stream()
+        .filter(id -> !siblings.contains(id))
+        .map(this::watched)
+        .anyMatch(
+            site -> site.last != null && !site.lost() && site.last.condition == Condition.CUT_OFF);
   }
 
   /** Whether this site's own viewers have somewhere to go. */

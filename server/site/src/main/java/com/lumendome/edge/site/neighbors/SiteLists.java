@@ -2,20 +2,25 @@ package com.lumendome.edge.site.neighbors;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.lumendome.node.fleet.FleetMap;
 import com.lumendome.node.fleet.Refuge;
+import com.lumendome.node.fleet.Shortlist;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Refuges;
-import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** What viewers are told of the sites that they would move to, and of the room there. */
 public final class SiteLists {
@@ -25,17 +30,23 @@ public final class SiteLists {
   /** So many refuges with room share a site's viewers. journal/refuges.md compares other counts. */
   private static final int OPEN_REFUGES = 8;
 
+  /** Of each other site. A player has five dials, and must have some left if that site dies too. */
+  private static final int OPEN_MACHINES = 3;
+
+  private final String self;
   private final NeighborWatch watch;
   private Map<String, String> neighborAddresses = Map.of();
   private List<String> siblings = List.of();
   private List<Refuge> ranking = List.of();
   private UnaryOperator<String> addressOf = UnaryOperator.identity();
+  private UnaryOperator<String> siteOf = UnaryOperator.identity();
   private Neighbors neighbors = new Neighbors(List.of());
   private Refuges refuges = new Refuges(List.of());
   private Neighbors both = neighbors;
   private int version;
 
-  public SiteLists(Map<String, String> neighborAddresses, NeighborWatch watch) {
+  public SiteLists(String self, Map<String, String> neighborAddresses, NeighborWatch watch) {
+    this.self = self;
     this.watch = watch;
     changeNeighbors(neighborAddresses);
     update(false);
@@ -49,6 +60,11 @@ public final class SiteLists {
   public void changeSiblings(List<String> latest) {
     siblings = latest;
     watch.changeSiblings(latest);
+  }
+
+  /** Takes the site that each machine belongs to. */
+  public void changeSites(UnaryOperator<String> latest) {
+    siteOf = latest;
   }
 
   /** Takes all other sites but the neighbors, the best first. */
@@ -75,42 +91,75 @@ public final class SiteLists {
     // The viewers of a machine that has siblings are to stay in the site, so to them its neighbor
     // sites are the first of the refuges.
     Predicate<String> isNear = id -> siblings.isEmpty() || siblings.contains(id);
-    List<Neighbor> near = neighborsThat(isNear, cutOff).limit(Neighbors.MAX).toList();
-    List<Neighbor> far =
-        Stream.concat(
-                neighborsThat(isNear.negate(), cutOff).limit(Neighbors.MAX - OPEN_REFUGES),
-                chooseRefuges(cutOff).stream())
-            .limit(Neighbors.MAX)
-            .toList();
-    if (differ(near, neighbors.sites()) || differ(far, refuges.sites())) {
-      neighbors = new Neighbors(near);
-      refuges = new Refuges(far);
+    Map<String, Neighbor> near = neighborsThat(isNear, cutOff);
+    Map<String, Neighbor> far = neighborsThat(isNear.negate(), cutOff);
+    cut(far, Neighbors.MAX - Math.min(OPEN_REFUGES, ranking.size()));
+    far.putAll(chooseRefuges(cutOff));
+    List<Neighbor> nearList = cut(near, Neighbors.MAX);
+    List<Neighbor> farList = cut(far, Neighbors.MAX);
+    if (differ(nearList, neighbors.sites()) || differ(farList, refuges.sites())) {
+      neighbors = new Neighbors(nearList);
+      refuges = new Refuges(farList);
       // A client that has only this list draws by room, and so turns to a refuge last.
-      Stream<Neighbor> last =
-          far.stream().map(it -> new Neighbor(it.address(), Math.min(1, it.room())));
-      both = new Neighbors(Stream.concat(near.stream(), last).limit(Neighbors.MAX).toList());
+      far.forEach((id, it) -> near.put(id, new Neighbor(it.address(), Math.min(1, it.room()))));
+      both = new Neighbors(cut(near, Neighbors.MAX));
       version++;
     }
   }
 
-  private Stream<Neighbor> neighborsThat(Predicate<String> test, boolean cutOff) {
-    return neighborAddresses.entrySet().stream()
-        .filter(site -> test.test(site.getKey()))
-        .map(site -> new Neighbor(site.getValue(), watch.placesAt(site.getKey(), cutOff)));
+  /** Leaves at most so many in the map, and returns them. */
+  private List<Neighbor> cut(Map<String, Neighbor> byId, int most) {
+    Predicate<String> hasRoom = id -> Objects.requireNonNull(byId.get(id)).room() > 0;
+    byId.keySet().retainAll(Shortlist.of(List.copyOf(byId.keySet()), most, siteOf, hasRoom));
+    return List.copyOf(byId.values());
+  }
+
+  private Map<String, Neighbor> neighborsThat(Predicate<String> test, boolean cutOff) {
+    Map<String, Neighbor> chosen = new LinkedHashMap<>();
+    neighborAddresses.forEach(
+        (id, address) -> chosen.put(id, new Neighbor(address, watch.placesAt(id, cutOff))));
+    chosen.keySet().removeIf(test.negate());
+    Map<String, List<String>> openBySite =
+        chosen.keySet().stream()
+            .filter(id -> !siblings.contains(id) && watch.placesAt(id, cutOff) > 0)
+            .collect(Collectors.groupingBy(siteOf));
+    openBySite.values().forEach(machines -> letFewStandFor(machines, chosen));
+    return chosen;
+  }
+
+  /**
+   * They offer the room of all. Each machine draws other ones, so a whole site's viewers spread.
+   */
+  private void letFewStandFor(List<String> machines, Map<String, Neighbor> chosen) {
+    machines.stream()
+        .sorted(Comparator.comparingDouble(id -> FleetMap.draw(self, id)))
+        .skip(OPEN_MACHINES)
+        .forEach(chosen::remove);
+    double factor = Math.max(1, (double) machines.size() / OPEN_MACHINES);
+    machines.forEach(
+        id ->
+            chosen.computeIfPresent(
+                id, (_, it) -> new Neighbor(it.address(), (int) (it.room() * factor))));
   }
 
   /** The next in rank makes up for each that is down or full. */
-  private List<Neighbor> chooseRefuges(boolean cutOff) {
-    List<Neighbor> chosen = new ArrayList<>();
+  private Map<String, Neighbor> chooseRefuges(boolean cutOff) {
+    Map<String, Neighbor> chosen = new LinkedHashMap<>();
+    Map<String, Integer> openBySite = new HashMap<>();
     int open = 0;
     for (Refuge refuge : ranking) {
-      if (open == OPEN_REFUGES || chosen.size() == Neighbors.MAX) {
+      String site = siteOf.apply(refuge.id());
+      if (open == OPEN_REFUGES
+          || (openBySite.size() == Neighbors.MAX && !openBySite.containsKey(site))) {
         break;
       }
-      watch.relyOn(refuge.id());
-      int room = (int) Math.ceil(watch.placesAt(refuge.id(), cutOff) * refuge.closeness());
-      chosen.add(new Neighbor(addressOf.apply(refuge.id()), room));
-      open += room > 0 ? 1 : 0;
+      if (openBySite.getOrDefault(site, 0) < OPEN_MACHINES) {
+        watch.relyOn(refuge.id());
+        int room = (int) Math.ceil(watch.placesAt(refuge.id(), cutOff) * refuge.closeness());
+        chosen.put(refuge.id(), new Neighbor(addressOf.apply(refuge.id()), room));
+        openBySite.merge(site, Math.min(1, room), Integer::sum);
+        open += Math.min(1, room);
+      }
     }
     return chosen;
   }

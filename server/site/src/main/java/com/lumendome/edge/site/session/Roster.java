@@ -2,6 +2,7 @@ package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.ViewerPath;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.seats.Seat;
@@ -144,6 +145,16 @@ public final class Roster {
     }
   }
 
+  /** Ends up to so many sessions that had reached the show's end by then. */
+  public void dismissFinished(int most, long byUs) {
+    for (Session session :
+        sessions().stream().filter(it -> it.hadFinishedBy(byUs)).limit(most).toList()) {
+      // After a counter that is not its own, a player stays away until it needs something.
+      long rival = session.hello.counter() % Hello.MAX_COUNTER + 1;
+      dismiss(session, new Goodbye(Reason.IDLE, rival, "the show has ended, and others wait"));
+    }
+  }
+
   /** Ends a session for another of its viewer, which has just come. */
   public void displace(Session loser, Session winner, long nowUs) {
     loser.outbox.sendConfirmations();
@@ -199,7 +210,8 @@ public final class Roster {
     return seat != null && seat.supersededBy() >= 0 && (seat.isOutlasted() || isSent(session));
   }
 
-  private static boolean isSent(Session session) {
+  /** Whether the site has asked it to go elsewhere. */
+  public static boolean isSent(Session session) {
     return session.askedToLeave() || session.residence().isMoving();
   }
 

@@ -113,6 +113,8 @@ public final class Session {
   private final Agenda.Entry entry;
   private long bidAtUs;
 
+  private long finishedAtUs = Long.MAX_VALUE;
+
   /** When its last long silence ended. */
   private long backAtUs = Long.MIN_VALUE / 2;
 
@@ -245,6 +247,8 @@ public final class Session {
       stream.follow(playhead, latest);
     }
     playhead = latest;
+    boolean atTheEnd = stream != null && latest.positionMs() >= stream.segments * Grid.SEGMENT_MS;
+    finishedAtUs = atTheEnd ? Math.min(finishedAtUs, nowUs) : Long.MAX_VALUE;
     backAtUs = clock.silentUs(nowUs) >= LIVE_US ? nowUs : backAtUs;
     playsUntilUs = latest.paused() ? nowUs : nowUs + LIVE_US;
     proven = bid != null && nowUs - backAtUs >= BACKLOG_US;
@@ -344,7 +348,9 @@ public final class Session {
   /** Decides whether this tick may grant to the viewer, and tells it of a change at once. */
   private void checkSeat(LinkSlice tick, long nowUs) {
     Standing latest = Standing.WAITING;
-    if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
+    if (seat != null && tick.leaseIsLost()) {
+      latest = Standing.CUT_OFF;
+    } else if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
       latest = Standing.SEATED;
     } else if (seat != null && seat.unreachable(nowUs)) {
       latest = Standing.CUT_OFF;
@@ -435,6 +441,11 @@ public final class Session {
 
   public Pose pose() {
     return bid == null ? Pose.FRONT : bid.pose();
+  }
+
+  /** Whether its playhead has stood at the show's end since then. */
+  public boolean hadFinishedBy(long atUs) {
+    return finishedAtUs <= atUs;
   }
 
   /** Whether it is neither paused nor silent. */

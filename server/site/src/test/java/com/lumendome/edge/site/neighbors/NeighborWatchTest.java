@@ -50,6 +50,19 @@ class NeighborWatchTest {
   }
 
   @Test
+  void aSiblingThatIsCutOffTooIsNoExcuse() {
+    watch.change(Set.of("sibling", "s2"));
+    watch.changeSiblings(List.of("sibling"));
+    byte[] cutOff =
+        SiteReport.of(Condition.CUT_OFF, new Offer(Room.NOBODY, 0, 10), List.of()).encode();
+    watch.receive("s2", REPORT.encode());
+    watch.receive("sibling", cutOff);
+    assertThat(watch.neighborIsCutOff()).isFalse();
+    watch.receive("s2", cutOff);
+    assertThat(watch.neighborIsCutOff()).isTrue();
+  }
+
+  @Test
   void aNeighborThatHasJustComeBackIsNotReliedOnForFiveSeconds() {
     watch.change(Set.of("s2"));
     hear(1);
@@ -132,7 +145,7 @@ class NeighborWatchTest {
 
   @Test
   void theNextInRankMakesUpForADeadRefugeAndAnEarlierClientFindsThemAmongTheNeighbors() {
-    SiteLists lists = new SiteLists(Map.of("s2", "s2"), watch);
+    SiteLists lists = new SiteLists("s1", Map.of("s2", "s2"), watch);
     List<String> far = IntStream.range(0, 20).mapToObj(n -> "r" + n).toList();
     lists.changeRefuges(far.stream().map(id -> new Refuge(id, 0.5, false)).toList(), id -> id);
     lists.update(false);

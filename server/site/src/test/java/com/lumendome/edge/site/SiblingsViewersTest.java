@@ -1,0 +1,40 @@
+package com.lumendome.edge.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.auction.Auction;
+import com.lumendome.edge.steering.Inquiries;
+import com.lumendome.edge.steering.Reach;
+import com.lumendome.edge.steering.SteeringConfig;
+import com.lumendome.node.config.SteeringMode;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SiblingsViewersTest {
+  private final SiteRig rig = new SiteRig(new Auction());
+
+  @ParameterizedTest
+  @CsvSource({"sibling, 7", "s2, 10"})
+  void aSiblingsViewersTakePlacesAndAnotherSitesDoNot(String sender, int placesLeft) {
+    rig.site.siblings(List.of("sibling"));
+    rig.site.steer(
+        new SteeringConfig(SteeringMode.PRICE, OptionalInt.empty(), new Reach(Map.of())));
+    rig.run(4_000);
+    rig.abilities = Set.of(Ability.INVITED);
+    for (String viewer : List.of("ann", "bob", "cy")) {
+      rig.site.receive(sender, Inquiries.propose(viewer, SiteRig.SHOW), rig.nowUs);
+      rig.join(viewer, Hello.Need.NEWCOMER);
+    }
+    assertThat(rig.site.viewers()).isEqualTo(3);
+
+    rig.abilities = Set.of();
+    rig.join(20);
+    assertThat(rig.site.viewers()).isEqualTo(3 + placesLeft);
+  }
+}
