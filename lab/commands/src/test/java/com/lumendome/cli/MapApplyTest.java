@@ -10,6 +10,7 @@ import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
@@ -97,6 +98,19 @@ class MapApplyTest {
 
     assertThat(MapClient.forNode(ClusterFile.read(machines), "s2", machines).dataFolder("s2"))
         .isEqualTo(folder.resolve("disk"));
+  }
+
+  @Test
+  void aVersionThatARestoreHasGivenOutAgainIsNotTakenForTheFiles() throws IOException {
+    runOn(LONE);
+    MapText.setSites(operators, layout, TWO_SITES);
+    MapInFile lost = new MapInFile(operators);
+    lost.setVersion(new MapEdition("", 0, 1, MapEdition.pack(lost.asWritten())));
+
+    assertThat(apply(2, TWO_SITES.replace("8000", "7000"))).contains("another map 1");
+
+    assertThat(InProcess.lumen(operators, 0, "map pull")).contains("s2: removed");
+    apply(0, LONE.replace("8000", "7000"));
   }
 
   @Test

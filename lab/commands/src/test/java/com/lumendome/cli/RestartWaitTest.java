@@ -87,6 +87,7 @@ class RestartWaitTest {
                 Node.VERSION,
                 "",
                 null,
+                null,
                 Map.of()));
     try (exchange) {
       exchange.sendResponseHeaders(200, status.length);

@@ -29,7 +29,12 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
+import com.lumendome.node.config.TypedInput;
+import com.lumendome.node.http.HttpError;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -96,10 +101,22 @@ public final class Lumen {
     CommandLine lumen = new CommandLine(new Lumen());
     Extension.installed().ifPresent(more -> more.commands().forEach(lumen::addSubcommand));
     return lumen
+        .registerConverter(OffsetDateTime.class, converter(TypedInput::time))
+        .registerConverter(Path.class, converter(text -> TypedInput.path(text, Path.of(""))))
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(Lumen::badOption)
         .setExecutionExceptionHandler((e, command, _) -> failed(e, command));
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> reader) {
+    return text -> {
+      try {
+        return reader.apply(text);
+      } catch (BadInputException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
   }
 
   private static int badOption(ParameterException e, String[] args) {
@@ -116,6 +133,7 @@ public final class Lumen {
       e.printStackTrace(command.getErr());
     }
     return e instanceof BadInputException
+            || (e instanceof HttpError refusal && refusal.status() == 400)
             || Extension.installed().filter(more -> more.isBadInput(e)).isPresent()
         ? ExitStatus.BAD_INPUT
         : ExitStatus.FAILED;

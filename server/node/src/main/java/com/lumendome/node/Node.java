@@ -67,6 +67,7 @@ public final class Node implements AutoCloseable {
   private final Routes routes = new Routes();
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
   private final LiveConfig config;
+  private volatile @Nullable String addressRanges;
   private final MachineLoop loop;
   private final Network network;
   private final SocketPeers peers;
@@ -216,6 +217,11 @@ public final class Node implements AutoCloseable {
     problem = check;
   }
 
+  /** See {@link NodeStatus#addressRanges}. */
+  public void routesBy(String rangesDigest) {
+    addressRanges = rangesDigest;
+  }
+
   /** Gives the role's part of the status, as a record or a map. Called like the readiness check. */
   public void describeWith(Callable<Object> description) {
     detail = description;
@@ -322,6 +328,7 @@ public final class Node implements AutoCloseable {
         VERSION,
         config.settingsDigest(),
         config.mapUsed(),
+        addressRanges,
         detail.call());
   }
 

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param settings the {@link ClusterFile#settingsDigest digest} of the last good cluster file on
  *     its machine
  * @param map the one that it runs on; absent from release 0.5.0
+ * @param addressRanges the digest of the table by which an origin or a site routes; absent from
+ *     release 0.6.0
  * @param detail figures that depend on the role
  */
 public record NodeStatus(
@@ -29,6 +31,7 @@ public record NodeStatus(
     @Nullable String version,
     @Nullable String settings,
     @Nullable MapUsed map,
+    @Nullable String addressRanges,
     Object detail) {
   public static final String PATH = "/v1/status";
 

@@ -129,6 +129,12 @@ public final class KeysCommand {
     }
     TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
     out.println("Retired ticket keys: " + list(done.retired()));
+    if (done.retired().isEmpty() && done.keptForTickets().isEmpty()) {
+      out.println(
+          "No key was replaced "
+              + idle.toSeconds()
+              + " s ago or more; see 'lumen keys rotate-tickets' and --idle-s.");
+    }
     for (String key : done.keptForTickets()) {
       out.println("Kept " + key + ": " + whyKept(key, survey) + ".");
     }

@@ -58,6 +58,9 @@ public final class RouteCommand implements Callable<Integer> {
     if (near != null && place.location().isPresent()) {
       throw new BadInputException("give --near or --location, not both");
     }
+    if (ask != null && !cluster.membersCalled(ask).getFirst().role().isOnTheMap()) {
+      throw new BadInputException("--ask takes an origin or a site, and " + ask + " is neither");
+    }
     String stated =
         near != null
             ? cluster.edgesCalled(near).getFirst().id()
@@ -73,7 +76,7 @@ public final class RouteCommand implements Callable<Integer> {
           id -> !client.get(id, path, FrontDoor.Explanation.class).sites().isEmpty();
       String door =
           ask != null
-              ? cluster.member(ask).id()
+              ? cluster.membersCalled(ask).getFirst().id()
               : NodePoll.first(cluster.origins(), answers)
                   .or(
                       () ->
@@ -89,15 +92,20 @@ public final class RouteCommand implements Callable<Integer> {
     return ExitStatus.OK;
   }
 
-  private String showId(OriginClient origins) throws IOException {
+  /** With no origin up, the site that is asked finds the title in its own copy of the catalogue. */
+  private String showId(OriginClient origins) {
     String named = show;
-    return named == null
-        ? Digest.ZERO.toString()
-        : origins.holdings().versions().stream()
-            .filter(it -> it.id().equals(named) || it.title().equals(named))
-            .findFirst()
-            .orElseThrow(() -> OriginClient.unknown(named))
-            .id();
+    try {
+      return named == null
+          ? Digest.ZERO.toString()
+          : origins.holdings().versions().stream()
+              .filter(it -> it.id().equalsIgnoreCase(named) || it.title().equals(named))
+              .findFirst()
+              .orElseThrow(() -> OriginClient.unknown(named))
+              .id();
+    } catch (IOException originsDown) {
+      return OperatorClient.escape(String.valueOf(named));
+    }
   }
 
   private void print(String door, FrontDoor.Explanation why) {

@@ -2,6 +2,7 @@ package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapChanges;
@@ -56,27 +57,35 @@ public final class MapCommand {
       throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     MapInFile file = new MapInFile(clusterFile.path());
+    MapState.Editions committed = committed(file.cluster());
+    if (file.contradicts(committed.latest())) {
+      throw new BadInputException(
+          "the file comes from another map %d than the cluster has, as after a restore. Run 'lumen map pull', and make the edit again"
+              .formatted(committed.latest().version()));
+    }
     try (MapRollOut rollOut =
         new MapRollOut(
             clusterFile.path(),
             file.asWritten(),
-            committed(file.cluster()),
+            committed,
             stopped == null ? List.of() : stopped,
             overrule)) {
       rollOut.changes().forEach(out::println);
       rollOut.check();
+      RangesSurvey.skippedLines(file.cluster())
+          .ifPresent(line -> spec.commandLine().getErr().println("lumen: " + line));
       if (dryRun) {
         out.println("The map can be applied. Nothing was changed.");
         return ExitStatus.OK;
       }
-      int version = rollOut.commit();
+      MapEdition edition = rollOut.commit();
       List<String> problems = new ArrayList<>();
       try {
-        file.setVersion(version);
+        file.setVersion(edition);
       } catch (IOException e) {
         problems.add(
             "write 'map_version: %d' into the file yourself: %s"
-                .formatted(version, Causes.describe(e)));
+                .formatted(edition.version(), Causes.describe(e)));
       }
       problems.addAll(rollOut.spread(out::println));
       problems.forEach(problem -> spec.commandLine().getErr().println("lumen: " + problem));
@@ -90,7 +99,7 @@ public final class MapCommand {
     MapInFile file = new MapInFile(clusterFile.path());
     ClusterFile own = file.cluster();
     MapEdition latest = committed(own).latest();
-    if (latest.version() <= own.mapVersion()) {
+    if (latest.version() <= own.mapVersion() && !file.contradicts(latest)) {
       out.println("The cluster has no later map than the file's, which is left as it is.");
       return;
     }

@@ -48,6 +48,7 @@ final class MapRollOut implements AutoCloseable {
   private final ControlClient log;
   private List<String> firstFor;
   private int version;
+  private String packed;
 
   MapRollOut(
       Path file,
@@ -63,6 +64,7 @@ final class MapRollOut implements AutoCloseable {
     this.overruleFiles = overruleFiles;
     firstFor = committed.firstFor();
     version = committed.latest().version();
+    packed = committed.latest().packed();
     for (MapEdition edition :
         new LinkedHashSet<>(List.of(committed.general(), committed.latest()))) {
       steps.add(
@@ -125,14 +127,15 @@ final class MapRollOut implements AutoCloseable {
         "these nodes' files have other edits of the map; take those into this file, and add --overrule-files");
   }
 
-  /** Returns the map's version. */
-  int commit() {
+  /** Returns the map as the log has it, but for its place there. */
+  MapEdition commit() {
     if (!repeats) {
       version = next.mapVersion() + 1;
       firstFor = ids(MapChanges::resharing);
-      MapState.propose(log, version, MapEdition.pack(next), firstFor).join().orThrow();
+      packed = MapEdition.pack(next);
+      MapState.propose(log, version, packed, firstFor).join().orThrow();
     }
-    return version;
+    return new MapEdition("", 0, version, packed);
   }
 
   /** Waits until the nodes run on the committed map, and returns what is left to do. */
@@ -173,6 +176,7 @@ final class MapRollOut implements AutoCloseable {
           "the file also differs outside its origins and sites, so copy it to "
               + MapSurvey.some(others));
     }
+    RangesSurvey.mismatch(next, all).ifPresent(problems::add);
     return problems;
   }
 

@@ -53,7 +53,9 @@ public final class StatusCommand implements Callable<Integer> {
     clusterFile.sayIfAlone();
     String settings = cluster.settingsDigest();
     List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
-    if (!withOtherSettings(answers, settings).isEmpty() || !ignoringAnEdit(answers).isEmpty()) {
+    if (!withOtherSettings(answers, settings).isEmpty()
+        || !ignoringAnEdit(answers).isEmpty()
+        || otherRanges(cluster, answers).isPresent()) {
       // The file may have been saved a moment ago.
       Thread.sleep(Node.REFRESH_PERIOD.plusMillis(500));
       answers = ask(cluster);
@@ -82,10 +84,12 @@ public final class StatusCommand implements Callable<Integer> {
           .getErr()
           .println("lumen: an edit is not in force at these nodes: " + String.join(", ", behind));
     }
+    Optional<String> ranges = otherRanges(cluster, answers);
+    ranges.ifPresent(why -> spec.commandLine().getErr().println("lumen: " + why));
     if (clusterFile.hasMistake()) {
       return ExitStatus.BAD_INPUT;
     }
-    return ready == answers.size() && others.isEmpty() && behind.isEmpty()
+    return ready == answers.size() && others.isEmpty() && behind.isEmpty() && ranges.isEmpty()
         ? ExitStatus.OK
         : ExitStatus.FAILED;
   }
@@ -134,6 +138,11 @@ public final class StatusCommand implements Callable<Integer> {
         .filter(status -> status.settings() != null && !status.settings().equals(settings))
         .map(NodeStatus::id)
         .toList();
+  }
+
+  private static Optional<String> otherRanges(
+      ClusterFile cluster, List<NodePoll.Answer<NodeStatus>> answers) {
+    return RangesSurvey.mismatch(cluster, new MapSurvey(answers, Set.of()));
   }
 
   private static List<String> ignoringAnEdit(List<NodePoll.Answer<NodeStatus>> answers) {

@@ -47,7 +47,7 @@ public final class ValidateCommand implements Callable<Integer> {
     // A draft is not what the nodes run on, so it leaves no last good copy.
     ClusterFile cluster = ClusterFile.read(clusterFile.path());
     check(() -> FirstRegistrars.check(cluster));
-    check(() -> AddressRanges.of(cluster));
+    check(() -> AddressRanges.of(cluster).skipped().ifPresent(mistakes::add));
     for (Member member : cluster.members()) {
       check(() -> StartChecks.checkFromAfar(cluster, member));
     }

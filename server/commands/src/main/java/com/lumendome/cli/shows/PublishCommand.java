@@ -95,6 +95,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     film.check(spec.commandLine().getParseResult());
+    PublishChecks.checkTitle(title, clusterFile::readAlone);
     Optional<FilmPart> part = film.part();
     if (part.isPresent() && video != null && !keep) {
       try (Progress progress = new Progress("Encoding")) {
@@ -118,6 +119,7 @@ public final class PublishCommand implements Callable<Integer> {
       } else if (bucket.isPresent()) {
         copy = makeAndUpload(cluster, bucket.get(), maker(cluster), publication);
       } else {
+        PublishChecks.checkOwner(shows);
         FolderStorage storage = new FolderStorage(shows);
         copy = write(maker(cluster), storage, publication);
         publication.commit(storage, copy);

@@ -41,6 +41,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.ThreadPriority;
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlLog;
@@ -126,6 +127,8 @@ public final class EdgeServer {
     JoinGate gate = node.own(new JoinGate(node, access.log()));
     link.waitFor(gate::mustHear);
     FrontDoor door = new FrontDoor(node);
+    door.findShowsWith(
+        title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));
     cache.useSharesOnDisk(door.gossip()::shareOnDisk);
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());

@@ -120,14 +120,14 @@ final class ClusterReader {
         "trace_groups",
         "sites");
     Settings defaults = Settings.defaults(AtomicFiles.folderOf(file));
-    return new ClusterReader(settings(root, defaults), YamlValue::path).cluster(root);
+    return new ClusterReader(settings(root, defaults), YamlValue::typedPath).cluster(root);
   }
 
   private static Settings settings(YamlValue root, Settings usual) {
     return new Settings(
-        root.find("keys").map(YamlValue::path).orElse(usual.keys()),
-        root.find("data").map(YamlValue::path).orElse(usual.data()),
-        root.find("shows").map(YamlValue::path).orElse(usual.shows()),
+        root.find("keys").map(YamlValue::typedPath).orElse(usual.keys()),
+        root.find("data").map(YamlValue::typedPath).orElse(usual.data()),
+        root.find("shows").map(YamlValue::typedPath).orElse(usual.shows()),
         root.find("security").map(v -> v.choice(Security.class)).orElse(usual.security()),
         root.find("byte_scale")
             .map(v -> v.number(Settings.MIN_BYTE_SCALE, 1))
@@ -143,7 +143,7 @@ final class ClusterReader {
         StoreSpec.read(root),
         root.find("keep_traces_days")
             .map(v -> Duration.ofMillis(Math.round(v.number(0.0001, 36_500) * Settings.DAY_MS))),
-        root.find("address_ranges").map(YamlValue::path));
+        root.find("address_ranges").map(YamlValue::typedPath));
   }
 
   private ClusterFile cluster(YamlValue root) {

@@ -32,8 +32,16 @@ public final class MapInFile {
     return ClusterReader.asWritten(cluster, parse(text));
   }
 
-  public void setVersion(int version) throws IOException {
-    save(with(text, "map_version", version));
+  /**
+   * Whether the file has had another map of that version, which a restore has taken from the log.
+   */
+  public boolean contradicts(MapEdition edition) {
+    return new MapLineage(text).contradicts(edition);
+  }
+
+  /** Says that the file's map is now this edition. */
+  public void setVersion(MapEdition edition) throws IOException {
+    save(new MapLineage(with(text, "map_version", edition.version())).with(edition));
   }
 
   /** Returns where the text as it was is kept. */
@@ -52,7 +60,7 @@ public final class MapInFile {
     }
     Path former = file.resolveSibling(file.getFileName() + ".before-map-" + edition.version());
     AtomicFiles.writePrivate(former, text.getBytes(UTF_8));
-    save(edited);
+    save(new MapLineage(edited).with(edition));
     return former;
   }
 

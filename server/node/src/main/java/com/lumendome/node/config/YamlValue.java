@@ -3,6 +3,7 @@ package com.lumendome.node.config;
 import static com.lumendome.media.Decimals.plain;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.AtomicFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -196,6 +197,12 @@ public final class YamlValue {
   /** A path, relative to the file's folder. */
   public Path path() {
     return as(source.file.toAbsolutePath()::resolveSibling).normalize();
+  }
+
+  /** The same, in a file that a person has written. */
+  Path typedPath() {
+    as(text -> TypedInput.path(text, AtomicFiles.folderOf(source.file)));
+    return path();
   }
 
   /** A path that is still relative, if it was written so. */

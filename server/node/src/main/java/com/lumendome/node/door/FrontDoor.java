@@ -5,8 +5,10 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.files.Folders;
 import com.lumendome.node.fleet.AddressRanges;
 import com.lumendome.node.fleet.FleetGossip;
 import com.lumendome.node.fleet.FleetMap;
@@ -18,8 +20,8 @@ import com.lumendome.node.http.Access;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
 import java.net.InetAddress;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +63,7 @@ public final class FrontDoor {
   private final FleetGossip gossip;
   private final Counter routed;
   private volatile Fleet fleet;
+  private volatile Function<String, Optional<String>> showIds = _ -> Optional.empty();
   private volatile AddressRanges ranges = AddressRanges.NONE;
 
   /** Of the files from which the ranges were read. The timer's thread only. */
@@ -82,12 +85,18 @@ public final class FrontDoor {
     followRanges();
     ScheduledExecutorService timer = Background.timer("address-ranges");
     node.own(timer::shutdownNow);
-    long periodMs = Node.REFRESH_PERIOD.toMillis();
+    // An edit of the cluster file comes here only after the node has taken it up.
+    long periodMs = Node.REFRESH_PERIOD.toMillis() / 4;
     var _ =
         timer.scheduleWithFixedDelay(this::followRanges, periodMs, periodMs, TimeUnit.MILLISECONDS);
     node.routes().get(EXPLAIN_PATH, Access.TICKETS, request -> Response.json(explain(request)));
     node.routes()
         .get(HeardSite.PATH, Access.METRICS, _ -> Response.json(gossip.heard(MachineLoop.nowUs())));
+  }
+
+  /** Lets an operator's question name a show by its title. */
+  public void findShowsWith(Function<String, Optional<String>> idOfTitle) {
+    showIds = idOfTitle;
   }
 
   public FleetGossip gossip() {
@@ -136,7 +145,13 @@ public final class FrontDoor {
         placeOf(
             ViewerPlace.parse(request.query("near").orElse("")),
             request.query("address").map(AddressRanges::parseAddress));
-    Digest show = Digest.parse(request.query("show").orElse(""));
+    String named = request.query("show").orElse("");
+    Digest show =
+        Digest.parse(
+            Optional.of(named)
+                .filter(id -> id.matches("\\p{XDigit}{64}"))
+                .or(() -> showIds.apply(named))
+                .orElseThrow(() -> CatalogueClient.unknown(named)));
     return new Explanation(place.text(), fleet.router.explain(place, show, MachineLoop.nowUs()));
   }
 
@@ -149,22 +164,21 @@ public final class FrontDoor {
   /** A bad table costs only nearness, so the node goes on with the last good one and warns. */
   private void followRanges() {
     ClusterFile cluster = node.cluster();
-    List<Object> stamp =
-        List.of(
-            cluster,
-            cluster
-                .settings()
-                .addressRanges()
-                .map(Path::toFile)
-                .map(file -> List.of(file.lastModified(), file.length())));
+    List<Object> stamp = List.of(cluster, cluster.settings().addressRanges().map(Folders::stamp));
     if (!stamp.equals(rangesStamp)) {
       rangesStamp = stamp;
       try {
         ranges = AddressRanges.of(cluster);
-        node.parts().works(RANGES);
+        ranges
+            .skipped()
+            .ifPresentOrElse(
+                why -> node.parts().fails(RANGES, why), () -> node.parts().works(RANGES));
       } catch (BadInputException e) {
         node.parts().fails(RANGES, String.valueOf(e.getMessage()));
+        // A read can fail for a cause that passes with no change to the file.
+        rangesStamp = e.getCause() instanceof IOException ? List.of() : stamp;
       }
+      node.routesBy(ranges.digest());
     }
   }
 }

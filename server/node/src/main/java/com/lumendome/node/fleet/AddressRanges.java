@@ -1,19 +1,27 @@
 package com.lumendome.node.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Excerpt;
 import com.lumendome.node.config.ClusterFile;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +34,7 @@ public final class AddressRanges {
   /** About 15 MB of heap, in every origin and site. */
   static final int MAX_RANGES = 200_000;
 
+  private static final int MOST_NAMED = 10;
   private static final long MAX_BYTES = 100L * MAX_RANGES;
 
   /** An IPv4 address stands as in IPv6, after 80 zeros and 16 ones. */
@@ -49,7 +58,31 @@ public final class AddressRanges {
   private final Map<Prefix, ViewerPlace> places = new HashMap<>();
   private final Set<Integer> longestFirst = new TreeSet<>(Comparator.reverseOrder());
 
+  private final List<Integer> skippedLines = new ArrayList<>();
+  private String name = "";
+  private String digest = "none";
+
   private AddressRanges() {}
+
+  /** Equal for tables that have the same lines, whatever their comments and line ends. */
+  public String digest() {
+    return digest;
+  }
+
+  /** Names the lines that do not count, as when their site has left the map. */
+  public Optional<String> skipped() {
+    return skippedLines.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "%s:%s: these address ranges are skipped (%d in all), since the map has no such site, or no site with a location"
+                .formatted(
+                    name,
+                    skippedLines.stream()
+                        .limit(MOST_NAMED)
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(",")),
+                    skippedLines.size()));
+  }
 
   /** Reads the file that the cluster file names, if it names one. */
   public static AddressRanges of(ClusterFile cluster) {
@@ -62,16 +95,23 @@ public final class AddressRanges {
 
   /** It looks no name up. */
   public static InetAddress parseAddress(String text) {
-    byte[] bytes = NetUtil.createByteArrayFromIpAddressString(text);
-    if (bytes == null) {
-      throw new BadInputException("an address is IPv4 or IPv6, such as 203.0.113.7");
+    try {
+      // The JDK would take 192.0.2 for an address, and Netty refuses 64:ff9b::192.0.2.33.
+      byte[] bytes = NetUtil.createByteArrayFromIpAddressString(text);
+      return bytes == null
+          ? Inet6Address.ofLiteral(text)
+          : InetAddress.ofLiteral(NetUtil.bytesToIpAddress(bytes));
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(
+          "an address is IPv4 or IPv6, such as 203.0.113.7, not '" + Excerpt.of(text) + "'", e);
     }
-    return InetAddress.ofLiteral(NetUtil.bytesToIpAddress(bytes));
   }
 
   public ViewerPlace placeOf(InetAddress address) {
     Prefix whole = Prefix.of(address);
+    int leastBits = whole.bits - Byte.SIZE * address.getAddress().length;
     return longestFirst.stream()
+        .filter(bits -> bits >= leastBits)
         .flatMap(bits -> Stream.ofNullable(places.get(whole.first(bits))))
         .findFirst()
         .orElse(ViewerPlace.UNKNOWN);
@@ -90,32 +130,38 @@ public final class AddressRanges {
     }
     AddressRanges table = new AddressRanges();
     Map<String, ViewerPlace> byText = new HashMap<>();
+    StringBuilder content = new StringBuilder();
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).replace("\uFEFF", "").strip();
       try {
         if (!line.isEmpty() && !line.startsWith("#")) {
           String[] fields = line.split("\\s*,\\s*", 2);
-          table.add(
-              fields[0],
+          ViewerPlace place =
               byText.computeIfAbsent(
-                  fields.length < 2 ? "" : fields[1], text -> usable(text, fleet)));
+                  fields.length < 2 ? "" : fields[1], text -> usable(text, fleet));
+          table.add(fields[0], place);
+          if (place.equals(ViewerPlace.UNKNOWN)) {
+            table.skippedLines.add(i + 1);
+          }
+          content.append(line).append('\n');
         }
       } catch (BadInputException e) {
         throw new BadInputException(file + ":" + (i + 1) + ": " + e.getMessage(), e);
       }
     }
+    table.places.values().removeIf(ViewerPlace.UNKNOWN::equals);
+    table.name = file.toString();
+    table.digest = "%.8s".formatted(Digest.of(content.toString().getBytes(UTF_8)));
     return table;
   }
 
   private static ViewerPlace usable(String text, SiteDistances fleet) {
     ViewerPlace place = ViewerPlace.parse(text);
-    if (!fleet.knows(place)) {
+    if (text.isEmpty()) {
       throw new BadInputException(
-          place instanceof ViewerPlace.At
-              ? "no site has a location to compare this with"
-              : "a range is followed by the id of a site of the cluster, or by LATITUDE,LONGITUDE");
+          "a range is followed by the id of a site of the cluster, or by LATITUDE,LONGITUDE");
     }
-    return place;
+    return fleet.knows(place) ? place : ViewerPlace.UNKNOWN;
   }
 
   private void add(String range, ViewerPlace place) {

@@ -1,15 +1,25 @@
 package com.lumendome.node.http;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.TypedInput;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.LogicalType;
 
 /** JSON as the HTTP interfaces speak it: records, with names in snake case. */
 public final class Json {
@@ -18,6 +28,26 @@ public final class Json {
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .build();
+
+  /** For requests. Jackson would take an empty text for an absent time or number. */
+  private static final JsonMapper STRICT =
+      MAPPER
+          .rebuild()
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .withCoercionConfig(
+              LogicalType.Integer,
+              it -> it.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+          .addModule(new SimpleModule().addDeserializer(Instant.class, new TypedTime()))
+          .build();
+
+  private static final class TypedTime extends ValueDeserializer<Instant> {
+    @Override
+    public Instant deserialize(JsonParser json, DeserializationContext context) {
+      return json.hasToken(JsonToken.VALUE_STRING)
+          ? TypedInput.time(json.getString()).toInstant()
+          : MAPPER.treeToValue(context.readTree(json), Instant.class);
+    }
+  }
 
   private Json() {}
 
@@ -39,8 +69,7 @@ public final class Json {
 
   /** Refuses unknown names, so that a misspelled option is not ignored. */
   static <T> T readStrictly(byte[] json, Class<T> type) {
-    return read(
-        json, MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES), type);
+    return read(json, STRICT.readerFor(type), type);
   }
 
   private static <T> T read(byte[] json, ObjectReader reader, Class<T> type) {

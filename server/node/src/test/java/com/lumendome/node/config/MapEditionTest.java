@@ -129,8 +129,8 @@ class MapEditionTest {
           .usingCharset(UTF_8)
           .hasContent(HEAD + sites + TAIL);
       assertThat(ClusterFile.read(file)).isEqualTo(expected);
-      new MapInFile(file).setVersion(15);
-      assertThat(Files.readString(file))
+      new MapInFile(file).setVersion(edition(15));
+      assertThat(Files.readString(file).split("\n", 2)[1])
           .startsWith(HEAD.replace("origins:", "map_version: 15\norigins:"))
           .endsWith(TAIL);
     }
@@ -140,7 +140,7 @@ class MapEditionTest {
   void anEditThatIsSavedDuringTheCommandIsNotOverwritten() throws IOException {
     MapInFile open = new MapInFile(file("a", OLD));
     Path file = file("a", NEW);
-    assertThatThrownBy(() -> open.setVersion(1)).hasMessageContaining("edited meanwhile");
+    assertThatThrownBy(() -> open.setVersion(edition(1))).hasMessageContaining("edited meanwhile");
     assertThat(Files.readString(file)).isEqualTo(HEAD + NEW + TAIL);
   }
 

@@ -5,7 +5,6 @@ import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.disk.Storage.WriteFailedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -123,10 +122,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  /** Other errors of a disk may pass, so the store is to be started again. */
-  private static boolean needsOperator(Exception e) {
-    return e instanceof AccessDeniedException
-        || e instanceof FileAlreadyExistsException
+  /**
+   * Other errors may pass, as when the disk is mounted late, so the store is to be started again.
+   */
+  static boolean needsOperator(Exception e) {
+    return e instanceof FileAlreadyExistsException
         || (e instanceof RocksDBException engine
             && (!has(engine, Status.Code.IOError)
                 || LOCKED.matcher(String.valueOf(e.getMessage())).find()));

@@ -14,6 +14,8 @@ import com.lumendome.traces.wire.MapWindow;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -169,6 +171,12 @@ class RocksStorageTest {
           .as("though a caller has swallowed that")
           .hasMessageContaining("lost what it had synced");
     }
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeMayBeOnADiskThatIsMountedLater() {
+    assertThat(RocksStorage.needsOperator(new AccessDeniedException("/disk/traces1"))).isFalse();
+    assertThat(RocksStorage.needsOperator(new FileAlreadyExistsException("/disk"))).isTrue();
   }
 
   @Test
