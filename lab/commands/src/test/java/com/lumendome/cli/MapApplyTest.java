@@ -11,6 +11,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
@@ -32,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The nodes run on a file of their own, so they learn of the operator's edits only from the log.
@@ -113,6 +116,28 @@ class MapApplyTest {
     apply(0, LONE.replace("8000", "7000"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMovedSitesRecordsAreMissedUnlessItsFolderCameAlong(boolean cameAlong) throws IOException {
+    runOn(LONE, "s1");
+    stopOnceItHasRun();
+    String disk = "s1@" + layout.member("s1").address();
+    SiteSpec there = layout.site("s2");
+    apply(
+        0,
+        "{id: s1, address: '%s', viewer_address: '%s', link_mbps: 8000, cache_memory_mb: 64, data: data/%s}"
+            .formatted(there.member().address(), there.viewerAddress(), cameAlong ? "s1" : "new"));
+    assertThat(InProcess.lumen(operators, 3, "viewings")).contains("--forget-site " + disk);
+
+    start(operators, "s1");
+    if (!cameAlong) {
+      soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
+      InProcess.lumen(operators, 0, "viewings", "--forget-site", disk);
+    }
+
+    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
+  }
+
   @Test
   void aNodeThatWasDownAsksForTheFirstMap() throws IOException {
     runOn(LONE);
@@ -145,8 +170,7 @@ class MapApplyTest {
   @Test
   void aMachineFromACopiedFileTakesNoLinkWhileTheOldOneIsSilent() throws IOException {
     runOn(LONE, "s1");
-    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
-    nodes.remove("s1").close();
+    stopOnceItHasRun();
     Files.copy(operators, machines, StandardCopyOption.REPLACE_EXISTING);
     MapText.setSites(machines, layout, PAIR);
 
@@ -165,8 +189,14 @@ class MapApplyTest {
                 .doesNotContain("part of the link"));
   }
 
+  private void stopOnceItHasRun() {
+    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
+    nodes.remove("s1").close();
+  }
+
   private NodeStatus statusOf(String id) throws IOException {
-    try (OperatorClient client = new OperatorClient(layout, Duration.ofSeconds(30))) {
+    try (OperatorClient client =
+        new OperatorClient(nodes.get(id).cluster(), Duration.ofSeconds(30))) {
       return client.get(id, NodeStatus.PATH, NodeStatus.class);
     }
   }

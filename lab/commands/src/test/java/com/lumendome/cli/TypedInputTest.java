@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Privilege;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +58,22 @@ class TypedInputTest {
 
     Files.createDirectory(folder.resolve("~"));
     lumen(0, "validate");
+  }
+
+  @Test
+  void theAdviceToIssueAMissingKeyFileWorks() throws IOException {
+    Keys keys = new Keys(folder.resolve("keys"));
+    String first = keys.operatorToken();
+    for (String name :
+        List.of("public/ticket-keys.json", "public/operator.sha256", "operator/token")) {
+      Files.delete(keys.folder().resolve(name));
+      lumen(0, "keys issue");
+      lumen(0, "validate");
+    }
+
+    assertThat(keys.tokenDigests(Privilege.OPERATOR))
+        .containsExactly(
+            Digest.of(first.getBytes(UTF_8)), Digest.of(keys.operatorToken().getBytes(UTF_8)));
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.FormerAddresses;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,12 @@ public record RemovedSites(KnownMap map) {
   }
 
   private static String advice(String site) {
+    if (FormerAddresses.isDiskOfMovedSite(site)) {
+      return ("the site %s has been given another address, and its viewing records may have stayed"
+              + " behind. Restart it on its old data folder, or erase that and run 'lumen viewings"
+              + " CLUSTER.yaml --forget-site %1$s'")
+          .formatted(site);
+    }
     return ("the site %s has left the cluster file, and its viewing records stay on its disk. Put"
             + " it back, or erase its data folder and run 'lumen viewings CLUSTER.yaml"
             + " --forget-site %1$s'. If another site uses that folder now, run only that")

@@ -10,14 +10,13 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.config.TypedInput;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -140,8 +139,8 @@ public final class ViewingsCommand implements Callable<Integer> {
       return System.currentTimeMillis() - span.toMillis();
     }
     try {
-      return OffsetDateTime.parse(text).toInstant().toEpochMilli();
-    } catch (DateTimeParseException | ArithmeticException e) {
+      return TypedInput.time(text).toInstant().toEpochMilli();
+    } catch (BadInputException e) {
       throw new BadInputException(
           "a time looks like 90m, 12h, 7d or 2027-03-01T19:30+01:00, not '" + text + "'", e);
     }

@@ -2,13 +2,14 @@ package com.lumendome.edge.viewings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.media.BadInputException;
+import com.lumendome.node.config.TypedInput;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Request;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -25,15 +26,28 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
   private static final String UNTITLED = "\"title\":\"\"";
 
   static ViewingQuery of(Request request) {
-    try {
-      return new ViewingQuery(
-          request.query("viewer").orElse(""),
-          request.query("show").orElse(""),
-          request.query("since").map(Long::parseLong).orElse(0L),
-          request.query("until").map(Long::parseLong).orElse(Long.MAX_VALUE));
-    } catch (NumberFormatException e) {
-      throw new BadInputException("'since' and 'until' are milliseconds since 1970", e);
-    }
+    return new ViewingQuery(
+        request.query("viewer").orElse(""),
+        request.query("show").orElse(""),
+        timeMs(request, "since").orElse(0L),
+        timeMs(request, "until").orElse(Long.MAX_VALUE));
+  }
+
+  /** Milliseconds since 1970, or a time. The plus of its offset comes as a space unless escaped. */
+  private static Optional<Long> timeMs(Request request, String name) {
+    return request
+        .query(name)
+        .filter(text -> !text.isEmpty())
+        .map(
+            text -> {
+              try {
+                return Long.parseLong(text);
+              } catch (NumberFormatException e) {
+                return TypedInput.time(text.replaceFirst("(:[0-9.]+) (?=[0-9])", "$1+"))
+                    .toInstant()
+                    .toEpochMilli();
+              }
+            });
   }
 
   /** What to ask a site for. It answers with lines of JSON. */

@@ -9,6 +9,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.util.Locale;
 
 /** Reads times and paths as people type them, wherever they enter. Stored data is not read here. */
@@ -17,7 +18,9 @@ public final class TypedInput {
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
-          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendValue(ChronoField.YEAR, 4)
+          .appendPattern("-MM-dd'T'")
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
           .appendPattern("[ ][XXXXX][X]")
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);

@@ -19,6 +19,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 
@@ -45,12 +47,9 @@ public final class KeyMaker {
     }
     FirstRegistrars.checkBeforeIssuing(cluster);
     NotedTraceGroups.checkBeforeIssuing(cluster);
-    for (Privilege privilege : List.of(Privilege.METRICS, Privilege.TICKETS)) {
-      // Only where the authority's key is, or each machine would make credentials of its own.
-      if (Files.notExists(maker.keys.digestsFile(privilege))
-          && Files.exists(maker.keys.folder().resolve(Keys.AUTHORITY_KEY))) {
-        maker.completeToken(privilege);
-      }
+    // Only where the authority's key is, or each machine would make credentials of its own.
+    if (Files.exists(maker.keys.folder().resolve(Keys.AUTHORITY_KEY))) {
+      maker.completeFromSecrets();
     }
     List<Member> missing =
         cluster.members().stream()
@@ -107,9 +106,7 @@ public final class KeyMaker {
    * arrives.
    */
   public Path replaceToken(Privilege privilege) throws IOException {
-    byte[] secret = new byte[32];
-    new SecureRandom().nextBytes(secret);
-    String token = HexFormat.of().formatHex(secret);
+    String token = newToken();
     writePrivate(privilege.tokenFile, token + "\n");
     writeDigest(privilege, token);
     return keys.tokenFile(privilege);
@@ -148,12 +145,8 @@ public final class KeyMaker {
       }
       if (Files.notExists(signing)) {
         new TicketKeys(keys, clock).create();
-      } else if (Files.notExists(published)) {
-        new TicketKeys(keys, clock).restorePublic();
       }
-      if (Files.notExists(keys.digestsFile(Privilege.OPERATOR))) {
-        completeToken(Privilege.OPERATOR);
-      }
+      completeFromSecrets();
       if (Files.notExists(keys.folder().resolve(Keys.FIRST_REGISTRARS))) {
         FirstRegistrars.adopt(cluster);
       }
@@ -164,6 +157,35 @@ public final class KeyMaker {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make a certificate authority: " + e.getMessage(), e);
     }
+  }
+
+  private void completeFromSecrets() throws IOException {
+    if (Files.notExists(keys.folder().resolve(Keys.TICKET_KEYS))) {
+      new TicketKeys(keys, clock).restorePublic();
+    }
+    for (Privilege privilege : Privilege.values()) {
+      if (Files.notExists(keys.digestsFile(privilege))) {
+        completeToken(privilege);
+      }
+    }
+    if (Files.notExists(keys.tokenFile(Privilege.OPERATOR))) {
+      // Others may be using copies of the lost one, so it stays good beside the new.
+      String token = newToken();
+      writePublic(
+          Privilege.OPERATOR.digestsFile(),
+          Stream.concat(
+                  keys.tokenDigests(Privilege.OPERATOR).stream(),
+                  Stream.of(Digest.of(token.getBytes(UTF_8))))
+              .map(digest -> digest + "\n")
+              .collect(Collectors.joining()));
+      writePrivate(Privilege.OPERATOR.tokenFile, token + "\n");
+    }
+  }
+
+  private static String newToken() {
+    byte[] secret = new byte[32];
+    new SecureRandom().nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
   }
 
   /** A new secret would not fit the files that were made with the old one. */

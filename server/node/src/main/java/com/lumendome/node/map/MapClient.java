@@ -11,7 +11,9 @@ import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,16 +79,32 @@ public final class MapClient {
           };
       MapEdition latest =
           self.isPresent()
-              ? NodePoll.any(MapFeed.sources(known), question)
+              ? newestTold(known, question, kept)
               : awaitMapWith(id, known, question, it -> own.under(it, file));
       if (own.under(latest, file).find(id).isEmpty()) {
         throw new BadInputException(
             "the cluster's map %d has no node '%s'".formatted(latest.version(), id));
       }
       return latest;
-    } catch (IOException silence) {
-      return kept;
     }
+  }
+
+  /** One registrar may be cut off and lag, so it waits for a second while any node may answer. */
+  private static MapEdition newestTold(
+      ClusterFile known, NodePoll.Question<MapEdition> question, MapEdition kept) {
+    Map<String, MapEdition> told = new ConcurrentHashMap<>();
+    NodePoll.first(
+        MapFeed.sources(known),
+        source -> {
+          told.put(source, question.ask(source));
+          return areMostRegistrars(told.keySet(), known);
+        });
+    return told.values().stream().max(Comparator.comparingLong(MapEdition::index)).orElse(kept);
+  }
+
+  private static boolean areMostRegistrars(Set<String> nodes, ClusterFile cluster) {
+    List<String> registrars = cluster.registrarIds().getFirst();
+    return 2 * registrars.stream().filter(nodes::contains).count() > registrars.size();
   }
 
   /** One node may lag, so only most of the registrars can say that there is no such map. */
@@ -95,7 +113,7 @@ public final class MapClient {
       ClusterFile known,
       NodePoll.Question<MapEdition> question,
       Function<MapEdition, ClusterFile> read) {
-    List<String> registrars = known.registrarIds().getFirst();
+
     for (int round = 1; !Thread.currentThread().isInterrupted(); round++) {
       Set<String> denying = ConcurrentHashMap.newKeySet();
       try {
@@ -110,7 +128,7 @@ public final class MapClient {
               return told.orElseThrow(() -> new IOException(source + " does not know it"));
             });
       } catch (IOException none) {
-        if (2 * registrars.stream().filter(denying::contains).count() > registrars.size()) {
+        if (areMostRegistrars(denying, known)) {
           throw new BadInputException(
               "the cluster file has no node '%s', nor has the cluster's map".formatted(id));
         }

@@ -4,6 +4,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.showings.Showing;
@@ -50,6 +51,15 @@ public final class NodeAccess {
     upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(node.membership().isOrigin() ? this::countHours : this::noteDisk);
     upkeep.add(state -> RetiredKeys.notes(state, node.tickets()));
+    if (node.membership().self().role() == Role.EDGE) {
+      List<String> brought = FormerAddresses.noteStart(node.dataFolder(), node.membership().self());
+      upkeep.add(
+          state ->
+              brought.stream()
+                  .filter(it -> state.usedSites().contains(it))
+                  .<AccessChange>map(it -> new SiteDisk(it, false))
+                  .toList());
+    }
     routes = new AccessRoutes(node, log, () -> informed() && LostSales.keysAreKept(log), clocks);
     node.metrics().gauge("lumen.access.entries", log, _ -> state().revocations());
     node.metrics()
