@@ -11,4 +11,8 @@ The others elect a leader after 10 to 15 s. The same disk at a member that does 
 
 **Cause,** from reading the code. `RaftStorage.flush` syncs on the log's only thread. A read takes several turns on that thread, each behind another sync, and so passes `LogReplica.READ_MS`. Heartbeats still leave between the syncs.
 
-**Open.**
+**Fix.** After a step of 100 ms or more, the leader holds new changes back for 100 ms. The reads finish in that time, and the changes then share one sync. A fast disk never meets this.
+
+**Rejected.** Having a slow leader step down: if all three disks are slow, the lead would go round, and an election might never end.
+
+**Test.** `LogStoriesTest.readsGetThroughBetweenTheSyncsOfALeaderWithASlowDisk`. Without the fix it fails at syncs of 0.8 s, and not at 0.4 or 0.6 s.

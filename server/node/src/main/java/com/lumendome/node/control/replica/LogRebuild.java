@@ -156,7 +156,7 @@ final class LogRebuild {
 
   /** A member of release 0.5.0 has no log, and can do no harm. */
   private CompletableFuture<Boolean> awaitAdoption(LogPosition first, long untilMs) {
-    return CompletableFuture.runAsync(() -> {}, task -> host.after(LOOK_MS, task))
+    return host.delay(LOOK_MS)
         .thenCompose(_ -> member.askMembers(ASK_MS))
         .thenCompose(
             members -> {

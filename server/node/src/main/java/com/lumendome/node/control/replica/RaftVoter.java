@@ -49,6 +49,9 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
    */
   private static final int RING_ENTRIES = 20_000;
 
+  /** A step that takes this long, as a rule for its sync, has held up the reads. */
+  private static final int SLOW_STEP_MS = 100;
+
   private static final String READ = "read";
 
   private final LogHost host;
@@ -59,6 +62,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final RaftNode node;
   private final Map<Long, CompletableFuture<ControlState.Applied>> proposed = new HashMap<>();
   private boolean stopped;
+  private long changesWaitUntilMs = Long.MIN_VALUE;
 
   /** {@code state} is at the snapshot of {@code storage}. */
   RaftVoter(
@@ -116,11 +120,22 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   CompletableFuture<ControlState.Applied> propose(LogChange change) {
     CompletableFuture<ControlState.Applied> answer = proposed.get(change.id());
     if (answer == null) {
-      answer = node.<ControlState.Applied>replicate(change).thenApply(Ordered::getResult);
+      answer = replicate(change);
       proposed.put(change.id(), answer);
       answer.whenComplete((_, _) -> proposed.remove(change.id()));
     }
     return answer;
+  }
+
+  /**
+   * A read takes several turns on this thread. After a slow sync, changes wait a while and then
+   * share the next one, or each of those turns would wait behind a sync of its own.
+   */
+  private CompletableFuture<ControlState.Applied> replicate(LogChange change) {
+    if (host.nowMs() >= changesWaitUntilMs) {
+      return node.<ControlState.Applied>replicate(change).thenApply(Ordered::getResult);
+    }
+    return host.delay(changesWaitUntilMs - host.nowMs()).thenCompose(_ -> replicate(change));
   }
 
   /** From now on it sends and stores nothing, as after a crash. */
@@ -147,10 +162,14 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     if (stopped) {
       return;
     }
+    long beganMs = host.nowMs();
     try {
       task.run();
     } catch (RaftNodeFatalException e) {
       // It throws only some of these, and ends itself for all.
+    }
+    if (host.nowMs() - beganMs >= SLOW_STEP_MS) {
+      changesWaitUntilMs = host.nowMs() + SLOW_STEP_MS;
     }
     if (node.getStatus() == RaftNodeStatus.TERMINATED) {
       onDiskFailure.accept(storage.lastFailure());

@@ -24,6 +24,10 @@ public interface LogHost {
   /** Any thread may call this. */
   void after(long delayMs, Runnable task);
 
+  default CompletableFuture<Boolean> delay(long delayMs) {
+    return CompletableFuture.supplyAsync(() -> true, task -> after(delayMs, task));
+  }
+
   /** Starts the work on the log's thread, for a caller on any other. */
   default <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
     return CompletableFuture.supplyAsync(work, task -> after(0, task)).thenCompose(done -> done);

@@ -72,6 +72,25 @@ class LogStoriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 600, 800})
+  void readsGetThroughBetweenTheSyncsOfALeaderWithASlowDisk(int syncMs) {
+    world.slowSyncs(world.leader(), syncMs);
+    List<CompletableFuture<Long>> readsMs = new ArrayList<>();
+    for (int number = 0; number < 400; number++) {
+      long beganMs = world.nowMs;
+      CompletableFuture<Outcome> _ =
+          world.log("o1").propose(Tally.KIND, Tally.change(number, Long.BYTES));
+      readsMs.add(world.log("o1").read().handle((_, _) -> world.nowMs - beganMs));
+      world.run(50);
+    }
+    world.run(10_000);
+
+    assertThat(readsMs.stream().mapToLong(CompletableFuture::join).max().orElseThrow())
+        .isLessThan(3_000);
+    assertThat(world.numbers("o1")).hasSize(400);
+  }
+
   @Test
   void followersLeaveAMemberThatHearsTheLeaderButGetsNoEntries() {
     for (int seed = 0; seed < 20; seed++) {

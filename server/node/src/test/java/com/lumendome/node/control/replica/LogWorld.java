@@ -140,6 +140,16 @@ final class LogWorld {
     running.get(id).pausedUntilMs = nowMs + forMs;
   }
 
+  /** Each sync holds up the running node's thread for so long. */
+  void slowSyncs(String id, long syncMs) {
+    Run run = running.get(id);
+    disks.get(id).duringSync =
+        () -> {
+          run.busyUntilMs = run.nowMs() + syncMs;
+          run.pausedUntilMs = run.busyUntilMs;
+        };
+  }
+
   /** Loses what one sends to the other. */
   void cut(String from, String to) {
     cuts.add(List.of(from, to));
@@ -296,6 +306,7 @@ final class LogWorld {
         new HashMap<>();
     private LogReplica log;
     private long pausedUntilMs;
+    private long busyUntilMs;
     private boolean knowsSites = !filesLackSites;
 
     Run(String id) {
@@ -304,7 +315,7 @@ final class LogWorld {
 
     @Override
     public long nowMs() {
-      return nowMs;
+      return Math.max(nowMs, busyUntilMs);
     }
 
     @Override

@@ -16,6 +16,7 @@ final class SimulatedDisk implements LogDisk {
   private int syncedTerm;
   private DiskTrust trust = DiskTrust.LOST;
   boolean failing;
+  Runnable duringSync = () -> {};
 
   /** A backup, which shows as {@code seenAs} once it is put back. */
   SimulatedDisk backup(DiskTrust seenAs) {
@@ -82,6 +83,7 @@ final class SimulatedDisk implements LogDisk {
   @Override
   public void sync() throws IOException {
     check();
+    duringSync.run();
     synced = written.copy();
     syncedTerm = writtenTerm;
   }
