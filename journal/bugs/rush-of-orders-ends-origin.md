@@ -6,7 +6,7 @@
 
 **Cause.** Tickets were counted only as they came to be signed. Before that, each order had been parsed and had waited for the log.
 
-**Fix.** `OrderRoom` counts an order's bytes before it is parsed, and its tickets just after.
+**Fix.** `OrderRoom` counts an order's bytes before it is parsed, and its tickets just after. Both count until the answer has been written, since a storefront may be slow to read that.
 
 **Cost.** An origin answers 503 beyond 16 MiB of orders, which is 16 of the largest.
 

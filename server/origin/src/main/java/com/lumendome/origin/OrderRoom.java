@@ -11,7 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 
-/** Bounds the memory of orders, from before they are parsed until they are answered. */
+/** Bounds the memory of orders, from before they are parsed until their answers are sent. */
 final class OrderRoom {
   /** A parsed order takes up to 15 times its bytes, and an origin's heap has 512 MB. */
   static final int MOST_BYTES = 16 << 20;
@@ -35,9 +35,11 @@ final class OrderRoom {
     List<Runnable> releases = new ArrayList<>();
     try {
       releases.add(take(bytes, ORDER_BYTES + order.body().length));
-      return sale.apply(count -> releases.add(take(tickets, count)));
-    } finally {
+      return sale.apply(count -> releases.add(take(tickets, count)))
+          .whenDone(() -> releases.forEach(Runnable::run));
+    } catch (RuntimeException e) {
       releases.forEach(Runnable::run);
+      throw e;
     }
   }
 
