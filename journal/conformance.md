@@ -470,3 +470,9 @@ Full-size sites with the suite's viewers. On separate machines: the browser's pl
 | `refuges-fail` | 4,200 | 195,733 | 51 | **`base_deadline` broke** |
 | Old and empty disks, deletes and withdrawals | 444 | 35,354 | 0 | Held |
 | No origins, full disks and a show published again | 430 | 28,331 | 0 | Held |
+
+## The control's deletes
+
+The plan `control` had lost its deletes, because a purge while syncs do nothing tears a store's manifest, and the store then rightly refuses to start. They are back, and begin after the power cut.
+
+In two runs on four cores, with 120 and 68 viewers, all stores started again, `purge` and `viewings` held, and `traces`, `export` and `one_site` failed as they must. Neither run passed, since `base_deadline` and `recovery` failed too. Four cores are too few for eleven nodes: in the second run a store took 18 s to start, and the client itself ran up to 1.6 s late.
