@@ -12,4 +12,4 @@
 
 **What is left.** A rollback that takes the note with it: a new container, or a snapshot of a running virtual machine. Followers that have what was lost then refuse the log.
 
-**Test.** `LogFileTest.aRollbackInPlaceIsNoticedAndStaysSo`, which cuts the file short in place. No real snapshot of a file system was tried.
+**Test.** `LogFileTest.aRollbackInPlaceIsNoticedAndStaysSo`, which cuts the file short in place. It was also tried once on real processes, by putting back the image of one registrar's ext4 with no reboot. Release 0.6.0 elected a leader without the revocation, and the fixed member waited.

@@ -168,7 +168,7 @@ public final class SiteHealth implements AutoCloseable {
   private void lookAtKeys() {
     Tickets held = node.tickets();
     Map<String, Long> expiriesS = access.state().lastExpiriesS();
-    List<String> ids = expiriesS.keySet().stream().filter(id -> TicketKeys.number(id) > 0).toList();
+    List<String> ids = access.state().ticketKeyIds();
     long nowS = held.now().getEpochSecond();
     Optional<String> lacking =
         ids.stream()
@@ -176,9 +176,7 @@ public final class SiteHealth implements AutoCloseable {
             .findAny();
     if (failsLong(KEYS, lacking.isPresent())) {
       String why = "it lacks the key " + lacking.orElseThrow() + ", whose tickets it must refuse";
-      // A new keys folder numbers its keys anew, so a higher number may be that of an abandoned
-      // key.
-      if (ids.stream().map(TicketKeys::number).distinct().count() == ids.size()) {
+      if (TicketKeys.areOfOneSeries(ids)) {
         node.parts().failsAndStopsNode(KEYS, why);
       } else {
         node.parts().fails(KEYS, why);
