@@ -6,10 +6,12 @@
 
 **Cause.** The file that proves a cluster new lay with the keys, where no node could delete it.
 
-**Fix.** The file counts only if every origin and site has a loopback address, and none has a log in its folder. So the members see for themselves what the silent nodes would say.
+**Fix.** The file counts only if no origin or site has a log in its folder on this machine. Folders elsewhere cannot be seen, so `keys export` for another machine deletes it. A file that 0.6.0 left is ignored.
 
-**A failed attempt.** The file was first moved to the data folder, which nodes can write. But `init` then made that folder, which broke scripts that make it themselves. And a disk that was mounted there before the first start hid the file.
+**Two failed attempts.** The file was first moved to the data folder, which nodes can write. But `init` then made that folder, which broke scripts that make it themselves. And a disk that was mounted there before the first start hid the file.
 
-**Cost.** A new cluster whose nodes have other addresses waits for all of them, even on one machine. On several machines it did so before.
+Then it counted only if all nodes had loopback addresses. That held up new clusters on one machine with other addresses, while a listed site was not started.
 
-**Test.** `ControlServerTest.aMarkThatReadOnlyKeysHaveKeptFoundsNoSecondLog`.
+**What is left.** Keys that reach other machines by a plain copy, and not by `keys export`, leave the file in place.
+
+**Tests.** `ControlServerTest.aMarkThatReadOnlyKeysHaveKeptFoundsNoSecondLog` and `anExportForAnotherMachineTakesTheMarkAway`.

@@ -161,17 +161,11 @@ public final class ControlServer extends ThreadHost {
     return super.isProvablyNew() && noFollowerHasACopy(node.cluster());
   }
 
-  /**
-   * Nodes that ran with read-only keys have left the mark of a new cluster there. So it counts only
-   * if every origin and site is on this machine, where their folders can be seen.
-   */
-  static boolean noFollowerHasACopy(ClusterFile cluster) {
+  /** Nodes that ran with read-only keys have left the mark of a new cluster there. */
+  private static boolean noFollowerHasACopy(ClusterFile cluster) {
     return cluster.members().stream()
         .filter(member -> member.role().isOnTheMap())
-        .allMatch(
-            follower ->
-                follower.address().isLoopback()
-                    && Files.notExists(LogFile.fileIn(folderOf(cluster, follower))));
+        .allMatch(follower -> Files.notExists(LogFile.fileIn(folderOf(cluster, follower))));
   }
 
   @Override

@@ -117,6 +117,10 @@ public final class KeyMaker {
    * left there are deleted, and returned. Files that are no keys stay.
    */
   public List<Path> export(List<Member> members, Path target) throws IOException {
+    if (members.stream().anyMatch(member -> !member.address().isLoopback())) {
+      // Such a node may come to hold a log that cannot be seen from here.
+      NewClusterMark.remove(keys.folder());
+    }
     return new KeyExport(keys, target).write(members);
   }
 

@@ -11,8 +11,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A file that is made with a cluster's first keys, and says that no control log has run on them.
- * The first node that sees a commit deletes it. No export has it, and it is void in a copy of the
- * folder, since a machine that is set up again gets its keys that way.
+ * The first node that sees a commit deletes it, and so does an export for another machine. No
+ * export has it, and it is void in a copy of the folder, since a machine that is set up again gets
+ * its keys that way.
  */
 public final class NewClusterMark {
   private static final Logger LOG = LoggerFactory.getLogger(NewClusterMark.class);
@@ -43,8 +44,12 @@ public final class NewClusterMark {
     }
   }
 
+  /** Release 0.6.0 wrote no word before it, and kept its mark at an export. So that is void. */
   private static String identityOf(Path keys) throws IOException {
-    return Files.getAttribute(keys, "unix:ino") + " " + Files.getAttribute(keys, "creationTime");
+    return "unexported "
+        + Files.getAttribute(keys, "unix:ino")
+        + " "
+        + Files.getAttribute(keys, "creationTime");
   }
 
   private static Path fileIn(Path keys) {

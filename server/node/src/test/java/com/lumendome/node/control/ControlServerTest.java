@@ -11,6 +11,7 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -131,11 +133,6 @@ class ControlServerTest {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
-      Path afar = folder.resolve("afar.yaml");
-      Files.writeString(
-          afar, Files.readString(cluster.path).replaceFirst("127.0.0.1", "192.0.2.1"));
-      assertThat(ControlServer.noFollowerHasACopy(ClusterFile.read(afar))).isFalse();
-
       FileUtils.touch(cluster.file.dataFolder("s1").resolve("control/log").toFile());
       start(cluster, "registrar1", nodes);
       start(cluster, "registrar2", nodes);
@@ -145,6 +142,20 @@ class ControlServerTest {
               () -> assertThat(proposeNonsense(operator)).asString().contains("founds no log"));
     } finally {
       nodes.forEach(Node::close);
+    }
+  }
+
+  @Test
+  void anExportForAnotherMachineTakesTheMarkAway() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder)) {
+      Files.writeString(
+          cluster.path, Files.readString(cluster.path).replace("127.0.0.1", "192.0.2.1"));
+      ClusterFile afar = ClusterFile.read(cluster.path);
+      assertThat(NewClusterMark.isIn(afar.settings().keys())).isTrue();
+
+      new KeyMaker(afar, InstantSource.system())
+          .export(List.of(afar.member("s1")), folder.resolve("out"));
+      assertThat(NewClusterMark.isIn(afar.settings().keys())).isFalse();
     }
   }
 }
