@@ -34,10 +34,12 @@ class LateStartsTest {
 
   /**
    * Jitter and loss decide these, and any new message draws them anew. The bound is what commit
-   * a714a96c gives, which passed each one's first draw.
+   * a714a96c gives, which passed each one's first draw. Past a bound it fails for another reason
+   * than the known one.
    */
   @Test
-  void startsThatChanceDecidesAreLateNoMoreOften() throws IOException {
+  @KnownBug(journal = "fault-in-first-seconds", failsWith = "late draws")
+  void startsThatChanceDecidesShouldNeverBeLate() throws IOException {
     int late = 0;
     Map<Long, Integer> before =
         Map.of(
@@ -59,12 +61,16 @@ class LateStartsTest {
       late += own;
     }
     assertThat(late).isLessThanOrEqualTo(26);
+    assertThat(late).as("late draws").isZero();
   }
 
   /** The only one of these schedules whose origins are narrow. The bound is its own above. */
   @Test
-  void norAreTheyBehindOriginsThatStateNoRate() throws IOException {
-    assertThat(lateDraws(73_004_184, 16, false)).isLessThanOrEqualTo(6);
+  @KnownBug(journal = "fault-in-first-seconds", failsWith = "late draws")
+  void norShouldTheyBehindOriginsThatStateNoRate() throws IOException {
+    int late = lateDraws(73_004_184, 16, false);
+    assertThat(late).isLessThanOrEqualTo(6);
+    assertThat(late).as("late draws").isZero();
   }
 
   @ParameterizedTest
