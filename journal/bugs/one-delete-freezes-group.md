@@ -8,7 +8,7 @@
 
 **Fix.** A delete erases at most 256 slots at once. Beyond that it marks the viewer's slots as abandoned, which hides them from every read in `Slots`, and the purge erases 64 a tick. `ChunkCount` counts in steps, and stops at 100,000.
 
-**A first attempt** only capped the count. Another viewer's upload still waited 5.2 s, since 100,000 seeks take that long.
+**A first attempt** only capped the count. Another viewer's upload still waited 5.2 s, since 100,000 seeks take that long. With steps it waited 0.4 s.
 
 **Cost.** A new kind of row, which exists only until the purge ends. Release 0.6.0 would not heed it, so go back only while `lumen_traces_unpurged_deletes` is 0.
 

@@ -84,6 +84,16 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>scenarios/**</include>
+        <!-- What the manual links to. -->
+        <include>conformance/*.md</include>
+        <include>conformance/record.py</include>
+        <include>conformance/plans/*</include>
+        <include>lab/checker/README.md</include>
+        <include>server/traces/README.md</include>
+        <include>server/seats/src/test/resources/*.pml</include>
+        <include>server/node/src/main/resources/com/lumendome/node/metrics.properties</include>
+        <include>client/sample/src/main/java/**</include>
+        <include>client/player/src/test/resources/hedge-vectors.json</include>
       </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>

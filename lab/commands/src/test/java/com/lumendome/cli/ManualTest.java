@@ -26,13 +26,17 @@ class ManualTest {
 
   @Test
   void everyRelativeLinkAndAnchorResolves() throws IOException {
+    assertThat(brokenLinksUnder(ROOT)).isEmpty();
+  }
+
+  static List<String> brokenLinksUnder(Path root) throws IOException {
     List<String> broken = new ArrayList<>();
     for (String folder : List.of("", "docs", "journal", "conformance")) {
-      for (Path page : pages(folder)) {
-        brokenLinks(page).forEach(link -> broken.add(ROOT.relativize(page) + ": " + link));
+      for (Path page : pages(root, folder)) {
+        brokenLinks(page).forEach(link -> broken.add(root.relativize(page) + ": " + link));
       }
     }
-    assertThat(broken).isEmpty();
+    return broken;
   }
 
   @Test
@@ -68,8 +72,8 @@ class ManualTest {
         .hasSameElementsAs(shown);
   }
 
-  private static List<Path> pages(String folder) throws IOException {
-    try (Stream<Path> files = Files.walk(ROOT.resolve(folder), folder.isEmpty() ? 1 : 2)) {
+  private static List<Path> pages(Path root, String folder) throws IOException {
+    try (Stream<Path> files = Files.walk(root.resolve(folder), folder.isEmpty() ? 1 : 2)) {
       List<Path> pages = files.filter(file -> file.toString().endsWith(".md")).sorted().toList();
       assertThat(pages).as(folder).isNotEmpty();
       return pages;

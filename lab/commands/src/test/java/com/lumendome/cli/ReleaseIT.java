@@ -20,6 +20,11 @@ class ReleaseIT {
   @TempDir Path folder;
 
   @Test
+  void itsManualHasNoDeadLink() throws Exception {
+    assertThat(ManualTest.brokenLinksUnder(unpack())).isEmpty();
+  }
+
+  @Test
   @Tag("alone")
   void playsTheDemoFromAnotherFolder() throws Exception {
     Path release = unpack();
