@@ -28,10 +28,11 @@ public final class FfmpegOutputs {
     }
     // A file's tags must not be able to add an option or a filter.
     SphereTurn turn = SphereTurn.of(stream);
-    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn).mixes())
+    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn.axes()).mixes())
         .allMatch(mix -> mix.matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1"));
     SourcePicture picture =
-        SourcePicture.of(stream, stream, stream.toString(), FilmLayout.AS_TAGGED);
+        SourcePicture.of(
+            stream, stream, new SphereTags(stream.toString(), ""), FilmLayout.AS_TAGGED);
     int width =
         LadderCalibration.forSource(picture.detail(), picture.eyes(), picture.cover())
             .widths()

@@ -5,11 +5,14 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Works on the files of all of a show's segments side by side. */
 public final class EachSegment {
@@ -49,5 +52,11 @@ public final class EachSegment {
       pool.shutdownNow();
       pool.close();
     }
+  }
+
+  static Set<Integer> matching(int segments, IntConsumer progress, Work<Boolean> test)
+      throws IOException {
+    List<Boolean> passed = map(segments, progress, test);
+    return IntStream.range(0, segments).filter(passed::get).boxed().collect(Collectors.toSet());
   }
 }

@@ -12,8 +12,17 @@ import java.util.List;
 import java.util.Set;
 
 /** What interrupted publishes have left on this machine, outside the shows that origins list. */
-public record LocalLeftovers(ClusterFile cluster) {
-  /** One unfinished show, in a folder of shows. */
+public record LocalLeftovers(ClusterFile cluster, List<Path> partsFolders) {
+  public LocalLeftovers(ClusterFile cluster) {
+    this(cluster, List.of());
+  }
+
+  /** Also searches the parts beside this file. */
+  public LocalLeftovers(ClusterFile cluster, Path clusterFile) {
+    this(cluster, List.of(PartDraft.usualFolder(clusterFile.toAbsolutePath())));
+  }
+
+  /** One unfinished show, in a folder of shows or in a {@link PartDraft}. */
   public record Leftover(String folder, UnfinishedShow show) {}
 
   /**
@@ -22,6 +31,10 @@ public record LocalLeftovers(ClusterFile cluster) {
    * @param unreadable each folder that could not be searched or cleared, with the cause
    */
   public record Search(List<Leftover> found, List<String> unreadable) {
+    public boolean includes(Search other) {
+      return found.containsAll(other.found) && unreadable.containsAll(other.unreadable);
+    }
+
     public List<Leftover> of(String idOrTitle) {
       return found.stream()
           .filter(_ -> !idOrTitle.isEmpty())
@@ -58,6 +71,16 @@ public record LocalLeftovers(ClusterFile cluster) {
         unreadable.add(folder + ": " + Causes.describe(e));
       }
     }
+    for (Path parts : partsFolders) {
+      try {
+        PartDraft.titles(parts)
+            .forEach(
+                (draft, title) ->
+                    found.add(new Leftover(draft.toString(), new UnfinishedShow("", title))));
+      } catch (IOException e) {
+        unreadable.add(parts + ": " + Causes.describe(e));
+      }
+    }
     return new Search(found, unreadable);
   }
 
@@ -68,7 +91,12 @@ public record LocalLeftovers(ClusterFile cluster) {
     List<String> failures = new ArrayList<>(search.unreadable());
     for (Leftover leftover : search.of(idOrTitle)) {
       try {
-        new Publisher(Path.of(leftover.folder())).discard(leftover.show());
+        Path folder = Path.of(leftover.folder());
+        if (PartDraft.isOne(folder)) {
+          PartDraft.discard(folder);
+        } else {
+          new Publisher(folder).discard(leftover.show());
+        }
         gone.add(leftover);
       } catch (IOException | UncheckedIOException e) {
         failures.add(leftover.folder() + ": " + Causes.describe(e));

@@ -13,7 +13,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.security.GeneralSecurityException;
 import java.util.List;
 
@@ -82,7 +81,7 @@ public record SegmentFiles(ShowFolder show, int segment) {
         sync();
       }
       return whole;
-    } catch (NoSuchFileException | BadInputException unfinished) {
+    } catch (IOException | BadInputException unfinishedOrDamaged) {
       return false;
     }
   }
@@ -95,8 +94,8 @@ public record SegmentFiles(ShowFolder show, int segment) {
     AtomicFiles.sync(show.segment(segment));
   }
 
-  /** Whether every byte is the one that {@code indexDigest} vouches for. */
-  public boolean isIntact(Digest indexDigest) throws IOException {
+  /** Whether every byte can be read, and is the one that {@code indexDigest} vouches for. */
+  public boolean isIntact(Digest indexDigest) {
     try {
       SegmentIndex index = show.readIndex(segment);
       boolean intact = index.digest().equals(indexDigest);
@@ -111,7 +110,7 @@ public record SegmentFiles(ShowFolder show, int segment) {
         }
       }
       return intact;
-    } catch (NoSuchFileException | BadInputException damaged) {
+    } catch (IOException | BadInputException damaged) {
       return false;
     }
   }

@@ -16,6 +16,21 @@ import java.util.stream.Collectors;
  * @param progress is told how many segments are done or kept, on the publishing thread
  */
 public record ShowDraft(Path shows, ShowFolder folder, Set<Integer> kept, IntConsumer progress) {
+  /** Keeps the whole segments that an interrupted run left, which began at {@code from}. */
+  public static ShowDraft resumed(Path shows, ShowFolder folder, int from, IntConsumer progress)
+      throws IOException {
+    int begun = from;
+    while (Files.exists(folder.segment(begun))) {
+      begun++;
+    }
+    Set<Integer> whole =
+        EachSegment.matching(
+            begun,
+            _ -> {},
+            segment -> segment >= from && new SegmentFiles(folder, segment).syncIfWhole());
+    return new ShowDraft(shows, folder, whole, progress);
+  }
+
   public boolean needs(int segment) {
     return !kept.contains(segment);
   }

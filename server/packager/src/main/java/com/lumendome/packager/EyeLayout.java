@@ -2,6 +2,7 @@ package com.lumendome.packager;
 
 import com.lumendome.media.BadInputException;
 import java.util.Arrays;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
 /** Where a film's frame has each eye's picture. */
@@ -36,14 +37,19 @@ public enum EyeLayout {
   }
 
   /** What the tags say, in one of ffprobe's streams or else in a key frame of it. */
-  static EyeLayout tagged(JsonNode stream, JsonNode frame) {
+  static EyeLayout tagged(JsonNode stream, JsonNode frame, SphereTags tags) {
+    Optional<String> box = tags.stereoBox();
+    if (box.isPresent()) {
+      return ofMode(box.get());
+    }
+    Optional<String> xml = tags.element("StereoMode");
     JsonNode stereo = Tracks.sideData(stream, "Stereo 3D");
     if (stereo.isMissingNode()) {
-      return packed(frame);
+      return xml.map(EyeLayout::ofMode).orElseGet(() -> packed(frame));
     }
     boolean rightFirst = stereo.path("inverted").asInt(0) != 0;
     return switch (stereo.path("type").asString("")) {
-      case "", "2D", "unspecified" -> ONE;
+      case "", "2D", "unspecified" -> xml.map(EyeLayout::ofMode).orElse(ONE);
       case "top and bottom" -> rightFirst ? BOTTOM_TOP : TOP_BOTTOM;
       case "side by side" -> rightFirst ? RIGHT_LEFT : LEFT_RIGHT;
       default -> throw unknown(stereo.path("type").asString(""));
@@ -53,7 +59,7 @@ public enum EyeLayout {
   /** The filter that cuts out an eye of this size. The left is eye 0. */
   String crop(int eye, int width, int height) {
     int place = rightFirst ? 1 - eye : eye;
-    return "crop=%s:%s:%s:%s"
+    return "crop=%s:%s:%s:%s:exact=1"
         .formatted(width, height, width * (place % columns), height * (place % rows));
   }
 
@@ -67,12 +73,15 @@ public enum EyeLayout {
     if (Tracks.sideData(frame, "Stereo 3D").isMissingNode()) {
       return ONE;
     }
-    String layout = frame.path("tags").path("stereo_mode").asString("not in its container");
-    return switch (layout) {
-      case "mono" -> ONE;
-      case "top_bottom", "bottom_top", "left_right", "right_left" ->
-          parse(layout.replace('_', '-'));
-      default -> throw unknown(layout);
+    return ofMode(frame.path("tags").path("stereo_mode").asString("not in its container"));
+  }
+
+  private static EyeLayout ofMode(String mode) {
+    String label = mode.replace('_', '-');
+    return switch (label) {
+      case "mono", "none" -> ONE;
+      case "top-bottom", "bottom-top", "left-right", "right-left" -> parse(label);
+      default -> throw unknown(mode);
     };
   }
 

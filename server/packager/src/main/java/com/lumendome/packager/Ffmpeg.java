@@ -61,6 +61,7 @@ final class Ffmpeg implements AutoCloseable {
     private final List<String> words = new ArrayList<>();
 
     private Command(String program) {
+      words.addAll(OrdinaryPriority.LAUNCHER);
       add(program, "-v", "error");
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The spatial tags of one track of an MP4 or MOV file that ffprobe does not report.
@@ -30,7 +31,11 @@ record Mp4Tags(String bytes) {
   private record Box(long from, long until) {}
 
   /** ffprobe numbers the streams in the order of their tracks. */
-  static Mp4Tags of(Path file, int stream) throws IOException {
+  static Mp4Tags of(Path file, Tracks all, JsonNode wanted) throws IOException {
+    if (!all.container().equals("mov")) {
+      return NONE;
+    }
+    int stream = Tracks.index(wanted);
     try (FileChannel channel = FileChannel.open(file)) {
       for (Box movie : children(channel, new Box(0, channel.size()), "moov")) {
         List<Box> tracks = children(channel, movie, "trak");

@@ -7,9 +7,11 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.EachSegment;
+import com.lumendome.origin.PartDraft;
 import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
 import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -19,8 +21,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 
@@ -61,13 +61,11 @@ public final class PartStore {
     int until = part.until(show.encodedSeconds());
     int length = Math.min(until, show.encodedSeconds()) - from;
     Folders.delete(place);
-    ShowFolder draft =
-        new ShowFolder(folder.resolve("." + place.getFileName() + "-" + UUID.randomUUID()));
-    try {
-      AtomicFiles.createFolders(draft.path());
+    try (PartDraft own = PartDraft.open(place, show.title())) {
+      ShowFolder draft = own.folder();
       IntConsumer done = end -> progress.accept(Math.clamp(end - from, 0, length), length);
       VideoEncoding.Made made =
-          show.encode(new ShowDraft(folder, draft, Set.of(), done), from, until);
+          show.encode(ShowDraft.resumed(folder, draft, from, done), from, until);
       List<String> lines = new ArrayList<>(List.of(made.firstPixels(), made.nextPixels()));
       for (int segment = from; segment < made.end(); segment++) {
         lines.add(draft.readIndex(segment).digest().toString());
@@ -75,13 +73,12 @@ public final class PartStore {
       lines.add(seal(part, lines));
       AtomicFiles.write(draft.path().resolve(RECEIPT), String.join("\n", lines).getBytes(UTF_8));
       Files.move(draft.path(), place, StandardCopyOption.ATOMIC_MOVE);
+      Files.deleteIfExists(place.resolve(UnfinishedShow.TITLE_FILE));
       AtomicFiles.sync(folder);
     } catch (FileSystemException e) {
       if (check(part).isEmpty()) {
         throw e; // Otherwise another run of this part was first.
       }
-    } finally {
-      Folders.delete(draft.path());
     }
     return place;
   }
@@ -108,8 +105,12 @@ public final class PartStore {
     int from = part.from(show.encodedSeconds());
     ShowFolder place = new ShowFolder(place(part));
     Path receipt = place.path().resolve(RECEIPT);
-    List<String> lines =
-        Files.exists(receipt) ? Files.readAllLines(receipt, ISO_8859_1) : List.of();
+    List<String> lines;
+    try {
+      lines = Files.readAllLines(receipt, ISO_8859_1);
+    } catch (IOException missingOrDamaged) {
+      return Optional.empty();
+    }
     int segments = lines.size() - HEAD_LINES - 1;
     if (segments < 0 || !lines.getLast().equals(seal(part, lines.subList(0, lines.size() - 1)))) {
       return Optional.empty();

@@ -22,13 +22,13 @@ final class PictureChanges {
   /** Refuses a file of which a part is no sphere, or has other colors. Its size may change. */
   static void check(Path file, JsonNode stream, JsonNode firstKeyFrame, FilmLayout layout)
       throws IOException {
-    SourcePicture first = SourcePicture.of(stream, firstKeyFrame, "", layout);
+    SourcePicture first = SourcePicture.of(stream, firstKeyFrame, SphereTags.NONE, layout);
     for (String kind : kinds(file, first.stream())) {
       ObjectNode later = stream.asObject().deepCopy();
       for (Matcher field = FIELD.matcher(kind); field.find(); ) {
         later.put(field.group(1), field.group(2));
       }
-      SourcePicture picture = SourcePicture.of(later, firstKeyFrame, "", layout);
+      SourcePicture picture = SourcePicture.of(later, firstKeyFrame, SphereTags.NONE, layout);
       if (!picture.toneMap().equals(first.toneMap()) || !picture.matrix().equals(first.matrix())) {
         throw new BadInputException(
             "its kind of colors changes midway, as from SDR to HDR; export each part alone");

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.IntFunction;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,28 +26,29 @@ record SourcePicture(
     String deinterlace,
     String matrix,
     Optional<ToneMap> toneMap,
-    SphereTurn turn) {
-  private static final Pattern MESH = Pattern.compile("(?s)prhd.{20}mshp");
+    SphereTurn turn,
+    DisplayMatrix display,
+    int frameWidth,
+    int frameHeight) {
+  private static final String FLAGS = ":flags=bicubic+accurate_rnd+bitexact";
 
   /**
    * Reads one of ffprobe's streams, a key frame of it and the text of its tags. Refuses what is
    * neither a whole equirectangular sphere nor the front half of one.
    */
-  static SourcePicture of(JsonNode stream, JsonNode frame, String tags, FilmLayout told) {
+  static SourcePicture of(JsonNode stream, JsonNode frame, SphereTags tags, FilmLayout told) {
     JsonNode mapping = Tracks.sideData(stream, "Spherical Mapping");
-    // ffprobe passes over a mesh, with which VR180 cameras describe their fisheye lenses.
-    String projection =
-        MESH.matcher(tags).find() ? "mesh" : mapping.path("projection").asString("");
+    String projection = tags.projection().orElse(mapping.path("projection").asString(""));
     if (!Set.of("", "equirectangular", "tiled equirectangular").contains(projection)) {
       throw new BadInputException(
           "its projection is '" + projection + "', not a whole equirectangular sphere");
     }
-    // ffmpeg turns the frames as their tag says.
-    boolean turned = Tracks.sideData(stream, "Display Matrix").path("rotation").asInt(0) % 180 != 0;
+    DisplayMatrix display = DisplayMatrix.of(stream);
+    boolean turned = display.sideways();
     int width = stream.path(turned ? "height" : "width").asInt(0);
     int height = stream.path(turned ? "width" : "height").asInt(0);
-    EyeLayout layout = told.eyes().orElseGet(() -> EyeLayout.tagged(stream, frame));
-    Optional<SphereCover> stated = told.cover().or(() -> SphereCover.tagged(stream, tags));
+    EyeLayout layout = told.eyes().orElseGet(() -> EyeLayout.tagged(stream, frame, tags));
+    Optional<SphereCover> stated = told.cover().or(() -> SphereCover.tagged(stream, tags.text()));
     SphereCover cover = stated.orElse(SphereCover.WHOLE);
     double shape = (double) width / height;
     // Two eyes may be squeezed into the shape of one, but side by side a squeezed sphere looks like
@@ -76,7 +77,15 @@ record SourcePicture(
         ToneMap.of(
             stream.path("color_transfer").asString(""),
             stream.path("color_primaries").asString("")),
-        SphereTurn.of(mapping));
+        SphereTurn.of(mapping),
+        display,
+        width,
+        height);
+  }
+
+  /** How ambisonic sound must be turned to stay with the picture; see {@link SphereTurn#axes}. */
+  double[][] soundAxes() {
+    return display.axesWith(turn);
   }
 
   /** Writes what the {@link #filters} read from ffmpeg's folder. */
@@ -96,26 +105,36 @@ record SourcePicture(
   /** Filters that give frames of the sphere, with any right eye's beside the left's. */
   String filters(int width) {
     int height = width / 2;
-    String flags = ":flags=bicubic+accurate_rnd+bitexact";
-    String toBt709 = ":out_color_matrix=bt709:out_range=tv" + flags + ",format=yuv420p";
-    // The whole frame is scaled, since only that filter follows a change of size in mid-stream.
-    String scale =
-        "scale=%s:%s:in_color_matrix=%s"
-            .formatted(height * cover.shape * layout.columns, height * layout.rows, matrix);
-    String spheres =
-        eyes == 1
-            ? sphere(0, height)
-            : "split[a][b];[a]%s[left];[b]%s[right];[left][right]hstack"
-                .formatted(sphere(0, height), sphere(1, height));
+    String toBt709 = ":out_color_matrix=bt709:out_range=tv" + FLAGS + ",format=yuv420p";
+    String sphere =
+        "scale=%s:%s:in_color_matrix=%s%s%s"
+            .formatted(
+                height * cover.shape,
+                height,
+                matrix,
+                toneMap.isEmpty() ? toBt709 : FLAGS + ",format=gbrp10",
+                placing(height));
+    String spheres = layout == EyeLayout.ONE ? sphere : eachEye(sphere);
     return toneMap.isEmpty()
-        ? scale + toBt709 + "," + spheres
-        : "%s%s,format=gbrp10,%s,lut3d=%s,scale=iw:ih%s"
-            .formatted(scale, flags, spheres, ToneMap.FILE, toBt709);
+        ? spheres
+        : "%s,lut3d=%s,scale=iw:ih%s".formatted(spheres, ToneMap.FILE, toBt709);
   }
 
-  private String sphere(int eye, int height) {
-    return layout.crop(eye, height * cover.shape, height)
-        + (cover == SphereCover.WHOLE
+  /** The eyes are parted before they are scaled, which would mix their borders. */
+  private String eachEye(String filters) {
+    IntFunction<String> eye =
+        it ->
+            layout.crop(it, frameWidth / layout.columns, frameHeight / layout.rows) + "," + filters;
+    // Only this filter follows a change of size in mid-stream.
+    return "scale=%s:%s%s,".formatted(frameWidth, frameHeight, FLAGS)
+        + (eyes == 1
+            ? eye.apply(0)
+            : "split[a][b];[a]%s[left];[b]%s[right];[left][right]hstack"
+                .formatted(eye.apply(0), eye.apply(1)));
+  }
+
+  private String placing(int height) {
+    return (cover == SphereCover.WHOLE
             ? ""
             : ",pad=%s:%s:%s:0".formatted(2 * height, height, height / 2))
         + turn.filter();

@@ -33,14 +33,17 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
   /** These always name their speakers. */
   private static final Set<String> SURROUND_CODECS = Set.of("ac3", "eac3", "dts", "truehd");
 
+  /** These call any four channels "4.0". */
+  private static final Set<String> CODECS_OF_FIXED_LAYOUTS = Set.of("aac", "aac_latm", "alac");
+
   /** 60 dB below full scale, of 16 bits. An unused input has a little noise. */
   private static final int SILENT_PEAK = 32;
 
   /** Resampling by the timestamps fills a late start and any gaps, so the sound stays in step. */
   static final String FILL_GAPS = "async=1:min_hard_comp=0.02:first_pts=0";
 
-  /** Reads ffprobe's streams. Ambisonic sound is turned along with the picture. */
-  static SourceSound of(List<JsonNode> streams, String container, Mp4Tags tags, SphereTurn turn) {
+  /** Reads ffprobe's streams. Ambisonic sound is turned to the {@link SourcePicture#soundAxes}. */
+  static SourceSound of(List<JsonNode> streams, String container, Mp4Tags tags, double[][] axes) {
     List<Integer> indexes = streams.stream().map(Tracks::index).toList();
     if (streams.size() == 2) {
       return new SourceSound(
@@ -57,7 +60,7 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
               + " tag them as ambisonic, or export it in stereo");
     }
     if (tagged || (untagged && AMBISONIC_COUNTS.contains(channels))) {
-      return ambisonic(indexes, channels, turn);
+      return ambisonic(indexes, channels, tagged, axes);
     }
     if ((untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)) {
       return new SourceSound(
@@ -117,10 +120,14 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
         && isUntagged(stream);
   }
 
-  /** Cameras often leave the tag out, and AAC calls any four channels "4.0". */
+  /** Cameras often leave the tag out. */
   private static boolean isUntagged(JsonNode stream) {
-    return Set.of("", "unknown", "4.0").contains(stream.path("channel_layout").asString(""))
-        && !SURROUND_CODECS.contains(stream.path("codec_name").asString(""));
+    String codec = stream.path("codec_name").asString("");
+    return switch (stream.path("channel_layout").asString("")) {
+      case "", "unknown" -> !SURROUND_CODECS.contains(codec);
+      case "4.0" -> CODECS_OF_FIXED_LAYOUTS.contains(codec);
+      default -> false;
+    };
   }
 
   /** The filters from the file's streams through one of the mixes. */
@@ -143,10 +150,11 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
    * From AmbiX's W, Y, Z and X. The stereo is of two cardioids that face left and right, so W is
    * its sum and Y its difference.
    */
-  private static SourceSound ambisonic(List<Integer> streams, int channels, SphereTurn turn) {
+  private static SourceSound ambisonic(
+      List<Integer> streams, int channels, boolean tagged, double[][] axes) {
     boolean pair = Math.sqrt(channels - 2) % 1 == 0;
     double gain = pair ? 0.25 : 0.5;
-    double[][] axes = turn.axes();
+
     StringBuilder stereo = new StringBuilder("pan=stereo");
     for (int ear = 0; ear < 2; ear++) {
       stereo.append("|c" + ear + "=" + gain + "*c0" + along(axes[0], ear == 0 ? gain : -gain));
@@ -154,6 +162,10 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
     }
     String depth = "pan=stereo|c0=0*c0" + along(axes[1], gain) + "|c1=0*c0" + along(axes[2], gain);
     List<String> conversions = new ArrayList<>();
+    if (!tagged) {
+      conversions.add(
+          "its " + channels + " channels of sound have no tag, and are taken for AmbiX");
+    }
     if (channels > 6) {
       conversions.add("its ambisonic sound is reduced to the first order");
     }

@@ -117,13 +117,13 @@ record SourceVideo(
     String container = tracks.container();
     boolean transportStream = container.equals(TransportStream.CONTAINER);
     JsonNode stream = tracks.picture();
-    String pictureTags = tags(file, tracks, stream).bytes() + stream.path("tags").toString();
+    SphereTags pictureTags = SphereTags.read(file, facts, tracks);
     JsonNode keyFrame = firstKeyFrame(file, stream);
     SourcePicture picture = SourcePicture.of(stream, keyFrame, pictureTags, layout);
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
-      Mp4Tags tags = tags(file, tracks, tracks.sound().getFirst());
-      sound = Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.turn()));
+      Mp4Tags tags = Mp4Tags.of(file, tracks, tracks.sound().getFirst());
+      sound = Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.soundAxes()));
       SourceSound.requireOnePair(file, tracks.sound().getFirst(), container);
     }
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
@@ -232,10 +232,6 @@ record SourceVideo(
           "it is cut short: it should last %.1f s, and ends at %.1f s"
               .formatted(statedSeconds, endSeconds));
     }
-  }
-
-  private static Mp4Tags tags(Path file, Tracks tracks, JsonNode stream) throws IOException {
-    return tracks.container().equals("mov") ? Mp4Tags.of(file, Tracks.index(stream)) : Mp4Tags.NONE;
   }
 
   /** Only these codecs can say by themselves that a frame holds two eyes. */

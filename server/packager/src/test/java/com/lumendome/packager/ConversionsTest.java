@@ -44,6 +44,7 @@ class ConversionsTest {
                 "-vf setparams=colorspace=bt2020nc:color_primaries=bt2020:color_trc=smpte2084"))
         .containsExactly(
             "its HDR is converted to BT.709, with the highlights compressed",
+            "its 11 channels of sound have no tag, and are taken for AmbiX",
             "its ambisonic sound is reduced to the first order",
             "its head-locked sound is placed left and right of the stage, and turns with the rest",
             "its sound track 2 (deu) is dropped",

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
+import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.files.Folders;
+import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.ShowMaker;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,32 @@ class FilmPartsTest {
     assertThat(publish("joined", new JoinedShow(made(show, 2), 2, notes::add)))
         .isEqualTo(publish("whole", show));
     assertThat(notes).singleElement().asString().endsWith("it is encoded here from 4 s on");
+  }
+
+  @Test
+  void anInterruptedPartGoesOnFromWhereItWas() throws IOException {
+    VideoShow show = new VideoShow("encore", film("film.mp4", "2", 4, "-g 2"), notes::add);
+    PartStore parts = new PartStore(folder.resolve("parts"), show);
+    FilmPart last = new FilmPart(2, 2);
+    Path file = folder.resolve("cluster.yaml");
+    LocalLeftovers leftovers = new LocalLeftovers(LocalCluster.create(file, 1), file);
+    interruptAtItsEnd(parts, last);
+    Path draft = Path.of(leftovers.find().of("encore").getFirst().folder());
+    Path kept = Files.createLink(folder.resolve("kept"), new ShowFolder(draft).index(2));
+
+    assertThat(Files.isSameFile(new ShowFolder(parts.make(last, (_, _) -> {})).index(2), kept))
+        .isTrue();
+    assertThat(parts.check(last).orElseThrow().made().firstPixels()).isNotEmpty();
+
+    interruptAtItsEnd(parts, new FilmPart(1, 4));
+    assertThat(leftovers.discard("encore").found()).hasSize(1);
+    assertThat(folder.resolve("parts").toFile().listFiles())
+        .containsExactly(parts.place(last).toFile());
+  }
+
+  private static void interruptAtItsEnd(PartStore parts, FilmPart part) {
+    assertThatThrownBy(() -> parts.make(part, (done, all) -> Objects.checkIndex(done, all)))
+        .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
   private Path film(String name, String rate, int seconds, String... options) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -92,5 +93,15 @@ class FrameOrderTest {
       }
     }
     return numbers;
+  }
+
+  @Test
+  void aShortTransportStreamWithOneKeyFrameCanBeSampled(@TempDir Path work) throws IOException {
+    Path film =
+        TestFilms.make(
+            work.resolve("film.ts"),
+            "-f lavfi -i testsrc2=192x96:r=5:d=4 -f lavfi -i sine=d=4 -c:v libx264 -c:a aac");
+
+    assertThat(SourceDecoder.sample(SourceVideo.probe(film), 192, work, 0)).isPresent();
   }
 }

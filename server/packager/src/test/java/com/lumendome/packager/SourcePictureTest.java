@@ -95,7 +95,7 @@ class SourcePictureTest {
     return SourcePicture.of(
         new ObjectMapper().readTree(json.replace('\'', '"')),
         MissingNode.getInstance(),
-        "",
+        SphereTags.NONE,
         FilmLayout.AS_TAGGED);
   }
 }

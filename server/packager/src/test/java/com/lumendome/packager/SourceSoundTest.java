@@ -32,7 +32,8 @@ class SourceSoundTest {
     TestFilms.assumeFfmpeg();
     JsonNode stream = new ObjectMapper().readTree("{\"channels\": 4}");
     SourceSound sound =
-        SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll));
+        SourceSound.of(
+            List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll).axes());
     Path raw =
         TestFilms.make(
             folder.resolve("samples"),

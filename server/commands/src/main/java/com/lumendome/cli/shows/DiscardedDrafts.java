@@ -3,6 +3,7 @@ package com.lumendome.cli.shows;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,9 +17,10 @@ import picocli.CommandLine;
  */
 record DiscardedDrafts(List<String> folders, List<String> failures) {
   /** An origin that is already known to be {@code silent} counts as no failure. */
-  static DiscardedDrafts of(OriginClient origins, Set<String> silent, String idOrTitle) {
+  static DiscardedDrafts of(
+      Path clusterFile, OriginClient origins, Set<String> silent, String idOrTitle) {
     DiscardedDrafts all = new DiscardedDrafts(new ArrayList<>(), new ArrayList<>());
-    all.add(new LocalLeftovers(origins.cluster()).discard(idOrTitle), "");
+    all.add(new LocalLeftovers(origins.cluster(), clusterFile).discard(idOrTitle), "");
     for (NodePoll.Answer<LocalLeftovers.Search> answer : origins.discardDrafts(idOrTitle)) {
       LocalLeftovers.Search far = answer.value();
       if (far != null) {

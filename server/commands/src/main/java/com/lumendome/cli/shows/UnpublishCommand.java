@@ -67,7 +67,10 @@ public final class UnpublishCommand implements Callable<Integer> {
           CompletableFuture.supplyAsync(
               () ->
                   DiscardedDrafts.of(
-                      new OriginClient(cluster, patient), look.silent().keySet(), show),
+                      clusterFile.path(),
+                      new OriginClient(cluster, patient),
+                      look.silent().keySet(),
+                      show),
               Thread::startVirtualThread);
       int status = ExitStatus.OK;
       try {

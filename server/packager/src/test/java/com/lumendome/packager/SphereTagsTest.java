@@ -1,0 +1,126 @@
+package com.lumendome.packager;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tags that ffprobe passes over, or that ffmpeg applies only to the picture. */
+class SphereTagsTest {
+  private static final String PICTURE = TestFilms.picture("384x192", "2");
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void needsFfmpeg() {
+    TestFilms.assumeFfmpeg();
+  }
+
+  @Test
+  void anMp4sStereoModeIsFollowedOrRefusedByName() throws IOException {
+    assertThat(SourceVideo.probe(withStereoMode(4)).picture().layout())
+        .isEqualTo(EyeLayout.RIGHT_LEFT);
+    assertThatThrownBy(() -> SourceVideo.probe(withStereoMode(3)))
+        .hasMessageContaining("'stereo-custom'");
+  }
+
+  @Test
+  void theXmlInMatroskaIsFollowedOrRefusedByName() throws IOException {
+    assertThat(SourceVideo.probe(withXml("StereoMode", "top-bottom")).picture().layout())
+        .isEqualTo(EyeLayout.TOP_BOTTOM);
+    assertThatThrownBy(() -> SourceVideo.probe(withXml("StereoMode", "woven")))
+        .hasMessageContaining("'woven'");
+    assertThatThrownBy(() -> SourceVideo.probe(withXml("ProjectionType", "fisheye")))
+        .hasMessageContaining("'fisheye'");
+  }
+
+  @Test
+  void aMeshInMatroskaIsRefused() throws IOException {
+    Path film =
+        TestFilms.make(folder.resolve("film.mkv"), PICTURE, "-color_range tv -write_crc32 0");
+    // The colors' element becomes a projection, and their range its type.
+    String bytes =
+        Files.readString(film, ISO_8859_1)
+            .replaceFirst("(?s)\\x55\\xB0(.{1,24}?)\\x55\\xB9\\x81\\x01", "vp$1vq\u0081\3");
+    Files.writeString(film, bytes, ISO_8859_1);
+
+    assertThatThrownBy(() -> SourceVideo.probe(film))
+        .hasMessageContaining("its projection is 'mesh'");
+  }
+
+  /** The signs are those of the matrix's diagonal. */
+  @ParameterizedTest
+  @CsvSource({"-1, -1", "-1, 1", "1, -1"})
+  void soundIsMirroredAsThePictureIs(int across, int down) throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.mov"), PICTURE);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(film));
+    int matrix = Files.readString(film, ISO_8859_1).lastIndexOf("tkhd") + 44;
+    Files.write(film, bytes.putInt(matrix, across << 16).putInt(matrix + 16, down << 16).array());
+
+    SourcePicture picture = SourceVideo.probe(film).picture();
+
+    // The film's top right is white in its last frame.
+    byte[] luma = TestFilms.luma(folder, "-i film.mov", picture.filters(384));
+    assertThat(luma[(2 * 192 + 96 - 48 * down) * 384 + 192 + 96 * across] & 0xFF)
+        .isGreaterThan(220);
+    assertThat(new double[] {picture.soundAxes()[0][0], picture.soundAxes()[1][1]})
+        .containsExactly(across, down);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"pcm_s24le, 1, converted to stereo", "aac, 2, taken for AmbiX"})
+  void fourChannelsAreAmbisonicOnlyIfNoSpeakersAreTagged(String codec, int mixes, String note)
+      throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mov"),
+            PICTURE,
+            TestFilms.sound("0|0|TONE|0", "4.0"),
+            "-c:a",
+            codec);
+
+    SourceSound sound = SourceVideo.probe(film).sound().orElseThrow();
+
+    assertThat(sound.mixes()).hasSize(mixes);
+    assertThat(sound.conversions()).singleElement().asString().endsWith(note);
+  }
+
+  @Test
+  void scalingMixesNeitherEyeIntoTheOther() throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mkv"),
+            "-f lavfi -i color=black:400x200:r=1:d=1,drawbox=0:100:400:100:white:fill,split,vstack",
+            "-c:v ffv1 -metadata:s:v stereo_mode=top_bottom");
+
+    byte[] luma =
+        TestFilms.luma(folder, "-i film.mkv", SourceVideo.probe(film).picture().filters(576));
+
+    for (int row : List.of(0, 287)) {
+      assertThat(luma[row * 1_152 + 50]).isEqualTo(luma[row * 1_152 + 576 + 50]);
+    }
+  }
+
+  private Path withStereoMode(int mode) throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.mp4"), TestFilms.picture("768x192", "2"));
+    return TestFilms.addToLastTrack(film, "st3d", new byte[] {0, 0, 0, 0, (byte) mode});
+  }
+
+  private Path withXml(String element, String value) throws IOException {
+    return TestFilms.make(
+        folder.resolve("film.mkv"),
+        PICTURE,
+        "-metadata:s:v spherical-video=<GSpherical:%1$s>%2$s</GSpherical:%1$s>"
+            .formatted(element, value));
+  }
+}
