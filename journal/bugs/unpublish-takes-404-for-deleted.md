@@ -6,4 +6,8 @@
 
 **Cause.** `S3Storage.delete` takes any 404 for success, though `find` does not trust one. `Unpublisher` lists the folder that is left, but reports only a copy that is held back, and `ShowList.notOnSale` hides a withdrawn one.
 
-**Open.**
+**Fix.** A 404 counts as a delete only if a listing agrees. Otherwise the command exits with 3, and the origin goes on trying.
+
+**Cost.** One listing for each 404.
+
+**Test.** `OddBucketIT.aDeleteThatIsAnsweredWith404IsNotTakenForDone`.

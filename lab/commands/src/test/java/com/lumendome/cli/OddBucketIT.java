@@ -69,9 +69,15 @@ class OddBucketIT {
     operator = new OperatorClient(ClusterFile.read(file), WAIT);
   }
 
-  @AfterEach
-  void mend() {
+  private static void mend() {
     gateway.manner = _ -> null;
+  }
+
+  /** An origin whose delete was refused lists the bucket when it tries again, up to 15 s later. */
+  @AfterEach
+  void awaitEveryDelete() {
+    mend();
+    await().atMost(WAIT).until(() -> !lumen(3, "status").contains("deleting of unpublished show"));
   }
 
   @AfterAll
@@ -352,6 +358,24 @@ class OddBucketIT {
     } finally {
       uploading.goOn.countDown();
     }
+  }
+
+  @Test
+  void aRepairSendsAFileThatIsListedAndCannotBeRead() {
+    publish("rotten");
+    S3Refusal damaged = new S3Refusal(400, "InvalidObjectState", Map.of());
+    gateway.manner = request -> request.matches("GET .*/1/5.pack") ? damaged : null;
+
+    assertThat(lumen(0, "publish", "rotten", "--seconds=2")).contains("Uploaded 2 files");
+  }
+
+  @Test
+  void aDeleteThatIsAnsweredWith404IsNotTakenForDone() {
+    publish("stubborn");
+    S3Refusal unknown = new S3Refusal(404, "NotFound", Map.of());
+    gateway.manner = request -> request.startsWith("DELETE") ? unknown : null;
+
+    assertThat(lumen(3, "unpublish", "stubborn")).contains("still stored");
   }
 
   @Test

@@ -188,6 +188,20 @@ class RepublishIT {
     assertThat(lumen(0, "shows")).contains("origin1,origin2  " + id).doesNotContain("damaged");
   }
 
+  @Test
+  void aVersionThatNoOriginHoldsStopsNoSaleThoughAnOriginIsDown() throws IOException {
+    origins.removeLast().close();
+    Path studio =
+        Files.writeString(
+            folder.resolve("studio.yaml"),
+            "shows: studio\n" + Files.readString(file).replaceAll("(?m)^shows:.*\n", ""));
+
+    assertThat(InProcess.lumen(studio, 0, "publish", "encore", "--seconds=2"))
+        .contains("no origin lists it");
+
+    lumen(0, "ticket", "encore", "ann");
+  }
+
   private void assertTheShowStays() throws IOException {
     startOrigins();
     assertThat(lumen(0, "shows")).contains("origin1,origin2  " + id);

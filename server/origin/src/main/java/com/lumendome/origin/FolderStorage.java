@@ -20,10 +20,10 @@ import java.nio.file.NotLinkException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,20 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   List<ShowFolder> folders() throws IOException {
-    return ids(this).stream().map(this::folder).toList();
+    return StoredCopy.among(names("")).stream().map(path::resolve).map(ShowFolder::new).toList();
+  }
+
+  /**
+   * Where a publish puts a show: under its id, unless it lies here under a bucket's name for it.
+   */
+  public StoredCopy placeOf(Digest show) throws IOException {
+    String id = show.toString();
+    return new StoredCopy(
+        this,
+        foldersOf(id).stream()
+            .filter(name -> Files.isDirectory(path.resolve(name)))
+            .max(Comparator.comparingLong(ShowEntry::serialIn))
+            .orElse(id));
   }
 
   @Override
@@ -104,13 +117,15 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
-  public boolean hasEveryFile(String folder, int segments) {
-    // From the end, which is likely to come last.
-    return Files.exists(path.resolve(folder).resolve("catalog"))
-        && IntStream.range(0, segments)
-            .mapToObj(fromEnd -> StoredCopy.filesOf(segments - 1 - fromEnd))
-            .flatMap(List::stream)
-            .allMatch(file -> Files.exists(path.resolve(folder).resolve(file)));
+  public boolean hasEveryFile(String folder, int segments) throws IOException {
+    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments).passes();
+  }
+
+  /** No tool can copy the time of a file's last change, and a mount keeps it. */
+  @Override
+  public String arrival(String folder) throws IOException {
+    Path manifest = new ShowFolder(path.resolve(folder)).manifest();
+    return Files.getAttribute(manifest, "unix:ctime").toString();
   }
 
   @Override

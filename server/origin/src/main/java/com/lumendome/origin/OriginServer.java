@@ -31,6 +31,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -99,7 +100,9 @@ public final class OriginServer {
     this.storage = storage;
     this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
-    stored = new StoredShows(storage, threads, access.log(), access::informed, node.parts());
+    Path ownFolder = node.cluster().settings().data().resolve(node.id());
+    stored =
+        new StoredShows(storage, ownFolder, threads, access.log(), access::informed, node.parts());
     Unpublisher unpublisher = node.own(new Unpublisher(storage, threads, stored, node.parts()));
     access.reportWorkLeftWith(unpublisher::workLeft);
     watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
@@ -130,7 +133,7 @@ public final class OriginServer {
     FrontDoor door = new FrontDoor(node);
     node.loop().start(door.gossip(), GOSSIP_TICK_US);
     new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());
-    TicketOffice.install(node, access, door, shows::find);
+    TicketOffice.install(node, access, door, shows);
     BundleRoute.addTo(node.routes());
     String show = SHOWS_PATH + "/{show}";
     node.routes()

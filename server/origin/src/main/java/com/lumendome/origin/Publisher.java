@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -147,10 +146,10 @@ public final class Publisher {
       drafts.takeUp(recipe, notes);
       try {
         Optional<Catalog> earlier = findEarlier();
-        Manifest show =
-            earlier.isPresent() && repair(earlier.get()) ? earlier.get().manifest() : create();
+        Catalog show = earlier.isPresent() && repair(earlier.get()) ? earlier.get() : create();
+        mendOtherCopies(show);
         drafts.delete(Drafts.CURRENT);
-        return show;
+        return show.manifest();
       } finally {
         if (!maker.isWorthResuming() || !Files.exists(draft.segment(0))) {
           drafts.delete(Drafts.CURRENT);
@@ -167,46 +166,66 @@ public final class Publisher {
 
     private Optional<Catalog> asEarlier(ShowFolder folder) {
       try {
-        return TimedRead.within(TimedRead.BRIEF, () -> Drafts.hasRecipe(folder, recipe))
-            ? Optional.of(folder.readCatalog())
-                .filter(catalog -> folder.equals(shows.folder(catalog.manifest().id())))
-            : Optional.empty();
+        if (!TimedRead.within(TimedRead.BRIEF, () -> Drafts.hasRecipe(folder, recipe))) {
+          return Optional.empty();
+        }
+        Catalog catalog = folder.readCatalog();
+        return folder.equals(placeOf(catalog)) ? Optional.of(catalog) : Optional.empty();
       } catch (IOException | BadInputException unreadable) {
         return Optional.empty(); // If it is this show, it is about to be written anew.
       }
     }
 
-    private Manifest create() throws IOException {
+    private ShowFolder placeOf(Catalog catalog) throws IOException {
+      return new ShowFolder(shows.path().resolve(shows.placeOf(catalog.manifest().id()).folder()));
+    }
+
+    /** Origins may serve any folder of the show. */
+    private void mendOtherCopies(Catalog catalog) throws IOException {
+      ShowFolder sound = placeOf(catalog);
+      for (String name : shows.foldersOf(catalog.manifest().id().toString())) {
+        ShowFolder other = new ShowFolder(shows.path().resolve(name));
+        if (!other.equals(sound) && Files.isDirectory(other.path())) {
+          new ShowMending(other, sound, catalog).all();
+        }
+      }
+    }
+
+    private void writeFilm(ShowFolder folder, Manifest show) throws IOException {
+      for (FilmCoding made : maker.film().stream().toList()) {
+        AtomicFiles.write(folder.film(), order.filmOf(shows, show, made).text().getBytes(UTF_8));
+      }
+    }
+
+    private Catalog create() throws IOException {
       Path title = draft.path().resolve(UnfinishedShow.TITLE_FILE);
       AtomicFiles.write(title, maker.title().getBytes(UTF_8));
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
-      int segments = maker.write(new ShowDraft(shows.path(), draft, drafted(), progress));
+      int segments = maker.write(ShowDraft.resumed(shows.path(), draft, 0, progress));
       Catalog catalog = maker.catalog(draft, segments);
-      for (FilmCoding film : maker.film().stream().toList()) {
-        AtomicFiles.write(draft.film(), film.text().getBytes(UTF_8));
-      }
+      writeFilm(draft, catalog.manifest());
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
       putInPlace(catalog, order.nextDate(shows, catalog.manifest()));
-      return catalog.manifest();
+      return catalog;
     }
 
     private void putInPlace(Catalog catalog, Instant date) throws IOException {
-      Digest id = catalog.manifest().id();
-      ShowFolder place = shows.folder(id);
+      StoredCopy copy = shows.placeOf(catalog.manifest().id());
+      ShowFolder place = new ShowFolder(shows.path().resolve(copy.folder()));
       if (!Files.isDirectory(place.path())) {
         new StoredCopy(shows, Drafts.CURRENT).date(date);
         Folders.delete(place.path());
         Files.move(draft.path(), place.path(), StandardCopyOption.ATOMIC_MOVE);
       } else {
         // An origin may take the copy away, date and all, for an unpublishing that came before.
-        StoredCopy copy = new StoredCopy(shows, id.toString());
+
         for (int tries = 0; tries == 0 || !copy.date().equals(Optional.of(date)); tries++) {
           if (tries == MENDING_TRIES) {
             throw new IOException("the show is being unpublished; publish it again after that");
           }
-          redate(id, date);
+          redate(copy, date);
           new ShowMending(place, draft, catalog).all();
         }
       }
@@ -214,26 +233,18 @@ public final class Publisher {
     }
 
     /** Makes it a new copy, which no unpublishing of any release has withdrawn. */
-    private void redate(Digest id, Instant date) throws IOException {
-      Files.deleteIfExists(shows.folder(id).path().resolve(StoredCopy.STAMP_FILE));
-      new StoredCopy(shows, id.toString()).date(date);
-    }
-
-    /** The whole segments that an interrupted publish of this show left. */
-    private Set<Integer> drafted() throws IOException {
-      int begun = 0;
-      while (Files.exists(draft.segment(begun))) {
-        begun++;
-      }
-      return matching(begun, _ -> {}, segment -> new SegmentFiles(draft, segment).syncIfWhole());
+    private void redate(StoredCopy copy, Instant date) throws IOException {
+      Files.deleteIfExists(shows.path().resolve(copy.folder(), StoredCopy.STAMP_FILE));
+      copy.date(date);
     }
 
     /** False if an origin took the copy away, for an unpublishing that came before the date. */
     private boolean repair(Catalog catalog) throws IOException {
-      ShowFolder show = shows.folder(catalog.manifest().id());
+      StoredCopy copy = shows.placeOf(catalog.manifest().id());
+      ShowFolder show = new ShowFolder(shows.path().resolve(copy.folder()));
       int segments = catalog.manifest().segments();
       Set<Integer> intact =
-          matching(
+          EachSegment.matching(
               segments, progress, s -> new SegmentFiles(show, s).isIntact(catalog.indexDigest(s)));
       // Inside the show, which may be a link to another disk.
       ShowFolder mended = new ShowFolder(show.path().resolve(Drafts.CURRENT));
@@ -250,14 +261,9 @@ public final class Publisher {
       } finally {
         Folders.delete(mended.path());
       }
-      redate(catalog.manifest().id(), order.nextDate(shows, catalog.manifest()));
+      writeFilm(show, catalog.manifest());
+      redate(copy, order.nextDate(shows, catalog.manifest()));
       return Files.exists(show.manifest());
     }
-  }
-
-  private static Set<Integer> matching(
-      int segments, IntConsumer progress, EachSegment.Work<Boolean> test) throws IOException {
-    List<Boolean> passed = EachSegment.map(segments, progress, test);
-    return IntStream.range(0, segments).filter(passed::get).boxed().collect(Collectors.toSet());
   }
 }

@@ -10,6 +10,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,16 +35,32 @@ final class ShowList {
 
   /** The newest first. What it finds is published first, unless the log is known to be silent. */
   List<Show> list(boolean logAnswers) {
+    Predicate<ShowEntry> held = this::holds;
     if (storage.isBucket()) {
       firstScan.run();
-      stored.read(published().filter(show -> !holds(show)).map(stored::folderOf).toList());
+      Set<String> lacking = lackingInBucket();
+      held = show -> !lacking.contains(show.id());
     } else {
       scanAndReadAll();
     }
     if (logAnswers) {
       offerIfPossible();
     }
-    return published().filter(this::holds).map(Show::of).toList();
+    return published().filter(held).map(Show::of).toList();
+  }
+
+  /**
+   * The ids of published shows that it surely lacks. A read that fails proves nothing, and the kept
+   * readings may be forgotten at any moment.
+   */
+  private Set<String> lackingInBucket() {
+    return stored
+        .read(published().filter(show -> !holds(show)).map(stored::folderOf).toList())
+        .entrySet()
+        .stream()
+        .filter(read -> read.getValue().whole() == null && !read.getValue().failed())
+        .map(read -> StoredCopy.idOf(read.getKey()))
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -50,8 +69,7 @@ final class ShowList {
    * that was seen stays on sale.
    */
   Optional<ShowEntry> find(String idOrTitle) {
-    boolean byId =
-        stored.catalogue().onSale(idOrTitle).filter(show -> isId(show, idOrTitle)).isPresent();
+    boolean byId = isIdOnSale(idOrTitle);
     if (!byId && storage.isBucket()) {
       firstScan.run();
     } else if (!byId) {
@@ -61,11 +79,33 @@ final class ShowList {
         foldersOf(idOrTitle).filter(at -> !storage.isBucket() || !stored.isWhole(at)).toList());
     stored.offer();
     Optional<ShowEntry> found = stored.catalogue().onSale(idOrTitle);
-    if (found.filter(show -> isId(show, idOrTitle)).isEmpty()) {
+    if (!isIdOnSale(idOrTitle)) {
       checkUnread(idOrTitle, found.map(ShowEntry::published).orElse(Instant.MIN));
     }
     found.ifPresent(show -> checkHeld(show, isId(show, idOrTitle)));
     return found;
+  }
+
+  /** The AV1 show that a ticket for this one may name, since this origin holds it. */
+  Optional<ShowEntry> twinOf(ShowEntry show) {
+    return stored
+        .catalogue()
+        .twinOf(show)
+        .filter(
+            twin -> {
+              String folder = stored.folderOf(twin);
+              Reading reading =
+                  stored
+                      .reading(folder)
+                      .filter(last -> storage.isBucket() && last.whole() != null && !last.failed())
+                      .orElseGet(() -> stored.read(folder));
+              return reading.whole() != null && !reading.failed();
+            });
+  }
+
+  private boolean isIdOnSale(String idOrTitle) {
+    return stored.catalogue().named(idOrTitle).stream()
+        .anyMatch(show -> show.sellable() && isId(show, idOrTitle));
   }
 
   /** Lists the storage, reads this show's versions again, and has the catalogue take any news. */
@@ -175,7 +215,11 @@ final class ShowList {
       if (reading == null || !show.title().isEmpty() || show.unpublished()) {
         continue;
       }
-      boolean mayBeMeant = reading.title().isEmpty() || reading.title().equals(idOrTitle);
+      // A copy is not published until its check ends, and the last version is sold meanwhile.
+      boolean waits =
+          UnfinishedShow.BEING_CHECKED.equals(reading.damage()) && newest.isAfter(Instant.MIN);
+      boolean mayBeMeant =
+          !waits && (reading.title().isEmpty() || reading.title().equals(idOrTitle));
       if (isId(show, idOrTitle)
           || (mayBeMeant && dateOf(folder).filter(newest::isAfter).isEmpty())) {
         throw new HttpError(

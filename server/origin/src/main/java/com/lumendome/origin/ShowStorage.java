@@ -46,6 +46,11 @@ public interface ShowStorage {
   /** False while a tool is still copying the show in. Sites check what is in the files. */
   boolean hasEveryFile(String folder, int segments) throws IOException;
 
+  /** Differs once a copy has been put there anew. Empty if the storage cannot tell. */
+  default String arrival(String folder) throws IOException {
+    return "";
+  }
+
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;
 

@@ -15,6 +15,7 @@ import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ final class StoredShows {
   record Reading(@Nullable Offer whole, String title, @Nullable String damage, boolean failed) {}
 
   private final ShowStorage storage;
+  private final WholeCopies wholeCopies;
   private final StorageThreads threads;
   private final ControlLog log;
   private final BooleanSupplier informed;
@@ -79,11 +81,13 @@ final class StoredShows {
   /** {@code informed} says whether the log holds what was unpublished before this origin began. */
   StoredShows(
       ShowStorage storage,
+      Path ownFolder,
       StorageThreads threads,
       ControlLog log,
       BooleanSupplier informed,
       FailingParts parts) {
     this.storage = storage;
+    wholeCopies = new WholeCopies(storage, ownFolder.resolve("whole-shows"));
     this.threads = threads;
     this.log = log;
     this.informed = informed;
@@ -208,10 +212,11 @@ final class StoredShows {
     parts.works(part(folder));
   }
 
-  void read(Collection<String> folders) {
-    folders.stream()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, (String at) -> read(at)))
-        .forEach(_ -> {});
+  Map<String, Reading> read(Collection<String> folders) {
+    return folders.stream()
+        .distinct()
+        .gather(Gatherers.mapConcurrent(AT_ONCE, (String at) -> Map.entry(at, read(at))))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   Reading read(String folder) {
@@ -225,6 +230,7 @@ final class StoredShows {
         readings.values().stream()
             .flatMap(reading -> Stream.ofNullable(reading.whole))
             .filter(offer -> !catalogue().listing(offer.copy().id()).knows(offer.copy().date()))
+            .map(offer -> new Offer(catalogue().keepingItsTwin(offer.copy()), offer.follows()))
             .toList();
     if (!offers.isEmpty() && !isInformed()) {
       throw new HttpError(503, "this origin has not caught up with the control log");
@@ -276,7 +282,8 @@ final class StoredShows {
   private Reading failed(String folder, String why) {
     Optional<Reading> last = reading(folder);
     String title = titles.getOrDefault(folder, last.map(Reading::title).orElse(""));
-    return new Reading(last.map(Reading::whole).orElse(null), title, why, true);
+    String damage = wholeCopies.isBeingChecked(folder) ? UnfinishedShow.BEING_CHECKED : why;
+    return new Reading(last.map(Reading::whole).orElse(null), title, damage, true);
   }
 
   private Reading readNow(String folder) throws IOException {
@@ -292,7 +299,8 @@ final class StoredShows {
       Copy found = copy.describe(manifest, date.get());
       ShowEntry show = catalogue().listing(found.id());
       boolean isNew = !show.sellable() && !show.knows(found.date());
-      if (isNew && !storage.hasEveryFile(folder, manifest.segments())) {
+      boolean isWithdrawn = show.unpublished() && show.withdrawn().contains(found.date());
+      if (!isWithdrawn && !wholeCopies.check(folder, manifest.segments())) {
         return new Reading(null, manifest.title(), null, false);
       }
       long follows = isNew && show.unpublished() ? follows(copy, show) : 0;

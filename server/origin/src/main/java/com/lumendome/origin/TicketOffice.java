@@ -5,7 +5,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
-import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.door.FrontDoor;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,15 +84,14 @@ public final class TicketOffice {
       TicketIssuer issuer, Map<String, Digest> passSecrets, SigningSchedule schedule) {}
 
   private final Node node;
-  private final Function<String, Optional<ShowEntry>> shows;
+  private final ShowList shows;
   private final NodeAccess access;
   private final FrontDoor door;
   private final SigningThreads threads;
   private final Counter issued;
   private volatile Signing signing;
 
-  private TicketOffice(
-      Node node, NodeAccess access, FrontDoor door, Function<String, Optional<ShowEntry>> shows) {
+  private TicketOffice(Node node, NodeAccess access, FrontDoor door, ShowList shows) {
     this.node = node;
     this.shows = shows;
     this.access = access;
@@ -104,8 +101,7 @@ public final class TicketOffice {
     signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }
 
-  static void install(
-      Node node, NodeAccess access, FrontDoor door, Function<String, Optional<ShowEntry>> shows) {
+  static void install(Node node, NodeAccess access, FrontDoor door, ShowList shows) {
     TicketOffice office = new TicketOffice(node, access, door, shows);
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
@@ -193,11 +189,13 @@ public final class TicketOffice {
         showing
             .map(Showing::show)
             .or(() -> Optional.ofNullable(order.show()))
-            .flatMap(shows)
+            .flatMap(shows::find)
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+    Optional<ShowEntry> heldTwin = shows.twinOf(show);
     if (showing.isPresent()
         && (order.opens() != null
-            || !Arrays.asList(null, show.id(), show.title()).contains(order.show()))) {
+            || !Arrays.asList(null, show.id(), show.title(), heldTwin.orElse(show).id())
+                .contains(order.show()))) {
       throw new BadInputException(
           "a showing has its own show, and its tickets open with its lobby");
     }
@@ -231,8 +229,7 @@ public final class TicketOffice {
     String cluster = access.log().clusterId();
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
-    Optional<Digest> twin =
-        access.log().part(ShowCatalogue.KIND).twinOf(show).map(it -> Digest.parse(it.id()));
+    Optional<Digest> twin = heldTwin.map(it -> Digest.parse(it.id()));
     List<Sold> sold =
         threads.sign(
             names.size(),

@@ -24,6 +24,9 @@ public record UnfinishedShow(
   /** Holds the title, from a publish's first write to its last. */
   public static final String TITLE_FILE = "unfinished";
 
+  /** The damage of a long show that has just arrived. */
+  public static final String BEING_CHECKED = "its files are still being checked";
+
   public UnfinishedShow(String id, String title) {
     this(id, title, null, null, null, null, null);
   }

@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
+import com.lumendome.node.catalogue.FilmCoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -25,6 +26,12 @@ public interface VersionOrder {
   Duration DATE_WAIT = Duration.ofSeconds(60);
 
   Instant nextDate(ShowStorage storage, Manifest show) throws IOException;
+
+  /** The film that a new copy is to state, which is not the one it was made of if it has a twin. */
+  default FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made)
+      throws IOException {
+    return made;
+  }
 
   /** Now, unless one of these is as late. Its random end keeps it from being used twice. */
   static Instant after(Stream<Instant> dates) {

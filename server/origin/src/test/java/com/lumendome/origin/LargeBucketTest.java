@@ -95,6 +95,23 @@ class LargeBucketTest {
     }
   }
 
+  @Test
+  void aPublishedShowIsListedThoughItsFirstReadFails(@TempDir Path folder) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).hasSize(1);
+      rig.stop("origin1");
+      // To read a folder as a file fails as a busy store does.
+      Files.delete(rig.shows.resolve(id + "/manifest"));
+      Files.createDirectory(rig.shows.resolve(id + "/manifest"));
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.refusal("origin1", id).status()).isEqualTo(503);
+
+      assertThat(rig.origins.shows()).hasSize(1);
+    }
+  }
+
   /** A delete that was held up may still be aimed at the first prefix. */
   @Test
   void anUnpublishedShowReturnsOnlyUnderItsNewPrefix(@TempDir Path folder) throws IOException {

@@ -8,8 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Publishing over a show that is on sale. */
 class RepairTest {
@@ -70,6 +73,37 @@ class RepairTest {
     Files.move(publish(1).path(), shows.resolve(".draft"));
 
     assertThat(new Publisher(shows).drafts().getFirst().title()).isEqualTo("encore");
+  }
+
+  /** To read a folder as a file fails as a bad sector does. */
+  @Test
+  void aPackThatCannotBeReadIsMended() throws IOException {
+    ShowFolder show = publish(1);
+    byte[] right = Files.readAllBytes(show.pack(1, 2));
+    Files.delete(show.pack(1, 2));
+    Files.createDirectory(show.pack(1, 2));
+
+    publish(1);
+
+    assertThat(show.pack(1, 2)).hasBinaryContent(right);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyFolderOfAShowFromABucketIsMendedInPlace(boolean alsoUnderItsId) throws IOException {
+    ShowFolder plain = publish(1);
+    byte[] right = Files.readAllBytes(plain.pack(1, 2));
+    Files.delete(plain.pack(1, 2));
+    ShowFolder moved = new ShowFolder(Files.move(plain.path(), Path.of(plain.path() + ".7")));
+    if (alsoUnderItsId) {
+      PathUtils.copyDirectory(moved.path(), Files.createDirectory(plain.path()));
+    }
+
+    publish(1);
+
+    assertThat(new FolderStorage(shows).folders())
+        .hasSize(alsoUnderItsId ? 2 : 1)
+        .allSatisfy(show -> assertThat(show.pack(1, 2)).hasBinaryContent(right));
   }
 
   private ShowFolder publish(long seed) throws IOException {

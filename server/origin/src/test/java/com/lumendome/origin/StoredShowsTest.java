@@ -48,7 +48,8 @@ class StoredShowsTest {
                   }
                   return result;
                 });
-    stored = new StoredShows(overtaken, threads, new MemoryLog(), () -> true, node.parts());
+    stored =
+        new StoredShows(overtaken, cluster, threads, new MemoryLog(), () -> true, node.parts());
   }
 
   @AfterEach

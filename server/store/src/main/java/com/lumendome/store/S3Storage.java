@@ -258,10 +258,17 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
                           .versionId(file.version())
                           .overrideConfiguration(c -> c.addPlugin(S3Clients.SIT_OUT_THROTTLING))));
     } catch (IOException e) {
-      if (status(e) != 404) {
+      // A gateway that knows no DELETE says 404 too.
+      if (status(e) != 404 || isListed(file)) {
         throw status(e) == 403 && file.isVersion() ? forVersions(e) : e;
       }
     }
+  }
+
+  private boolean isListed(Stored file) throws IOException {
+    return file.version() == null
+        ? tags(file.path()).containsKey(file.path())
+        : versions(file.path()).contains(file);
   }
 
   static IOException forVersions(IOException refusal) {
@@ -328,7 +335,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
       if (status(e) == 416) {
         throw new HttpError(416, "the range is outside the file");
       }
-      if (status(e) == 404 && !tags(path).containsKey(path)) {
+      if (status(e) == 404 && !isListed(new Stored(path, null))) {
         throw new NoSuchFileException(path);
       }
       throw e;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.origin.VersionOrder;
@@ -11,6 +12,7 @@ import com.lumendome.store.S3Storage.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -68,10 +70,12 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     }
     StoredCopy copy = new StoredCopy(store, folder);
     Instant date = order.nextDate(store, manifest);
-    copy.date(date);
-    if (source.describe(manifest, date).film() != null) {
-      send(List.of(StoredCopy.FILM_FILE), stored);
+    FilmCoding made = source.describe(manifest, date).film();
+    if (made != null) {
+      store.write(
+          key(StoredCopy.FILM_FILE), order.filmOf(store, manifest, made).text().getBytes(UTF_8));
     }
+    copy.date(date);
     sent += send(List.of("manifest"), Map.of());
     store.delete(title);
     return new Result(copy.describe(manifest, date), sent, files.size() + 1 - sent);
@@ -82,12 +86,24 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     for (String file : files) {
       byte[] bytes = source.storage().read(source.folder() + "/" + file);
       String tag = stored.get(key(file));
-      if (tag == null || !store.holds(key(file), tag, bytes)) {
+      // A copy with either of these may be on sale, so this is a repair.
+      boolean repairs =
+          stored.containsKey(key("manifest")) || stored.containsKey(key(StoredCopy.DATE_FILE));
+      if (tag == null || !(repairs ? serves(file, bytes) : store.holds(key(file), tag, bytes))) {
         store.write(key(file), bytes);
         sent++;
       }
     }
     return sent;
+  }
+
+  /** A store may go on listing a file with its old tag after its disk has damaged it. */
+  private boolean serves(String file, byte[] bytes) {
+    try {
+      return Arrays.equals(store.read(key(file)), bytes);
+    } catch (IOException damaged) {
+      return false;
+    }
   }
 
   private String key(String file) {

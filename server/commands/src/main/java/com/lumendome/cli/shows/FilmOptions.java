@@ -19,6 +19,7 @@ final class FilmOptions {
   private static final List<String> NAMES =
       List.of(
           "--codec",
+          "--av1-only",
           "--eyes",
           "--degrees",
           "--left-eye-only",
@@ -32,6 +33,12 @@ final class FilmOptions {
       description =
           "Of a video. AV1 needs less link, more CPU to encode, and newer devices; default h264.")
   VideoCodec codec = VideoCodec.H264;
+
+  @Option(
+      names = "--av1-only",
+      description =
+          "Let an AV1 show replace the title's H.264 version, which locks out devices that lack AV1.")
+  boolean av1Only;
 
   @Option(
       names = "--eyes",
@@ -74,6 +81,9 @@ final class FilmOptions {
       if (given.hasMatchedOption(name) && !given.hasMatchedOption("--video")) {
         throw new BadInputException(name + " goes only with --video");
       }
+    }
+    if (av1Only && codec != VideoCodec.AV1) {
+      throw new BadInputException("--av1-only goes only with --codec av1");
     }
     if (part != null && join != null) {
       throw new BadInputException("--part does not go with --join, which comes after all parts");

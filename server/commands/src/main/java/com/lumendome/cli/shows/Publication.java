@@ -5,6 +5,8 @@ import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
@@ -17,6 +19,7 @@ import com.lumendome.origin.FolderStorage.Show;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer.Sighting;
 import com.lumendome.origin.ShowStorage;
+import com.lumendome.origin.StoredVersions;
 import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.origin.UnpublishMarks;
 import com.lumendome.origin.VersionOrder;
@@ -25,7 +28,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,11 @@ import org.jspecify.annotations.Nullable;
 final class Publication implements VersionOrder, AutoCloseable {
   /** Publishing needs no origin, so a silent one must not hold it up for long. */
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
+
+  /** How long an origin may take to look at one segment's files, as on a network share. */
+  private static final Duration CHECK_A_SEGMENT = Duration.ofMillis(20);
+
+  private static final Duration LOOK_PAUSE = Duration.ofMillis(500);
 
   private record Clients(OriginClient origins, ControlClient log) {}
 
@@ -65,7 +75,7 @@ final class Publication implements VersionOrder, AutoCloseable {
   @Override
   public Instant nextDate(ShowStorage storage, Manifest show) throws IOException {
     Optional<Clients> up = running();
-    boolean looked = up.filter(it -> !it.origins.look(show.title()).seen().isEmpty()).isPresent();
+    boolean looked = haveOriginsLook(up, show.title());
     Optional<List<ShowEntry>> versions = up.flatMap(it -> ask(it, show.title()));
     List<Instant> dates = new ArrayList<>();
     versions.orElse(List.of()).forEach(version -> dates.add(version.published()));
@@ -73,6 +83,35 @@ final class Publication implements VersionOrder, AutoCloseable {
       dates.add(VersionOrder.newestStored(storage, show));
     }
     return VersionOrder.after(dates.stream());
+  }
+
+  @Override
+  public FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
+    List<ShowEntry> versions = versions(storage, show.title());
+    return Objects.requireNonNull(ShowCatalogue.filmToKeep(show.id().toString(), made, versions));
+  }
+
+  /** Refuses a show that would lock out the devices that have only H.264. */
+  void requireH264Stays(ShowStorage storage, String title, FilmCoding film) throws IOException {
+    if (ShowCatalogue.wouldDisplaceH264(film, versions(storage, title))) {
+      throw new BadInputException(
+          "this AV1 show would take the title's H.264 version off sale, which is not known to be of the same file and options."
+              + " Run the command without --codec first, or give --av1-only");
+    }
+  }
+
+  /** The newest first. A bucket is not searched if an origin has just done so. */
+  private List<ShowEntry> versions(ShowStorage storage, String title) throws IOException {
+    Optional<Clients> up = running();
+    boolean looked = haveOriginsLook(up, title);
+    Optional<List<ShowEntry>> known = up.flatMap(it -> ask(it, title));
+    return looked && known.isPresent() && storage.isBucket()
+        ? known.get()
+        : StoredVersions.beside(known.orElse(List.of()), storage, title);
+  }
+
+  private static boolean haveOriginsLook(Optional<Clients> up, String title) {
+    return up.filter(it -> !it.origins.look(title).seen().isEmpty()).isPresent();
   }
 
   /** The one copy of this id or title that an origin keeps off sale. */
@@ -128,16 +167,8 @@ final class Publication implements VersionOrder, AutoCloseable {
       return;
     }
     OriginClient origins = up.get().origins;
-    if (!storage.isBucket()) {
-      OriginClient.Sightings look = origins.look(copy.id());
-      if (!look.seen().isEmpty() && look.seen().stream().noneMatch(Sighting::holds)) {
-        notes.accept(
-            "the show is written, but no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
-        // This folder is no origin's, and the title's last version stays on sale meanwhile.
-        if (look.silent().isEmpty()) {
-          return;
-        }
-      }
+    if (!storage.isBucket() && !mayCommit(up.get(), copy)) {
+      return;
     }
     CatalogueClient.Done done;
     try {
@@ -177,6 +208,50 @@ final class Publication implements VersionOrder, AutoCloseable {
           both.origins.client().close();
           both.log.close();
         });
+  }
+
+  /** A commit of a folder's copy that no origin holds would stop the sales of its title. */
+  private boolean mayCommit(Clients up, Copy copy) throws IOException {
+    OriginClient.Sightings look = lookPatiently(up.origins, copy);
+    if (isHeld(look)) {
+      if (ask(up, copy.id()).filter(show -> !show.getFirst().knows(copy.date())).isPresent()) {
+        notes.accept(
+            "the origins that answer serve another copy of the show, which was not checked. To repair one's copy, publish on its machine with --origin");
+      }
+      return true;
+    }
+    List<ShowEntry> versions =
+        ask(up, copy.title()).orElseThrow(() -> stillPending(String.valueOf(logFailure)));
+    notes.accept(
+        "the show is written, and not on sale yet, since no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
+    // A silent origin publishes a new show on its return, but holds back one that was unpublished.
+    boolean returns = versions.stream().anyMatch(it -> it.id().equals(copy.id()));
+    return returns && !look.silent().isEmpty() && versions.stream().noneMatch(ShowEntry::sellable);
+  }
+
+  private static boolean isHeld(OriginClient.Sightings look) {
+    return look.seen().stream().anyMatch(Sighting::holds);
+  }
+
+  /** Waits for origins that are still checking its files. */
+  private static OriginClient.Sightings lookPatiently(OriginClient origins, Copy copy) {
+    long untilNs =
+        System.nanoTime()
+            + CHECK_A_SEGMENT.multipliedBy(copy.seconds()).plus(NODE_TIMEOUT).toNanos();
+    while (true) {
+      OriginClient.Sightings look = origins.look(copy.id());
+
+      boolean checking =
+          look.unfinished().stream()
+              .anyMatch(
+                  it ->
+                      it.id().equals(copy.id())
+                          && UnfinishedShow.BEING_CHECKED.equals(it.damage()));
+      if (isHeld(look) || !checking || System.nanoTime() > untilNs) {
+        return look;
+      }
+      LockSupport.parkNanos(LOOK_PAUSE.toNanos());
+    }
   }
 
   private static IOException stillPending(String why) {

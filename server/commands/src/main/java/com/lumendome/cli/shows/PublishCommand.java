@@ -7,8 +7,10 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Causes;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.StoreSpec.Bucket;
@@ -18,6 +20,7 @@ import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
+import com.lumendome.origin.ShowStorage;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.SyntheticShow;
 import com.lumendome.origin.UploadLock;
@@ -121,7 +124,9 @@ public final class PublishCommand implements Callable<Integer> {
       } else {
         PublishChecks.checkOwner(shows);
         FolderStorage storage = new FolderStorage(shows);
-        copy = write(maker(cluster), storage, publication);
+        ShowMaker maker = maker(cluster);
+        keepH264(maker, storage, publication);
+        copy = write(maker, storage, publication);
         publication.commit(storage, copy);
       }
       spec.commandLine().getOut().println(copy.id());
@@ -161,6 +166,13 @@ public final class PublishCommand implements Callable<Integer> {
     return new JoinedShow(joined, film.join, this::note);
   }
 
+  private void keepH264(ShowMaker maker, ShowStorage storage, Publication publication)
+      throws IOException {
+    if (film.codec == VideoCodec.AV1 && !film.av1Only) {
+      publication.requireH264Stays(storage, title, maker.film().orElseThrow());
+    }
+  }
+
   private PartStore parts(Path file) throws IOException {
     return new PartStore(film.partsFolder(clusterFile.path()), show(file));
   }
@@ -186,16 +198,25 @@ public final class PublishCommand implements Callable<Integer> {
   private Copy write(ShowMaker maker, FolderStorage shows, VersionOrder order) throws IOException {
     List<Instant> dates = new ArrayList<>();
     VersionOrder noted =
-        (storage, show) -> {
-          dates.add(order.nextDate(storage, show));
-          return dates.getLast();
+        new VersionOrder() {
+          @Override
+          public Instant nextDate(ShowStorage storage, Manifest show) throws IOException {
+            dates.add(order.nextDate(storage, show));
+            return dates.getLast();
+          }
+
+          @Override
+          public FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made)
+              throws IOException {
+            return order.filmOf(storage, show, made);
+          }
         };
     try (Progress progress = new Progress("Publishing")) {
       Manifest show =
           new Publisher(shows.path(), noted, this::note)
               .publish(maker, done -> progress.show(done, Math.max(done, maker.seconds())));
       progress.show(show.segments(), show.segments());
-      return new StoredCopy(shows, show.id().toString()).describe(show, dates.getLast());
+      return shows.placeOf(show.id()).describe(show, dates.getLast());
     }
   }
 
@@ -207,6 +228,7 @@ public final class PublishCommand implements Callable<Integer> {
         Closeable _ = UploadLock.take(waiting.path(), title, this::note)) {
       // A wrong bucket or key shows now, and not after the show has been made.
       store.foldersOf(Digest.ZERO.toString());
+      keepH264(maker, store, publication);
       Copy made = write(maker, waiting, (_, _) -> Instant.now());
       Copy copy = upload(new StoredCopy(waiting, made.folder()), made, store, publication);
       Folders.delete(waiting.path().resolve(made.folder()));

@@ -37,7 +37,7 @@ public final class ShowsCommand implements Callable<Integer> {
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       OriginClient origins = new OriginClient(cluster, client);
       PrintWriter err = spec.commandLine().getErr();
-      LocalLeftovers.Search local = new LocalLeftovers(cluster).find();
+      LocalLeftovers.Search local = new LocalLeftovers(cluster, clusterFile.path()).find();
       print(local, "");
       CompletableFuture<List<NodePoll.Answer<LocalLeftovers.Search>>> drafts =
           CompletableFuture.supplyAsync(origins::drafts, Thread::startVirtualThread);
@@ -69,7 +69,7 @@ public final class ShowsCommand implements Callable<Integer> {
         LocalLeftovers.Search far = answer.value();
         if (far == null && !holdings.silent().containsKey(answer.node().id())) {
           err.println("lumen: this lacks the unfinished shows of " + answer.failure());
-        } else if (far != null && !far.equals(local)) {
+        } else if (far != null && !local.includes(far)) {
           print(far, answer.node().id() + "'s ");
         }
       }
@@ -108,6 +108,9 @@ public final class ShowsCommand implements Callable<Integer> {
     }
     if (Boolean.TRUE.equals(show.whole())) {
       return "in %s, and waits for the control log".formatted(place);
+    }
+    if (UnfinishedShow.BEING_CHECKED.equals(show.damage())) {
+      return "in %s, where %s".formatted(place, show.damage());
     }
     String state =
         show.damage() == null

@@ -65,7 +65,10 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   @Override
   public Holder check(String text, boolean prefersTwin) {
     access.awaitClocks();
-    Admitted admitted = admit(text, prefersTwin, access.awaitInformed(startedUs + START_WAIT_US));
+    return holder(admit(text, prefersTwin, access.awaitInformed(startedUs + START_WAIT_US)));
+  }
+
+  private Holder holder(Admitted admitted) {
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
@@ -76,7 +79,23 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
           watches.add(watch);
           return () -> watches.remove(watch);
         },
-        ViewerPlace.parse(admitted.ticket().extras().near()));
+        ViewerPlace.parse(admitted.ticket().extras().near()),
+        withoutTwin(admitted).map(this::holder));
+  }
+
+  private static Optional<Admitted> withoutTwin(Admitted twin) {
+    Ticket sold = twin.sold();
+    return twin.ticket().show().equals(sold.show())
+        ? Optional.empty()
+        : Optional.of(
+            new Admitted(
+                sold,
+                sold,
+                twin.signed(),
+                twin.passed(),
+                twin.toExpiry(),
+                twin.revocationKeys(),
+                List.of(sold.show().toString())));
   }
 
   @Override

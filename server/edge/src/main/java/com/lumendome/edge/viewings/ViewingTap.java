@@ -34,8 +34,9 @@ public final class ViewingTap {
 
   private final Viewings viewings;
   private final String viewer;
-  private final Digest show;
   private final LongSupplier clockUs;
+
+  private Digest show;
 
   private LongSupplier written = () -> 0;
   private long recordedBytes;
@@ -108,6 +109,13 @@ public final class ViewingTap {
       viewings.refused(viewer, show, goodbye.cause());
     }
     end(Ending.of(goodbye.reason()), goodbye.cause());
+  }
+
+  public void fellBackTo(Digest sold) {
+    show = sold;
+    if (stay != null) {
+      judge = new StallJudge(viewings.insight(), show, stay.hello, stay.helloUs);
+    }
   }
 
   public void closed() {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every show that the cluster has published or unpublished. Nodes that apply the same changes in
@@ -84,15 +85,60 @@ public final class ShowCatalogue implements ControlPart {
   }
 
   /**
-   * What a sale of this id or title is for. Of a title in both codecs, that is the one that all can
+   * What a sale of this id or title is for. Of a film in both codecs, that is the one that all can
    * play.
    */
-  public Optional<ShowEntry> onSale(String idOrTitle) {
-    List<ShowEntry> versions = named(idOrTitle);
-    return versions.stream()
+  public synchronized Optional<ShowEntry> onSale(String idOrTitle) {
+    return named(idOrTitle).stream()
         .filter(ShowEntry::sellable)
         .findFirst()
-        .map(newest -> sameFilm(newest, VideoCodec.H264, versions).orElse(newest));
+        .map(newest -> sameFilm(newest, VideoCodec.H264, versions(newest.title())).orElse(newest));
+  }
+
+  /** The copy as it is to be proposed. See {@link #filmToKeep}. */
+  public synchronized Copy keepingItsTwin(Copy copy) {
+    if (!entries.containsKey(copy.id())) {
+      return copy;
+    }
+    FilmCoding film = filmToKeep(copy.id(), copy.film(), versions(copy.title()));
+    return new Copy(
+        copy.id(),
+        copy.title(),
+        copy.seconds(),
+        copy.byteScale(),
+        copy.date(),
+        copy.folder(),
+        film);
+  }
+
+  /**
+   * The film of a show of which a new copy states this one. A copy may have lost its film, or have
+   * the same bytes from a retagged file or other options, and neither may part it from its twin.
+   */
+  public static @Nullable FilmCoding filmToKeep(
+      String id, @Nullable FilmCoding stated, List<ShowEntry> versions) {
+    return versions.stream()
+        .filter(known -> known.id().equals(id))
+        .filter(known -> stated == null || !inOtherCodecs(known, versions).isEmpty())
+        .findFirst()
+        .map(ShowEntry::film)
+        .orElse(stated);
+  }
+
+  /** Whether a new show of this film would leave without H.264 a title that is sold in it. */
+  public static boolean wouldDisplaceH264(FilmCoding film, List<ShowEntry> newestFirst) {
+    List<ShowEntry> sellable = newestFirst.stream().filter(ShowEntry::sellable).toList();
+    return !sellable.isEmpty()
+        && !isOnlyInAv1(sellable.getFirst().film(), sellable)
+        && isOnlyInAv1(film, sellable);
+  }
+
+  private static boolean isOnlyInAv1(@Nullable FilmCoding film, List<ShowEntry> sellable) {
+    return film != null
+        && film.codec() == VideoCodec.AV1
+        && sellable.stream()
+            .map(ShowEntry::film)
+            .noneMatch(new FilmCoding(film.source(), VideoCodec.H264)::equals);
   }
 
   /** The AV1 show that a ticket for this one also admits to. */

@@ -185,7 +185,7 @@ class ShowCatalogueTest {
     restoreFromSnapshot();
     assertThat(sold()).isEqualTo(FIRST);
     assertThat(catalogue.twinOf(catalogue.listing(FIRST)).map(ShowEntry::id)).contains(SECOND);
-    assertThat(catalogue.onSale(SECOND).map(ShowEntry::id)).contains(SECOND);
+    assertThat(catalogue.onSale(SECOND).map(ShowEntry::id)).contains(FIRST);
 
     String recut = "c".repeat(64);
     publishFilm(recut, 4, "recut", VideoCodec.AV1);

@@ -90,7 +90,9 @@ final class Arrivals {
           new Welcome(config.id(), config.incarnation(), show.catalog().manifest()));
       roster.startStream(session, show, nowUs);
     } else if (ports.library().unknown(session.show)) {
-      roster.dismiss(session, Roster.unknownShow(session));
+      if (!session.fallBack()) {
+        roster.dismiss(session, Roster.unknownShow(session));
+      }
     } else {
       ports.library().prepare(session.show, session.playhead().baseFrom());
       paces.keepInTouch(session, nowUs);

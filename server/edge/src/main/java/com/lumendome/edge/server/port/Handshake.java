@@ -41,6 +41,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -185,6 +186,15 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
     if (channel.isActive()) {
+      holder
+          .fallback()
+          .ifPresent(
+              sold ->
+                  link.offerFallback(
+                      sold.show(),
+                      () ->
+                          Optional.ofNullable(channel.pipeline().get(ViewerHandler.class))
+                              .ifPresent(open -> open.fallBackTo(sold))));
       SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
       ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher(), hello);
       channel

@@ -33,6 +33,9 @@ public interface SiteInbox {
     /** The viewer is being sent this, by the site or by the port. */
     default void told(SiteMessage.Goodbye goodbye) {}
 
+    /** The connection has turned to this show; see {@link ViewerLink#fallBack}. */
+    default void fellBackTo(Digest show) {}
+
     /** The first call. The count is of the messages written, and is for the network thread. */
     default void countBytesWith(LongSupplier written) {}
 

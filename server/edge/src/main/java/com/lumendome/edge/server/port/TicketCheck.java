@@ -17,9 +17,24 @@ public interface TicketCheck {
    * A viewer whose ticket or pass is good.
    *
    * @param toBegin for how long a ticket may still begin a viewing; empty for a pass
+   * @param fallback if {@code show} is the twin, the same viewer with the show that was sold
    */
   record Holder(
-      String viewer, Digest show, Optional<Duration> toBegin, Watcher watcher, ViewerPlace place) {}
+      String viewer,
+      Digest show,
+      Optional<Duration> toBegin,
+      Watcher watcher,
+      ViewerPlace place,
+      Optional<Holder> fallback) {
+    public Holder(
+        String viewer,
+        Digest show,
+        Optional<Duration> toBegin,
+        Watcher watcher,
+        ViewerPlace place) {
+      this(viewer, show, toBegin, watcher, place, Optional.empty());
+    }
+  }
 
   /** Follows one connection's ticket. */
   interface Watcher {

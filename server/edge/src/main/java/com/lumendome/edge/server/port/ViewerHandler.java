@@ -35,6 +35,8 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final SocketLink link;
   private final Visit visit;
   private final Channel channel;
+  private final Hello hello;
+  private Runnable stopWatching;
   private byte @Nullable [] ping;
   private @Nullable Future<?> expiry;
 
@@ -44,14 +46,8 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     this.visit = visit;
     visit.countBytesWith(link::messageBytes);
     link.tellOfGoodbyes(visit::told);
-    Runnable stopWatching =
-        watcher.start(
-            notice -> {
-              if (hello.can(Ability.SHOWING) || notice instanceof Renewed) {
-                visit.send(notice);
-              }
-            },
-            goodbye -> channel.eventLoop().execute(() -> link.cut(Cut.EXPIRED_TICKET, goodbye)));
+    this.hello = hello;
+    stopWatching = watch(watcher);
     channel
         .closeFuture()
         .addListener(
@@ -60,6 +56,25 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
               stopWatching.run();
               visit.leave();
             });
+  }
+
+  private Runnable watch(Watcher watcher) {
+    return watcher.start(
+        notice -> {
+          if (hello.can(Ability.SHOWING) || notice instanceof Renewed) {
+            visit.send(notice);
+          }
+        },
+        goodbye -> channel.eventLoop().execute(() -> link.cut(Cut.EXPIRED_TICKET, goodbye)));
+  }
+
+  /** From now on the viewing is judged and recorded as one of the show that was sold. */
+  void fallBackTo(TicketCheck.Holder sold) {
+    if (channel.isActive()) {
+      stopWatching.run();
+      stopWatching = watch(sold.watcher());
+      visit.fellBackTo(sold.show());
+    }
   }
 
   /**

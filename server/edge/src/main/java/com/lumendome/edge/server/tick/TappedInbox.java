@@ -52,6 +52,11 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
     }
 
     @Override
+    public void fellBackTo(Digest show) {
+      tap.fellBackTo(show);
+    }
+
+    @Override
     public void countBytesWith(LongSupplier written) {
       tap.countBytesWith(written);
     }

@@ -7,6 +7,7 @@ import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import io.netty.channel.Channel;
@@ -15,8 +16,10 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,7 @@ public final class SocketLink implements ViewerLink {
   private final UnreadMedia unread = new UnreadMedia();
   private volatile boolean ended; // set by the event loop
   private long messageBytes; // the event loop only
+  private volatile Supplier<Optional<Digest>> fallback = Optional::empty;
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
   // The site's thread only.
@@ -114,6 +118,21 @@ public final class SocketLink implements ViewerLink {
   @Override
   public void close() {
     outbox.add(channel.eventLoop(), this::end);
+  }
+
+  /** Call it before the site gets the link. {@code taken} runs on the event loop. */
+  public void offerFallback(Digest show, Runnable taken) {
+    fallback =
+        () -> {
+          fallback = Optional::empty;
+          channel.eventLoop().execute(taken);
+          return Optional.of(show);
+        };
+  }
+
+  @Override
+  public Optional<Digest> fallBack() {
+    return fallback.get();
   }
 
   /** On the event loop, as are the calls of the listener. */

@@ -1,7 +1,9 @@
 package com.lumendome.edge.site.link;
 
+import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The way to one viewer. No call blocks or calls back into the site. */
@@ -34,6 +36,13 @@ public interface ViewerLink {
 
   /** Has the congestion control search for the path's rate anew, from the window that it has. */
   default void probeAgain() {}
+
+  /**
+   * Turns the connection from its ticket's twin to the show that was sold, once, and names that.
+   */
+  default Optional<Digest> fallBack() {
+    return Optional.empty();
+  }
 
   /** Closes after what has been sent, or soon if that does not drain. */
   void close();

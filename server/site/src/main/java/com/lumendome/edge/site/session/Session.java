@@ -27,6 +27,7 @@ import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.wire.Entry;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,10 @@ public final class Session {
       BaseDemand baseDemand) {}
 
   public final String viewer;
-  public final Digest show;
+
+  /** Before the welcome, it may turn from a twin that no source has to the show that was sold. */
+  public Digest show;
+
   public final Hello hello;
   final long openedAtUs;
   private final ViewerLink link;
@@ -223,6 +227,13 @@ public final class Session {
       neighborsVersion = siteLists.version();
       siteLists.messagesFor(hello).forEach(outbox::addNotice);
     }
+  }
+
+  /** False if its ticket admits to no other show. */
+  public boolean fallBack() {
+    Optional<Digest> sold = link.fallBack();
+    show = sold.orElse(show);
+    return sold.isPresent();
   }
 
   /** Takes a pass, or a showing's start. Each replaces an earlier one of its kind. */

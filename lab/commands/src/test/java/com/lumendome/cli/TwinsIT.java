@@ -1,0 +1,125 @@
+package com.lumendome.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.lumendome.media.Digest;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.files.Folders;
+import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.Publisher;
+import com.lumendome.origin.StoredCopy;
+import com.lumendome.player.headset.HeadsetPlayer;
+import com.lumendome.player.headset.Viewing;
+import com.lumendome.store.Minio;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A film in two codecs stays playable on every device. */
+class TwinsIT {
+  private static final Duration WAIT = Duration.ofSeconds(60);
+
+  @TempDir Path folder;
+
+  @Test
+  void noPublishTakesH264FromATitleUnasked() throws Exception {
+    assumeTrue(Minio.isInstalled("ffmpeg"), "ffmpeg is not on the PATH; .ci/run installs it");
+    InProcess.init(folder);
+    String make = "ffmpeg -v error -f lavfi -i color=s=192x96:r=2:d=1 film.mp4";
+    assertThat(new ProcessBuilder(make.split(" ", -1)).directory(folder.toFile()).start().waitFor())
+        .isZero();
+    Path plain = filmFile(publish(0));
+    // As version 0.5.0 stored it.
+    Files.delete(plain);
+
+    assertThat(publish(2, "--codec=av1")).contains("H.264", "--av1-only");
+    publish(0);
+    Path twin = filmFile(publish(0, "--codec=av1"));
+    String source = Files.readString(twin).substring(0, 64);
+
+    Files.writeString(twin, "");
+    publish(0, "--codec=av1");
+    assertThat(filmFile(publish(0, "--seconds=1"))).isEqualTo(plain);
+
+    assertThat(plain).hasContent(source + " H264");
+    assertThat(twin).hasContent(source + " AV1");
+  }
+
+  @Test
+  void aSiteFallsBackFromATwinThatWasLostAfterTheSale() throws Exception {
+    InProcess.init(folder);
+    Path file = folder.resolve("cluster.yaml");
+    Files.writeString(file, Files.readString(file).replace("security: tls", "security: plain"));
+    try (LogMajority _ = new LogMajority(file);
+        Node origin = Origins.start(file, "origin1");
+        Node other = Origins.start(file, "origin2")) {
+      Origins.awaitCatalogue(origin);
+      Origins.awaitCatalogue(other);
+      ClusterFile cluster = origin.cluster();
+      passOffAs(VideoCodec.H264, cluster);
+      String twin = passOffAs(VideoCodec.AV1, cluster);
+      String ticket =
+          InProcess.lumen(file, 0, "ticket", "encore", "ann").replaceAll("(?s).*\\s", "");
+      assertThat(Base64.getUrlDecoder().decode(ticket.split("\\.", -1)[1]))
+          .asString(UTF_8)
+          .contains(twin);
+      Folders.delete(cluster.settings().shows().resolve(twin));
+      String site = "ws://127.0.0.1:" + cluster.site("s1").viewerListen().resolve().getPort();
+
+      try (Launched _ = Launched.lumen(folder, "edge", file, "s1");
+          HeadsetPlayer player = new Viewing(ticket, site).codecs(VideoCodec.values()).open()) {
+        player.pause();
+        await().atMost(WAIT).until(() -> player.frame().isPresent());
+
+        assertThat(InProcess.lumen(file, 0, "unpublish", twin)).contains("Connections ended: 0");
+      }
+    }
+  }
+
+  /** Publishes a synthetic show, which is quick to make, as one film in this codec. */
+  private String passOffAs(VideoCodec codec, ClusterFile cluster) throws IOException {
+    Path studio = folder.resolve("studio");
+    String id =
+        new Publisher(studio)
+            .publish("encore", codec.name().hashCode(), 4, 0.01, _ -> {})
+            .id()
+            .toString();
+    Instant date = new StoredCopy(new FolderStorage(studio), id).date().orElseThrow();
+    FilmCoding film = new FilmCoding(Digest.ZERO.toString(), codec);
+    try (ControlClient log = new ControlClient(cluster)) {
+      new CatalogueClient(log)
+          .commit(
+              new CatalogueChange.Publish(
+                  new CatalogueChange.Copy(id, "encore", 4, 0.01, date, id, film), false));
+    }
+    Files.move(studio.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
+    return id;
+  }
+
+  private String publish(int status, String... options) {
+    Stream<String> words =
+        Stream.concat(
+            Stream.of("encore", "--video=" + folder.resolve("film.mp4")), Stream.of(options));
+    return InProcess.lumen(
+        folder.resolve("cluster.yaml"), status, "publish", words.toArray(String[]::new));
+  }
+
+  private Path filmFile(String said) {
+    return folder.resolve("shows", said.lines().toList().getLast(), "film");
+  }
+}
