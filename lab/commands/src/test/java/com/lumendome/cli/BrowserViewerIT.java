@@ -62,13 +62,15 @@ class BrowserViewerIT {
           this.addEventListener('message', ({data}) => {
             const bytes = new Uint8Array(data);
             if (bytes[0] === 6) window.granting = this;
-            if (bytes[0] === 13) window.standby = this;
+            if (bytes[0] === 13) window.standby = Object.assign(this, {said: new TextDecoder().decode(bytes)});
+            if (bytes[0] === 14) this.slow = bytes[1] > 0;
             if (this.blank?.includes(bytes[0])) bytes[0] = 8;
             if (bytes[0] === window.tamperWith) bytes[window.tamperAt ?? bytes.length - 1] ^= 1;
           });
         }
 
         send(bytes) {
+          if (bytes[0] === 1 && this === window.spare) window.dialsAtMove ??= dials;
           if (bytes[0] === 8) window.report = bytes.toBase64();
           super.send(bytes);
         }
@@ -263,14 +265,31 @@ class BrowserViewerIT {
 
   @Test
   void aFrozenSiteIsLeftByWayOfTheStandby() throws Exception {
+    // A cold standby, or one that the drawing starves, answers late, and the page rightly dials.
+    for (String site : List.of("s2", "s3")) {
+      try (HeadsetPlayer earlier = new Viewing(cluster.ticket("at-" + site), plain(site)).open()) {
+        await()
+            .atMost(Duration.ofSeconds(40))
+            .until(() -> earlier.frame().isPresent() && earlier.stats().site().equals(site));
+      }
+    }
     watch(link("gus", "--site", "s1"));
+    browser.driver.executeScript("scene.style.width = scene.style.height = '50px'");
     browser.awaitText("#buffer", "^(9|1[0-9])\\.");
-    browser.awaitTrue("site.textContent === 's1' && window.standby?.readyState === WebSocket.OPEN");
-    Object dials = browser.driver.executeScript("return dials");
+    awaitSharpPlayAtS1();
+    // A standby's word counts only against a site that it has heard, and that is not short of CPU.
+    browser.awaitTrue(
+        "site.textContent === 's1' && !granting.slow"
+            + " && window.standby?.readyState === WebSocket.OPEN && standby.said.includes('s1')");
+    Object dials = browser.driver.executeScript("window.spare = standby; return dials");
 
-    cluster.pause("s1", Duration.ofMillis(1_500));
-    assertThat(browser.driver.executeScript("return dials")).isEqualTo(dials);
-    browser.awaitText("#site", "^s[23] \\(away\\)$");
+    cluster.freeze("s1");
+    try {
+      browser.awaitText("#site", "^s[23] \\(away\\)$");
+    } finally {
+      cluster.thaw("s1");
+    }
+    assertThat(browser.driver.executeScript("return window.dialsAtMove")).isEqualTo(dials);
     browser.awaitText(tile(STAGE_TILE), "5");
     assertThat(browser.texts("#stalls, #state")).containsExactlyInAnyOrder("0", "playing");
   }
