@@ -77,6 +77,16 @@ class OddViewersTest {
   }
 
   @Test
+  void theCacheKeepsHearingOfAViewerInALobbyButNotAsOneThatPlays() {
+    Viewer viewer = rig.join(1).getFirst();
+    viewer.startUs = rig.nowUs + 600 * Grid.SEGMENT_US;
+    rig.run(12_000);
+
+    assertThat(rig.standingCalls).isBetween(8, 11);
+    assertThat(rig.playingCalls).isOne();
+  }
+
+  @Test
   void endlessUploadsCannotFillTheStoresEvenOverNewConnections() {
     int saved = 0;
     for (int connection = 1; connection <= 10; connection++) {

@@ -90,6 +90,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   boolean hasShow = true;
   int uploadsHeard;
   int playingCalls;
+  int standingCalls;
   long nowUs = 2_000_000;
 
   private final List<Viewer> viewers = new ArrayList<>();
@@ -343,6 +344,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   @Override
   public void playing(int segment) {
     playingCalls++;
+  }
+
+  @Override
+  public void standing(int segment) {
+    standingCalls++;
   }
 
   @Override

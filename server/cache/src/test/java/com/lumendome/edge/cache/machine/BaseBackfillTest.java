@@ -32,6 +32,19 @@ class BaseBackfillTest {
   }
 
   @Test
+  void theShowOfAViewerWhoStandsStillIsCopiedToo() {
+    CacheRig rig = new CacheRig(false);
+    Show show = rig.open();
+    show.playing(10);
+    for (int turn = 0; turn < 5; turn++) {
+      rig.pass(1_200);
+      show.standing(10);
+    }
+
+    assertThat(heads(rig)).containsExactlyInAnyOrderElementsOf(between(10, 100));
+  }
+
+  @Test
   void whatIsPlayedSoonestComesFirstAtASteadyRate() {
     CacheRig rig = new CacheRig(false);
     Show show = rig.open();

@@ -41,6 +41,7 @@ public final class MediaSession implements Bidder {
   private int playing = -1;
   private int announced = -1;
   private long announceAtUs = Long.MIN_VALUE;
+  private long standingAtUs = Long.MIN_VALUE;
   private long nowUs;
   private int fedTo = -1;
   private long fedAtUs;
@@ -90,7 +91,11 @@ public final class MediaSession implements Bidder {
     if (playing != announced && playing < segments && nowUs >= announceAtUs) {
       announced = playing;
       announceAtUs = nowUs + ANNOUNCE_US;
+      standingAtUs = nowUs + 2 * Grid.SEGMENT_US; // Most starts come sooner.
       show.playing(playing);
+    } else if (nowUs >= standingAtUs && playing < segments && clock.stands(nowUs)) {
+      standingAtUs = nowUs + Grid.SEGMENT_US;
+      show.standing(playing);
     }
   }
 

@@ -110,6 +110,9 @@ public interface TileSource {
     /** A viewer has come to this segment. Called at most twice a second for a viewer. */
     void playing(int segment);
 
+    /** A viewer is paused or in a lobby at this segment. Called about once a second for each. */
+    void standing(int segment);
+
     /** How long before its segment starts a tile should be expected. Any sooner is mostly waste. */
     default long expectLeadUs() {
       return Long.MAX_VALUE;

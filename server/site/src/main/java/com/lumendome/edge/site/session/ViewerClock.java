@@ -46,6 +46,11 @@ public final class ViewerClock {
     return paused;
   }
 
+  /** Whether it is paused, or waits for its start. */
+  boolean stands(long nowUs) {
+    return paused || playedUs(nowUs) < 0;
+  }
+
   public long silentUs(long nowUs) {
     return nowUs - reportedAtUs;
   }

@@ -84,7 +84,7 @@ public final class BaseBackfill {
   private void plan() {
     List<Stretch> stretches = new ArrayList<>();
     for (ShowLoader loader : shows.get()) {
-      NavigableSet<Integer> playheads = loader.playheads.counts().navigableKeySet();
+      NavigableSet<Integer> playheads = loader.playheads.segments();
       for (int from : playheads) {
         Integer until = playheads.higher(from);
         stretches.add(new Stretch(loader, from, until == null ? loader.segments() : until, from));

@@ -167,6 +167,13 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
     }
   }
 
+  @Override
+  public void standing(int segment) {
+    if (has(segment)) {
+      relay.standing(segment);
+    }
+  }
+
   /**
    * A quick source brings a tile that is ordered just before its turn, so only the segment on
    * screen is worth a guess. Earlier guesses go wrong often enough to crowd the memory.

@@ -64,6 +64,10 @@ public final class MissRelay {
         });
   }
 
+  void standing(int segment) {
+    inbox.accept(() -> loader.playheads.standing(segment));
+  }
+
   /** A deadline is passed on again if it has come nearer, and now and then in case of a failure. */
   void awaitBase(int segment, long dueAtMs) {
     if (time.tickedAtMs() - awaitedSinceMs >= RETRY_MS) {
