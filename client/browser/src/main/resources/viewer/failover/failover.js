@@ -145,7 +145,8 @@ export class Failover {
     } else if (reason === 'bad-ticket' || reason === 'bad-message' || reason === 'unknown-show') {
       const objection = refusal(reason, cause);
       // The sites' clock decides when a ticket opens, and it may be behind the one that the page counted down on.
-      if (objection.kind !== 'not-open') this.#objections.add(connection.address, objection, nowMs);
+      if (objection.kind === 'not-open') this.#objections.clear();
+      else this.#objections.add(connection.address, objection, nowMs);
       this.failed(connection, nowMs);
     } else if (counter === 0 || connection.isSpare || this.connections.counters.isOwn(counter)) {
       this.#drop(connection, nowMs);
@@ -170,6 +171,7 @@ export class Failover {
       this.connections.close(loser);
     } else if (!this.rivalry.established && winningCounter >= loser.hello.counter) {
       this.connections.counters.pass(winningCounter);
+      this.#search.beginAgain();
       this.connections.close(loser);
     } else {
       this.#drop(loser, nowMs);

@@ -32,10 +32,12 @@ export class Objections {
       // Every other site is asked within the time to resume.
       return this.#objectors.size >= sites || nowMs - this.#sinceMs >= RESUME_MS ? this.#latest : undefined;
     }
-    if (nowMs - this.#unservedAtMs >= SERVED_MS) {
-      this.#sinceMs = Infinity;
-      this.#objectors.clear();
-    }
+    if (nowMs - this.#unservedAtMs >= SERVED_MS) this.clear();
     return undefined;
+  }
+
+  clear() {
+    this.#sinceMs = Infinity;
+    this.#objectors.clear();
   }
 }

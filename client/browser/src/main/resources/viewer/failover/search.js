@@ -63,6 +63,11 @@ export class BaseSearch {
     this.#displaced = true;
   }
 
+  /** A rival has taken the site, which is well. So the player goes on as a newcomer would. */
+  beginAgain() {
+    this.#servedAtMs = Infinity;
+  }
+
   /**
    * After a dropout, TCP may leave the old connection silent for seconds more. A fresh one that the site has answered takes its place,
    * even if another site feeds the player meanwhile.

@@ -96,6 +96,11 @@ final class BaseSearch {
     displaced = true;
   }
 
+  /** A rival has taken the site, which is well. So the player goes on as a newcomer would. */
+  void beginAgain() {
+    servedAtUs = NEVER;
+  }
+
   /**
    * After a dropout, TCP may leave the old connection silent for seconds more. A fresh one that the
    * site has answered takes its place, even if another site feeds the player meanwhile.

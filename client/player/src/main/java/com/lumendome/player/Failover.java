@@ -391,6 +391,7 @@ final class Failover {
       connections.close(connection);
     } else if (rival && !established && goodbye.counter() >= connection.hello.counter()) {
       connections.counters().pass(goodbye.counter());
+      search.beginAgain();
       connections.close(connection);
     } else {
       drop(connection, goodbye.cause(), nowUs);

@@ -11,6 +11,7 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Upload;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a player that hears that it is superseded stops, and when it goes on. */
@@ -48,6 +49,20 @@ class RivalPlayersTest {
 
     assertThat(rig.failures).isEmpty();
     assertThat(rig.last().hello.counter()).isGreaterThan(RIVAL.counter());
+  }
+
+  @Test
+  void oneThatOpensTogetherWithItsRivalDoesNotFleeToAnotherRegion() {
+    PlayerRig twin = new PlayerRig(1, List.of("home"), List.of("far"));
+    for (int round = 1; round <= 5; round++) {
+      twin.last().welcome().base(round - 1, round).beating = false;
+      twin.runTo(20 * round - 10);
+      twin.last().say(new Goodbye(Reason.SUPERSEDED, round * RIVAL.counter(), "newer"));
+      twin.runTo(20 * round);
+    }
+    twin.runTo(1_300);
+
+    assertThat(twin.sockets).hasSize(6).allMatch(it -> it.address.equals("home"));
   }
 
   @Test

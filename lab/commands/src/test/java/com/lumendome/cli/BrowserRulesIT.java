@@ -219,6 +219,36 @@ class BrowserRulesIT {
   }
 
   @Test
+  void aPageThatOpensTogetherWithItsRivalDoesNotFleeToAnotherRegion() {
+    String script =
+        """
+        failover.learn(home, { type: 'refuges', sites: [{ address: 'wss://far', room: 9 }] });
+        failover.connections.close(near);
+        failover.rivalry.resumed();
+        for (let round = 1; round <= 6; round++) {
+          failover.goodbye(failover.playing, { reason: 'superseded', counter: round * 2 ** 40 }, now);
+          run(10);
+          if (!dialed.at(-1).closed) serve(dialed.at(-1));
+          run(10);
+        }
+        run(1200, () => hear(dialed.at(-1)));
+        return [...new Set(dialed.slice(2).map(it => it.address)), dialed.at(-1).closed];
+        """;
+    assertThat(run(PLAYING + script, 0)).isEqualTo(List.of("wss://home", false));
+  }
+
+  @Test
+  void oneRefusalDoesNotStopAPageThatAnotherSiteFindsOnlyEarly() {
+    String script =
+        """
+        const refuse = it => failover.goodbye(it, { reason: 'bad-ticket', cause: it.address === HOME ? 'unknown key' : 'the ticket opens at noon' }, now);
+        run(20_000, () => failover.connections.all.forEach(refuse));
+        return failover.verdict?.kind;
+        """;
+    assertThat(run(PLAYING + script, 0)).isNull();
+  }
+
+  @Test
   void fullSitesTakeTurnsAndOneThatCallsComesFirst() {
     String script =
         """
