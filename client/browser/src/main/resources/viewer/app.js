@@ -8,11 +8,12 @@ import { showFigures } from './figures.js';
 import { findHome } from './home-search.js';
 import { Look } from './look.js';
 import { recall, remember } from './memory.js';
-import { showLobby, showMessage } from './messages.js';
+import { showMessage } from './messages.js';
 import { untilOpen } from './opening.js';
 import { Player } from './player.js';
 import { Scene } from './scene.js';
 import { Stadium } from './stadium.js';
+import { Status } from './status.js';
 import { prefersAv1 } from './video/format.js';
 
 /** @import { Progress, Viewing } from './memory.js' */
@@ -20,9 +21,6 @@ import { prefersAv1 } from './video/format.js';
 const TICK_MS = 20;
 const PAGE_MS = 100;
 const REMEMBER_MS = 1000;
-
-/** A shorter wait gets only the spinner. */
-const EXPLAIN_WAIT_MS = 2500;
 
 /** Saves what has changed of the viewing. */
 let save = () => {};
@@ -50,7 +48,8 @@ function play(viewing, scene, stadium, look, note) {
   const { playhead, receiver } = player;
   const controls = new Controls(player, look);
   const display = new Display({ player, scene, stadium, look, controls, loudness: viewing.loudness });
-  let movingAtMs = performance.now();
+  const status = new Status(player, scene);
+  let { paused } = playhead;
 
   function tick() {
     const nowMs = performance.now();
@@ -63,17 +62,10 @@ function play(viewing, scene, stadium, look, note) {
 
   function show() {
     const nowMs = performance.now();
-    const lobbyMs = player.failure || !receiver.title ? 0 : -player.showing.positionMs(nowMs);
-    const inLobby = lobbyMs > 0;
-    const waiting = playhead.waiting && !player.failure && !inLobby;
-    if ((!waiting && !scene.isLost) || document.hidden) movingAtMs = nowMs;
-    const explanation = () => (scene.isLost ? new ViewerError('picture-lost', 'The WebGL context is lost.') : player.whyWaiting(navigator.onLine, nowMs));
-    if (inLobby) showLobby(receiver.title, lobbyMs);
-    else showMessage(player.failure ?? (nowMs - movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined));
-    document.body.dataset.state = player.failure ? 'stopped' : inLobby ? 'lobby' : playhead.state;
-    document.body.classList.toggle('waiting', waiting);
-    if (receiver.title && document.title !== receiver.title) document.title = receiver.title;
-    fill({ title: document.title, state: document.body.dataset.state });
+    // A reload keeps the history entry as it was before the page's last events.
+    if (playhead.paused !== paused) save();
+    paused = playhead.paused;
+    status.show(nowMs);
     controls.show(nowMs);
     showFigures(player, look);
     if (display.playback) fill({ medium: display.playback.description });
@@ -82,7 +74,7 @@ function play(viewing, scene, stadium, look, note) {
   // A tab that has stopped must not undo the place or the pass of the one that plays.
   save = () => {
     const progress = { ...player.progress, gaze: look.gaze, loudness: display.playback?.volume?.loudness ?? viewing.loudness };
-    if (receiver.title) note(player.failure ? { unsaved: progress.unsaved } : progress);
+    if (receiver.title) note(player.failure ? { unsaved: progress.unsaved, paused: false } : progress);
   };
 
   // This is also the last event of a page that is closed, reloaded or left.

@@ -36,7 +36,8 @@ export class Controls {
     if (state !== 'playing' || this.#aiming) this.#usedAtMs = nowMs;
     document.body.classList.toggle('idle', nowMs - this.#usedAtMs >= IDLE_MS);
     byId('advice').hidden = this.#look.hasTurned;
-    byId('play').setAttribute('aria-label', state === 'ended' ? 'Replay' : paused ? 'Play' : 'Pause');
+    byId('play').setAttribute('aria-label', this.#isOver(nowMs) ? 'Replay' : paused ? 'Play' : 'Pause');
+    byId('play').toggleAttribute('disabled', this.#player.isInLobby(nowMs));
     const shownMs = this.#aiming ? bar.valueAsNumber * 1000 : positionMs;
     fill({ time: `${clock(shownMs)} / ${clock(durationMs)}` });
     bar.disabled = !Number.isFinite(durationMs) || this.#player.showing.leads(nowMs);
@@ -50,9 +51,15 @@ export class Controls {
 
   toggle() {
     const { playhead } = this.#player;
-    const ended = playhead.state === 'ended';
+    const ended = this.#isOver(performance.now());
     if (ended) this.#player.seek(0, performance.now());
-    playhead.paused = !ended && !playhead.paused;
+    playhead.paused = !ended && !playhead.paused && !this.#player.isInLobby(performance.now());
+  }
+
+  /** A corrected clock may end a showing whose start the viewer still waits for. @param {number} nowMs */
+  #isOver(nowMs) {
+    const { playhead, showing } = this.#player;
+    return playhead.state === 'ended' || (playhead.state === 'held' && showing.isOver(nowMs));
   }
 
   #connectButtons() {

@@ -1,7 +1,7 @@
 /**
- * @typedef {'no-link' | 'bad-link' | 'bad-ticket' | 'not-open' | 'expired' | 'revoked' | 'bad-message' | 'unknown-show'
+ * @typedef {'no-link' | 'bad-link' | 'bad-ticket' | 'not-open' | 'expired' | 'revoked' | 'showing-cancelled' | 'bad-message' | 'unknown-show' | 'av1-withdrawn'
  *   | 'watching-elsewhere' | 'unsupported' | 'no-codec' | 'insecure' | 'picture-lost' | 'offline' | 'unreachable' | 'full' | 'slow' | 'site-slow'
- *   | 'bad-media' | 'bad-site'} ErrorKind
+ *   | 'bad-media' | 'bad-site' | 'no-script'} ErrorKind
  */
 
 /** Something that has gone wrong. Its message is for support, and may hold a site's words: show it as text. */
@@ -17,7 +17,8 @@ export class ViewerError extends Error {
 const TICKET_CAUSES = [
   [/opens at/, 'not-open'],
   [/expired|ended|retired/, 'expired'],
-  [/revoked|cancelled/, 'revoked'],
+  [/revoked/, 'revoked'],
+  [/cancelled/, 'showing-cancelled'],
 ];
 
 /** @param {'bad-ticket' | 'bad-message' | 'unknown-show'} reason a goodbye's @param {string} cause */

@@ -1,4 +1,6 @@
 import { byId } from './dom.js';
+import { shownWords } from './messages.js';
+import { Sign } from './sign.js';
 import { axes, pose, RADIANS, spanDeg } from './sphere.js';
 
 /** @import { Look } from './look.js' */
@@ -9,12 +11,14 @@ export class Headset {
   /** @type {XRSession | undefined} */
   #session;
   #scene;
+  #sign;
   #look;
   #page;
 
   /** @param {Scene} scene @param {Look} look @param {{select: () => void, beforeDraw: () => void}} page */
   constructor(scene, look, page) {
     this.#scene = scene;
+    this.#sign = new Sign(scene.gl);
     this.#look = look;
     this.#page = page;
     const offer = async () => {
@@ -52,6 +56,9 @@ export class Headset {
     const space = await session.requestReferenceSpace('local');
     const front = axes({ yaw: this.#look.gaze.yaw, pitch: 0 }); // What was on the screen is straight ahead.
 
+    /** @type {number[][] | undefined} */
+    let signAxes;
+
     /** @type {XRFrameRequestCallback} */
     const draw = (_, frame) => {
       if (session !== this.#session) return;
@@ -62,6 +69,10 @@ export class Headset {
       this.#page.beforeDraw();
       const eyes = head.views.map(view => ({ rays: rays(view, front), isRight: view.eye === 'right', viewport: /** @type {XRViewport} */ (layer.getViewport(view)) }));
       this.#scene.drawEyes(layer.framebuffer, eyes);
+      const words = shownWords();
+      // New words come up where the viewer looks, and then stay put, since a sign that follows the head is sickening.
+      signAxes = words.length > 0 ? (signAxes ?? axes({ yaw: this.#look.gaze.yaw, pitch: 0 })) : undefined;
+      if (signAxes) this.#sign.draw(words, signAxes, eyes);
     };
     session.requestAnimationFrame(draw);
   }

@@ -3,7 +3,7 @@
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, startsAtMs?: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -30,8 +30,8 @@ export function isSafeAddress(address) {
 /** @param {string} ticket */
 function claims(ticket) {
   try {
-    const { sub, show, twin, showing, nbf } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
-    return { viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0 };
+    const { sub, show, twin, showing, nbf, start_ms: startMs } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    return { viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');
   }

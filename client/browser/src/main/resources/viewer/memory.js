@@ -1,6 +1,6 @@
 // What the browser remembers of each ticket: its pass, the sites heard of, the viewer's place, and the volume.
 // All tabs share it, so each writes only what it has changed itself.
-// The tab's history entry has a copy, with the unsaved trace, which serves a reload even where storage is blocked.
+// The tab's history entry has a copy, with the unsaved trace and a pause, which serves a reload even where storage is blocked.
 
 import { ViewerError } from './error.js';
 import { readLink } from './invitation.js';
@@ -10,7 +10,7 @@ import { dropOthersChunks, keepChunks, keptChunks } from './unsaved.js';
 /** @import { Invitation } from './invitation.js' */
 /** @import { Pose } from './sphere.js' */
 /** @import { Loudness } from './video/volume.js' */
-/** @typedef {{pass: string, heardOf: string[], unsaved: string[], positionMs: number, gaze: Pose, loudness: Loudness}} Progress */
+/** @typedef {{pass: string, heardOf: string[], unsaved: string[], positionMs: number, paused?: boolean, gaze: Pose, loudness: Loudness}} Progress */
 /** @typedef {Invitation & Progress & {savedAtMs: number, placedAtMs: number}} Viewing */
 
 const PREFIX = 'lumen-viewing ';
@@ -31,6 +31,7 @@ export function recall() {
     heardOf: same?.heardOf ?? [],
     unsaved: [...new Set([...keptChunks(link), ...hers.flatMap(({ unsaved }) => unsaved)])],
     positionMs: place?.positionMs ?? 0,
+    paused: !location.hash && history.state?.paused === true,
     gaze: place?.gaze ?? { yaw: 0, pitch: 0 },
     placedAtMs: place?.placedAtMs ?? 0,
     loudness: all.at(0)?.loudness ?? { volume: 1, muted: false },
@@ -63,7 +64,7 @@ export function remember(viewing) {
 /** @param {Viewing} viewing @param {Partial<Viewing>} changes @param {boolean} begins */
 function write(viewing, changes, begins = false) {
   const before = known().find(({ ticket }) => ticket === viewing.ticket);
-  const saved = { ...viewing, ...before, ...changes, unsaved: viewing.unsaved, savedAtMs: nextStampMs() };
+  const saved = { ...viewing, ...before, ...changes, unsaved: viewing.unsaved, paused: viewing.paused, savedAtMs: nextStampMs() };
   // After Back, the entry is another link's until the page has reloaded.
   if (begins || !history.state || history.state.ticket === viewing.ticket) history.replaceState(saved, '');
   tryStoring(() => {

@@ -46,11 +46,12 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, routed, positionMs, gaze }, nowMs) {
+  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, routed, positionMs, paused = false, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
+    this.playhead.paused = paused;
     this.playhead.startUntold = inShowing ?? false;
     this.#abilities = [...(inShowing ? ['showing'] : []), ...(routed ? ['routed'] : [])];
     this.showing = new ShowingClock(this.playhead);
@@ -63,17 +64,24 @@ export class Player {
 
   /** Why play has stopped for good. */
   get failure() {
-    return this.failover.verdict;
+    const { verdict } = this.failover;
+    return verdict?.kind === 'unknown-show' && this.receiver.playsTwin ? new ViewerError('av1-withdrawn', verdict.message) : verdict;
+  }
+
+  /** @param {number} nowMs */
+  isInLobby(nowMs) {
+    return !this.failure && this.receiver.title !== '' && this.showing.positionMs(nowMs) < 0;
   }
 
   /** What a later sitting needs to go on from here. After the end, it begins again. */
   get progress() {
-    const { state, positionMs } = this.playhead;
+    const { state, positionMs, paused } = this.playhead;
     return {
       pass: this.receiver.pass,
       heardOf: this.failover.sites.addresses,
       unsaved: this.trace.unsaved,
       positionMs: state === 'ended' ? 0 : Math.floor(positionMs),
+      paused,
     };
   }
 
@@ -113,6 +121,7 @@ export class Player {
       return failover.connections.close(...failover.connections.all);
     }
     playhead.siteIsShortOfCpu = failover.playing?.isStrained ?? false;
+    playhead.paused &&= !this.isInLobby(nowMs); // The show starts for everybody.
     playhead.advance(nowMs);
     const jump = this.showing.steer(nowMs);
     if (jump) {

@@ -5,6 +5,9 @@ export const SEGMENT_MS = 1000;
 /** Time for the first tiles to arrive, at the start and after a seek. */
 const LEAD_MS = 600;
 
+/** A player that sites keep refusing dials at least this often. */
+const REDIAL_MS = 1500;
+
 /** To get in step with a showing, the pace changes by up to one part in so many. */
 const SLEW = 20;
 
@@ -169,6 +172,11 @@ export class Playhead {
       this.startedLate = this.#stalled = this.stalledMs > 0;
     }
     [this.#dueFromMs, this.startUntold] = [atMs, false];
+  }
+
+  /** No picture is due until a ticket has opened, and the player has had time to dial again. @param {number} atMs */
+  opensAt(atMs) {
+    [this.#dueFromMs, this.stalledMs, this.startedLate] = [atMs + REDIAL_MS + LEAD_MS, 0, false];
   }
 
   /** The playhead stands still until then. @param {number} atMs */

@@ -40,6 +40,11 @@ export class Receiver {
     return this.#twin !== undefined && this.video?.codec !== 'H.264';
   }
 
+  /** Whether it has begun in AV1, with a ticket that is good for H.264 too. */
+  get playsTwin() {
+    return this.prefersAv1 && this.video !== undefined;
+  }
+
   /** Returns whether the message may call for a decision at once. @param {Connection} from @param {Bytes} bytes @param {number} nowMs */
   take(from, bytes, nowMs) {
     from.received += bytes.length;
@@ -83,6 +88,7 @@ export class Receiver {
       case 'goodbye':
         if (message.reason === 'full') this.setback = { error: new ViewerError('full', message.cause), atMs: nowMs };
         if (message.reason === 'bad-ticket') this.setback = { error: refusal(message.reason, message.cause), atMs: nowMs };
+        if (message.reason === 'bad-ticket' && message.counter > 0 && !this.title) this.#player.playhead.opensAt(nowMs + message.counter);
         failover.goodbye(from, message, nowMs);
         return true;
       case 'report-taken':

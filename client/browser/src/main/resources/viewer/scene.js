@@ -19,8 +19,9 @@ import { COLUMNS, ROWS, TILES } from './sphere.js';
 /** The dashboard's colours for levels 0 to 5. */
 export const LEVEL_COLORS = ['#5b2f9e', '#4a63e7', '#1fa2e0', '#1fcbb0', '#8be36f', '#f7e85a'];
 
-/** It comes after those of any surface. */
+/** These come after those of any surface. */
 const TILES_UNIT = 7;
+export const SIGN_UNIT = 8;
 
 const VERTICES = `#version 300 es
 uniform mat3 rays;
@@ -53,6 +54,19 @@ void main() {
     color.rgb = mix(color.rgb, tile.rgb, .6 * (1. - smoothstep(.4, 1.4, inset)) + .14 * exp(-inset / 12.));
   }
 }`;
+
+/** A program that runs this shader for each pixel's ray. @param {WebGL2RenderingContext} gl @param {string} pixelShader */
+export function linkProgram(gl, pixelShader) {
+  const program = gl.createProgram();
+  for (const [type, source] of /** @type {const} */ ([[gl.VERTEX_SHADER, VERTICES], [gl.FRAGMENT_SHADER, pixelShader]])) {
+    const shader = /** @type {WebGLShader} */ (gl.createShader(type));
+    gl.shaderSource(shader, source);
+    gl.compileShader(shader);
+    gl.attachShader(program, shader);
+  }
+  gl.linkProgram(program);
+  return program;
+}
 
 /** Draws the sphere from inside. The last picture stays while the next is missing. */
 export class Scene {
@@ -148,10 +162,7 @@ export class Scene {
     const [gl, surface] = [this.gl, this.#surface];
     this.#drawn = '';
     this.#details = undefined;
-    this.#program = gl.createProgram();
-    this.#compile(this.#program, gl.VERTEX_SHADER, VERTICES);
-    this.#compile(this.#program, gl.FRAGMENT_SHADER, pixels(surface));
-    gl.linkProgram(this.#program);
+    this.#program = linkProgram(gl, pixels(surface));
     gl.useProgram(this.#program);
     for (const [unit, name] of surface.samplers.entries()) gl.uniform1i(this.#uniform(name), unit);
     gl.uniform1i(this.#uniform('tiles'), TILES_UNIT);
@@ -161,14 +172,6 @@ export class Scene {
     gl.bindTexture(gl.TEXTURE_2D, tiles);
     gl.texStorage2D(gl.TEXTURE_2D, 1, gl.RGBA8, COLUMNS, ROWS);
     this.#textures = [tiles, ...surface.prepare(gl)];
-  }
-
-  /** @param {WebGLProgram} program @param {number} type @param {string} source */
-  #compile(program, type, source) {
-    const shader = /** @type {WebGLShader} */ (this.gl.createShader(type));
-    this.gl.shaderSource(shader, source);
-    this.gl.compileShader(shader);
-    this.gl.attachShader(program, shader);
   }
 
   /** @param {string} name */

@@ -80,7 +80,7 @@ export class Film {
       worker.terminate();
       this.#sent.clear();
       if (tries > 1) this.#worker = this.#startWorker(tries - 1);
-      else this.failure = new ViewerError('picture-lost', 'The decoders did not load.');
+      else this.failure = new ViewerError('no-script', 'video/worker.js did not load, or has stopped.');
     };
     worker.addEventListener('error', replace, { once: true });
     return worker;

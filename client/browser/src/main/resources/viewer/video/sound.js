@@ -21,6 +21,9 @@ export class Sound {
   #gain = new GainNode(this.#context);
   ears = new Ears(this.#gain);
 
+  /** Whether the decoder's script has failed, and no sound has come since. */
+  isMissing = false;
+
   /** By segment. @type {Map<number, {sound?: AudioBuffer, source?: AudioBufferSourceNode}>} */
   #segments = new Map();
 
@@ -40,6 +43,7 @@ export class Sound {
 
   /** When the show's start would be on the context's clock, for the sources that have been started. */
   #originS = Number.NaN;
+  #listener = () => {};
   #frameRate;
   #buffer;
 
@@ -55,8 +59,9 @@ export class Sound {
     return this.#context.state !== 'running';
   }
 
-  /** @param {() => void} listener is called when the browser lets the sound begin, or stops it */
-  onBlockedChange(listener) {
+  /** @param {() => void} listener is called when the browser lets the sound begin or stops it, and when it goes missing or comes */
+  onChange(listener) {
+    this.#listener = listener;
     this.#context.addEventListener('statechange', listener);
   }
 
@@ -131,9 +136,16 @@ export class Sound {
     worker.addEventListener('error', () => {
       worker.terminate();
       this.#worker = undefined;
+      this.#markMissing(true);
       this.#fail('The sound decoder has stopped, or did not load.');
     });
     return worker;
+  }
+
+  /** @param {boolean} missing */
+  #markMissing(missing) {
+    this.isMissing = missing;
+    this.#listener();
   }
 
   /** @param {string | undefined} error */
@@ -150,6 +162,7 @@ export class Sound {
     if (!channels) {
       this.#fail(error);
     } else if (entry) {
+      this.#markMissing(false);
       entry.sound = new AudioBuffer({ sampleRate, numberOfChannels: channels.length, length: channels[0].length });
       for (const [channel, samples] of channels.entries()) entry.sound.copyToChannel(samples, channel);
     }

@@ -20,11 +20,11 @@ export class VolumeControl {
       this.#muted = false;
       this.show();
     });
-    addEventListener('keydown', ({ key, repeat, ctrlKey, metaKey }) => key === 'm' && !repeat && !ctrlKey && !metaKey && this.#toggle());
+    addEventListener('keydown', ({ key, repeat, ctrlKey, metaKey }) => /^m$/i.test(key) && !repeat && !ctrlKey && !metaKey && this.#toggle());
     // A drag ends in no click. A button's click must still find the sound as its label says.
     addEventListener('pointerup', ({ target }) => target === byId('scene') && sound.unblock());
     for (const type of ['click', 'keydown']) addEventListener(type, () => sound.unblock());
-    sound.onBlockedChange(() => this.show());
+    sound.onChange(() => this.show());
     this.show();
   }
 
@@ -34,7 +34,7 @@ export class VolumeControl {
   }
 
   get #isSilent() {
-    return this.#muted || this.#sound.isBlocked || this.#bar.valueAsNumber === 0;
+    return this.#muted || this.#sound.isBlocked || this.#sound.isMissing || this.#bar.valueAsNumber === 0;
   }
 
   show() {
@@ -42,6 +42,7 @@ export class VolumeControl {
     this.#sound.gain = volume ** 2; // The ear hears ratios, so the bar's lower half needs finer steps.
     byId('mute').setAttribute('aria-label', this.#isSilent ? 'Unmute' : 'Mute');
     byId('allow-sound').hidden = !this.#sound.isBlocked || volume === 0;
+    byId('sound-trouble').hidden = !this.#sound.isMissing;
   }
 
   #toggle() {

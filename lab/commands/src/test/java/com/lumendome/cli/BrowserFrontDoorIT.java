@@ -160,7 +160,9 @@ class BrowserFrontDoorIT {
       await()
           .atMost(WAIT)
           .untilAsserted(() -> assertThatThrownBy(player::frame).hasMessageContaining("cancelled"));
-      browser.awaitText("#error-heading", "This ticket has been cancelled");
+      browser.awaitText("#error-heading", "^This showing has been cancelled$");
+      browser.driver.navigate().refresh();
+      browser.awaitText("#error-heading", "^This showing has been cancelled$");
     }
   }
 

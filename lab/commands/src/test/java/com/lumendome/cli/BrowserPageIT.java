@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.Rectangle;
@@ -383,11 +385,27 @@ class BrowserPageIT {
 
   @Test
   void aTicketThatTheSitesHaveYetToOpenIsWaitedFor() throws Exception {
-    String aMinuteFast = "{ const parse = Date.parse; Date.parse = text => parse(text) + 60_000; }";
-    try (AutoCloseable _ = browser.beforeEachPage(aMinuteFast)) {
+    String deviceToo = "{ const now = Date.now; Date.now = () => now() + 60_000; }";
+    try (AutoCloseable _ = browser.beforeEachPage(serverClockAheadBy(60) + deviceToo)) {
       openEarly("hal", "^The show is about to open");
       awaitState("playing");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-900, 900})
+  void theCountdownGoesByTheSitesClockAndNotByThatOfThePagesServer(int leadS) throws Exception {
+    try (AutoCloseable _ = browser.beforeEachPage(serverClockAheadBy(leadS))) {
+      explains(
+          link("encore", "ivy", null, Instant.now().plusSeconds(500)),
+          "The show opens on .* Keep this page open.* [6-8]:[0-9]{2}");
+      play(link("encore", "ivy" + leadS, null, Instant.now().plusSeconds(3)));
+    }
+  }
+
+  private static String serverClockAheadBy(int seconds) {
+    return "{ const parse = Date.parse; Date.parse = text => parse(text) + %d000; }"
+        .formatted(seconds);
   }
 
   @Test
@@ -398,7 +416,7 @@ class BrowserPageIT {
     browser.find("#show-figures").click();
     browser.awaitText("#buffer", "^(9|1[0-9])\\.");
     browser.find("#show-figures").click();
-    setOffline(true);
+    browser.setOffline(true);
     try {
       browser.awaitTrue("document.body.dataset.state === 'stalled' || !error.hidden");
       assertThat(state()).isEqualTo("stalled");
@@ -406,7 +424,7 @@ class BrowserPageIT {
       browser.screenshot("viewer-offline");
       assertThat(brightness()).isGreaterThan(30);
     } finally {
-      setOffline(false);
+      browser.setOffline(false);
     }
     awaitState("playing");
     assertThat(browser.texts("#error")).isEmpty();
@@ -527,13 +545,6 @@ class BrowserPageIT {
 
   private static void keys(CharSequence... keys) {
     new Actions(browser.driver).sendKeys(keys).perform();
-  }
-
-  private static void setOffline(boolean offline) {
-    browser.driver.executeCdpCommand("Network.enable", Map.of());
-    browser.driver.executeCdpCommand(
-        "Network.emulateNetworkConditions",
-        Map.of("offline", offline, "latency", 0, "downloadThroughput", -1, "uploadThroughput", -1));
   }
 
   private static void awaitState(String state) {

@@ -218,9 +218,7 @@ class BrowserVideoIT {
     }
 
     browser.driver.executeScript(VideoPage.REWIND); // At the film's end, the trigger would replay.
-    browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 1)");
-    browser.awaitTrue("device.controllers.right.inputSource.gamepad.buttons[0].pressed");
-    browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 0)");
+    VideoPage.pullTrigger(browser);
     browser.awaitTrue("document.body.dataset.state === 'paused'");
     browser.driver.executeScript("device.activeSession.end()");
     browser.await(

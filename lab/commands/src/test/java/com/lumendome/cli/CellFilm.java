@@ -28,7 +28,12 @@ final class CellFilm {
         .run(
             "-f lavfi -i nullsrc=384x192:r=10:d=2,geq=30+16*floor(X/32):40+8*N:60+24*floor(Y/16)"
                 + ",noise=c0s=12:c0f=t -qp 0 -f mp4");
-    Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"), REPLACE_EXISTING);
+    return publishDecoded(folder, codec);
+  }
+
+  /** The same with the film that an {@link FfmpegDecoder} has last written. */
+  static String publishDecoded(Path folder, String codec) throws IOException, InterruptedException {
+    Files.copy(folder.resolve("decoded"), folder.resolve("film.mp4"), REPLACE_EXISTING);
     return Launched.lumen(
             folder,
             "publish",

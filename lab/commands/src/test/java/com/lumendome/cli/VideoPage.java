@@ -33,6 +33,14 @@ final class VideoPage {
         """;
   }
 
+  static void pullTrigger(Browser browser) {
+    String pressed = "device.controllers.right.inputSource.gamepad.buttons[0].pressed";
+    browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 1)");
+    browser.awaitTrue(pressed);
+    browser.driver.executeScript("device.controllers.right.updateButtonValue('trigger', 0)");
+    browser.awaitTrue("!" + pressed);
+  }
+
   static URI link(LiveCluster cluster, Path folder, String viewer, String... options)
       throws Exception {
     String dashboard = cluster.up().output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1");
