@@ -41,6 +41,7 @@ window.tilePictureCount = () => tilePictures.length;
 
 /** How many pictures of tiles the page was given, and those that differ from every clip of their tile, each decoded alone. */
 window.checkTilePictures = async () => {
+  window.requestAnimationFrame = () => {}; // A decoder waits for this thread after each frame, so drawing would slow the check.
   const [{ chunks }, { copyPlanes }] = await Promise.all(['format', 'planes'].map(name => import(new URL(`video/${name}.js`, location))));
   const [given, own, rate] = [[...tilePictures], new Set(), setup.format.frameRate];
   for (const { segment, part, bytes } of [...sentClips]) {
