@@ -6,4 +6,8 @@
 
 **Cause.** `findHome` in `home-search.js` names the twin in a query field `show`, which no site reads, and leaves `av1` out of `can`. `Handshake.check` picks the twin only by that ability.
 
-**Open.**
+**Fix.** The question names `av1`, as the page's other dials do.
+
+**Cost.** None is known.
+
+**Test.** `BrowserMessagesIT.aViewerIsRoutedForAv1AndGoesOnInH264WhenThatIsWithdrawn`.

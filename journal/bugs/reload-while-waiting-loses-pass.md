@@ -6,4 +6,8 @@
 
 **Cause.** `save` in `app.js` notes nothing until `receiver.title` is set, which takes a welcome. A pass that comes during the wait is never stored.
 
-**Open.**
+**Fix.** Before a welcome, the page saves its pass, and nothing else.
+
+**Cost.** None is known.
+
+**Test.** `BrowserViewerIT.aPassThatComesBeforeAWelcomeIsKeptForAReload`.

@@ -6,4 +6,8 @@
 
 **Cause.** `Player.replaceTicket` leaves `earlyUntilUs`, `whyEarly` and the playhead's hold as they were, so `tick` dials nobody until the next recheck.
 
-**Open.**
+**Fix.** A new ticket ends the wait, and begins any search for a home anew. Its first picture is due a second later.
+
+**Cost.** None is known.
+
+**Test.** `ObjectionsTest.aPlayerThatWaitsForItsTicketToOpenPlaysAtOnceWithAnother`.

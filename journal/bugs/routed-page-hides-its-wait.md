@@ -6,4 +6,8 @@
 
 **Cause.** `start` in `app.js` makes the player only after `findHome`, and its reporter and playhead count from then. So up to 2.5 s of every routed start are missing. The Java player counts them.
 
-**Open.**
+**Fix.** The start-up time counts from before the search. The first picture is due within a second of then, as in the Java player.
+
+**Cost.** Routed pages report longer starts than before, and more of them count as late.
+
+**Test.** `BrowserViewerIT.theSearchForAHomeCountsInTheStart`.

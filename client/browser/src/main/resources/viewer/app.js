@@ -37,15 +37,18 @@ async function start() {
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
   document.body.dataset.state = 'loading';
   document.body.classList.add('waiting');
+  const openedAtMs = performance.now();
   const twin = viewing.twin && (await prefersAv1()) ? viewing.twin : undefined;
   const home = viewing.routed ? await findHome({ ...viewing, twin }) : {};
-  play({ ...viewing, ...home, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
+  play({ ...viewing, ...home, twin, openedAtMs }, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
-/** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
+/** @param {Viewing & {openedAtMs: number}} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
 function play(viewing, scene, stadium, look, note) {
   const player = new Player(viewing, performance.now());
   const { playhead, receiver } = player;
+  player.reporter.openedAtMs = viewing.openedAtMs;
+  if (!document.hidden && !playhead.paused) playhead.hasWaitedSince(viewing.openedAtMs);
   const controls = new Controls(player, look);
   const display = new Display({ player, scene, stadium, look, controls, loudness: viewing.loudness });
   const status = new Status(player, scene);
@@ -75,6 +78,7 @@ function play(viewing, scene, stadium, look, note) {
   save = () => {
     const progress = { ...player.progress, gaze: look.gaze, loudness: display.playback?.volume?.loudness ?? viewing.loudness };
     if (receiver.title) note(player.failure ? { unsaved: progress.unsaved, paused: false } : progress);
+    else if (!player.failure) note({ pass: progress.pass });
   };
 
   // This is also the last event of a page that is closed, reloaded or left.

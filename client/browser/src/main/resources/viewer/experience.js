@@ -36,13 +36,12 @@ export class Reporter {
   #psnrs = [];
   #scored = { untilMs: 0, scoredMs: 0, quality: 0 };
   #startupMs = 0;
-  #openedAtMs;
   #player;
 
   /** @param {Player} player @param {number} nowMs */
   constructor(player, nowMs) {
     this.#player = player;
-    this.#openedAtMs = nowMs;
+    this.openedAtMs = nowMs;
   }
 
   /** @param {Connection} from @param {Message<'psnrs' | 'report-taken'>} message */
@@ -58,12 +57,12 @@ export class Reporter {
     const { playhead, buffer, failover } = this.#player;
     const levels = buffer.levels(playhead.segment);
     if (levels) {
-      this.#startupMs ||= Math.ceil(nowMs - this.#openedAtMs);
+      this.#startupMs ||= Math.ceil(nowMs - this.openedAtMs);
       this.#score(levels, gaze);
     }
     const [news, sinceMs] = [this.#news !== this.#sent.news, nowMs - this.#sent.atMs];
     const sparing = failover.playing?.pace.slowness === 'SHORT_OF_CPU';
-    if (sparing ? Math.min(sinceMs, nowMs - this.#openedAtMs) >= SPARING_MS : sinceMs >= (news ? NEWS_MS : PERIOD_MS)) this.report(false, nowMs);
+    if (sparing ? Math.min(sinceMs, nowMs - this.openedAtMs) >= SPARING_MS : sinceMs >= (news ? NEWS_MS : PERIOD_MS)) this.report(false, nowMs);
     const served = failover.playing && nowMs < failover.playing.silentFromMs;
     if (this.#asker?.asks && !this.#asker.closed && !served && sinceMs >= WAITING_GAP_MS) this.#send(this.#asker, false, nowMs);
     this.#asker = undefined;
@@ -92,7 +91,7 @@ export class Reporter {
       quality,
     };
     this.#sent = { number: this.#sent.number + 1, atMs: nowMs, news: this.#news, total };
-    const head = { viewing: trace.viewing, number: this.#sent.number, ageMs: nowMs - this.#openedAtMs, leaving, atEnd: playhead.state === 'ended' };
+    const head = { viewing: trace.viewing, number: this.#sent.number, ageMs: nowMs - this.openedAtMs, leaving, atEnd: playhead.state === 'ended' };
     to.send(encodeReport(head, total, this.#confirmed));
   }
 

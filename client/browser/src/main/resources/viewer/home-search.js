@@ -42,7 +42,7 @@ export async function findHome({ pass, twin, sites, refuges = [] }) {
       if (over.aborted) break;
       const dialedAtMs = performance.now();
       tried.add(address);
-      const dial = enquire(address, { ticket: pass, can: 'standby,route', ...(twin && { show: twin }) }, over).then(message => {
+      const dial = enquire(address, { ticket: pass, can: twin ? 'standby,route,av1' : 'standby,route' }, over).then(message => {
         answered.abort();
         return { address, message, tookMs: performance.now() - dialedAtMs };
       });

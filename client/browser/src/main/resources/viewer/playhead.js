@@ -5,6 +5,9 @@ export const SEGMENT_MS = 1000;
 /** Time for the first tiles to arrive, at the start and after a seek. */
 const LEAD_MS = 600;
 
+/** The same with a search for a home, as in the Java player. */
+const LONGEST_LEAD_MS = 1000;
+
 /** A player that sites keep refusing dials at least this often. */
 const REDIAL_MS = 1500;
 
@@ -172,6 +175,14 @@ export class Playhead {
       this.startedLate = this.#stalled = this.stalledMs > 0;
     }
     [this.#dueFromMs, this.startUntold] = [atMs, false];
+  }
+
+  /** The search for a home is part of the start. @param {number} openedAtMs */
+  hasWaitedSince(openedAtMs) {
+    const dueAtMs = Math.min(this.#movesFromMs, openedAtMs + LONGEST_LEAD_MS);
+    this.#movesFromMs = Math.max(dueAtMs, this.#advancedToMs);
+    this.stalledMs = this.#movesFromMs - dueAtMs;
+    this.#markStalled(this.stalledMs > 0);
   }
 
   /** No picture is due until a ticket has opened, and the player has had time to dial again. @param {number} atMs */

@@ -177,9 +177,11 @@ final class Failover {
     return rivalry;
   }
 
-  /** A site has found nothing wrong with the ticket but its time. */
-  void forgetObjections() {
+  /** A site has found nothing wrong with the ticket but its time, so the wait is no trouble. */
+  void awaitOpening() {
     objections.clear();
+    servedAtUs = Long.MAX_VALUE;
+    lastFailure = null;
   }
 
   void leave() {

@@ -95,8 +95,13 @@ final class PlayClock {
     }
   }
 
-  /** No picture has been due yet. */
-  void forgetStalls() {
+  /** No picture is due until a second after the ticket has opened. */
+  void opensAt(long opensAtUs) {
+    atUs = Math.max(dueAtUs, opensAtUs + Grid.SEGMENT_US);
+    forgetStalls();
+  }
+
+  private void forgetStalls() {
     stalledUs = 0;
     stalls = 0;
     stalling = false;

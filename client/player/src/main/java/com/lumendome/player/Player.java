@@ -218,6 +218,7 @@ public final class Player {
    */
   public void replaceTicket(String ticket, long nowUs) {
     receiver.replaceTicket(ticket);
+    stopWaitingForOldTicket(nowUs);
     failover.close();
     tick(nowUs);
   }
@@ -407,9 +408,8 @@ public final class Player {
               + Math.min(
                   untilOpenUs + random.nextLong(0, OPENING_SPREAD_US),
                   random.nextLong(RECHECK_US, 2 * RECHECK_US));
-      clock.startAt(Math.max(nowUs + clock.waitUs(nowUs), earlyUntilUs + Grid.SEGMENT_US));
-      clock.forgetStalls();
-      failover.forgetObjections();
+      clock.opensAt(earlyUntilUs);
+      failover.awaitOpening();
       whyEarly = goodbye.cause();
       reporter.restart();
       homeSearch = newHomeSearch();
@@ -419,6 +419,17 @@ public final class Player {
       homeSearch.receive(socket, message, nowUs);
     }
     return homeSearch != null;
+  }
+
+  private void stopWaitingForOldTicket(long nowUs) {
+    if (nowUs < earlyUntilUs) {
+      earlyUntilUs = nowUs;
+      clock.opensAt(nowUs);
+    }
+    if (homeSearch != null) {
+      homeSearch.close();
+      homeSearch = newHomeSearch();
+    }
   }
 
   private void hangUp() {

@@ -72,6 +72,19 @@ class ObjectionsTest {
   }
 
   @Test
+  void aPlayerThatWaitsForItsTicketToOpenPlaysAtOnceWithAnother() {
+    PlayerRig rig = new PlayerRig(1, "home");
+    rig.last().say(new Goodbye(Reason.BAD_TICKET, 86_400_000, "opens tomorrow"));
+    rig.runTo(5_000);
+    rig.player.replaceTicket("open", rig.nowUs);
+    assertThat(rig.player.trouble(rig.nowUs)).isEmpty();
+
+    rig.last().welcome().base(0, 10);
+    rig.runTo(6_500);
+    assertThat(rig.frame().positionUs()).isEqualTo(500_000);
+  }
+
+  @Test
   void sitesThatWelcomeAndThenRefuseAreNotVisitedForEver() {
     PlayerRig rig = PlayerRig.playing(1, new Neighbor("near", 9), new Neighbor("down", 9));
     for (int ms = 3_010; ms <= 6_100; ms += 10) {

@@ -21,12 +21,16 @@ import org.openqa.selenium.interactions.Actions;
 /** What the page tells the viewer of a film: at a showing, and when something is missing. */
 @Timeout(180)
 class BrowserMessagesIT {
-  /** Lets a test move the start that the site has told, so that no test races against a lobby. */
+  /**
+   * Lets a test move the start that the site has told, so that no test races against a lobby. It
+   * also keeps the abilities of the first dial.
+   */
   private static final String START_MOVER =
       """
       window.WebSocket = class extends WebSocket {
         constructor(url) {
           super(url);
+          window.firstCan ??= new URL(url).searchParams.get('can');
           const move = (bytes, byMs) => bytes.setBigInt64(1, bytes.getBigInt64(1) + BigInt(1000 * byMs));
           this.addEventListener('message', ({ data, isTrusted }) => {
             if (!isTrusted || new Uint8Array(data)[0] !== 21) return;
@@ -181,9 +185,10 @@ class BrowserMessagesIT {
   }
 
   @Test
-  void aViewerWhoseAv1IsWithdrawnGoesOnInH264() throws Exception {
+  void aViewerIsRoutedForAv1AndGoesOnInH264WhenThatIsWithdrawn() throws Exception {
     String av1 = CellFilm.publishDecoded(folder, "av1");
     play("cy", "navigator.mediaCapabilities.decodingInfo = async () => ({ smooth: true });");
+    browser.awaitTrue("firstCan.includes('route') && firstCan.includes('av1')");
     Launched.lumen(folder, "unpublish", "cluster.yaml", av1).exitsWith(0);
 
     browser.awaitText("#error-heading", "^This version of the show has been withdrawn");

@@ -42,6 +42,7 @@ class BrowserViewerIT {
   private static final int STAGE_TILE = 42;
   private static final int BEHIND_TILE = 36;
   private static final int ZENITH_TILE = 0;
+  private static final int WELCOME = 1;
   private static final int SEGMENT_HEAD = 4;
   private static final int BASE_PIECE = 5;
   private static final int TILE_PIECE = 6;
@@ -172,12 +173,7 @@ class BrowserViewerIT {
 
     browser.await(
         () -> {
-          Object sent =
-              browser.driver.executeScript(
-                  "dispatchEvent(new Event('pagehide')); return window.report ?? ''");
-          byte[] bytes = Base64.getDecoder().decode(String.valueOf(sent));
-          assertThat(bytes).isNotEmpty();
-          Report report = (Report) ViewerCodec.decode(ByteBuffer.wrap(bytes));
+          Report report = lastReport();
           assertThat(report.leaving()).isTrue();
           Experience taken = report.confirmed();
           assertThat((double) taken.playedMs()).isCloseTo(playedMs, within(51.));
@@ -185,6 +181,48 @@ class BrowserViewerIT {
           // The base layer gives about 30 dB, and the top level 45.
           assertThat(taken.quality() / 100.0 / taken.scoredMs()).isBetween(31., 47.);
         });
+  }
+
+  @Test
+  void theSearchForAHomeCountsInTheStart() throws Exception {
+    String noDirections =
+        """
+        const { addEventListener: listen } = WebSocket.prototype;
+        WebSocket.prototype.addEventListener = function (...what) {
+          if (!this.url.includes('%2Croute')) listen.apply(this, what);
+        };
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(noDirections)) {
+      watch(URI.create(link("oda") + "&route=1"));
+    }
+
+    browser.await(
+        () -> {
+          Experience total = lastReport().total();
+          assertThat(total.startupMs()).isGreaterThan(2_500);
+          assertThat(total.stalledMs()).isGreaterThan(1_500);
+        });
+  }
+
+  @Test
+  void aPassThatComesBeforeAWelcomeIsKeptForAReload() throws Exception {
+    try (AutoCloseable _ =
+        browser.beforeEachPage("WebSocket.prototype.blank = [" + WELCOME + "]")) {
+      watch(link("pat"));
+    }
+
+    browser.awaitTrue("history.state.pass !== history.state.ticket");
+    assertThat(browser.texts("#state")).containsExactly("loading");
+  }
+
+  /** That of a page that is told that it is being left. */
+  private static Report lastReport() {
+    Object sent =
+        browser.driver.executeScript(
+            "dispatchEvent(new Event('pagehide')); return window.report ?? ''");
+    byte[] bytes = Base64.getDecoder().decode(String.valueOf(sent));
+    assertThat(bytes).isNotEmpty();
+    return (Report) ViewerCodec.decode(ByteBuffer.wrap(bytes));
   }
 
   @Test
