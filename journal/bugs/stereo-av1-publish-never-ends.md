@@ -6,4 +6,10 @@
 
 **Cause.** Debian's SVT-AV1 1.4.1 loops on some pictures when it has both `-crf 63` and a cap (`mbr`). `SvtAv1.tileOutput` gives it both for the coarsest trial of `LadderCalibration`. The same row ends at once without the cap, or at 8 or 36. `Ffmpeg.Command.run` waits with no limit.
 
-**Open.**
+**Wrong guess.** It seemed that the encoder sought a factor beyond the last, to meet its cap. But the row ended at once with caps from 20 to 60,000 kbps, and looped with 71,000 to 80,000, which is the cap of a trial. At 3, 5, 30 and 60 frames a second it ended with that too. So the cap for one frame is too large, and probably overflows.
+
+**Fix.** The cap is at most 30,000 kbit a frame. A row's encoder also has a limit on its CPU time, of five minutes or more by its pixels, so that another such loop ends the publish with 3. No test reaches that limit.
+
+**Cost.** An AV1 film of two frames a second may get a new id.
+
+**Test.** `SvtAv1Test`.

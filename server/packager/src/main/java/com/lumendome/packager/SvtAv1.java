@@ -15,6 +15,9 @@ final class SvtAv1 implements ClipEncoder {
   private static final int PRESET = 6;
   private static final int LEAST_SIDE = 64;
 
+  /** With a cap of 35,500 or more, SVT-AV1 1.4 lowers the quality, and may loop for ever. */
+  private static final int MAX_KILOBITS_A_FRAME = 30_000;
+
   // Its own rate factor equals x264's at 20, takes 14 to halve the size, and ends at 63.
   private static final double SAME_CRF = 20;
   private static final double STEPS_PER_CRF = 14 / 6.0;
@@ -56,7 +59,8 @@ final class SvtAv1 implements ClipEncoder {
 
   @Override
   public String tileOutput(Rendition rendition, int frameRate, String file) {
-    return output(":mbr=" + 8 * rendition.maxTileBytes() / 1_000, rendition.crf(), frameRate, file);
+    int kbps = Math.min(8 * rendition.maxTileBytes() / 1_000, MAX_KILOBITS_A_FRAME * frameRate);
+    return output(":mbr=" + kbps, rendition.crf(), frameRate, file);
   }
 
   @Override

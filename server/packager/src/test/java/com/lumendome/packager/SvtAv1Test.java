@@ -1,0 +1,31 @@
+package com.lumendome.packager;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.media.Grid;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class SvtAv1Test {
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void theCoarsestTrialEndsAtTwoFramesASecond(@TempDir Path folder) throws IOException {
+    TestFilms.assumeFfmpeg();
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mp4"), "-f lavfi -i testsrc2=s=768x768:r=2:d=2 -pix_fmt yuv420p");
+    SourceVideo video =
+        SourceVideo.probe(
+            film, new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false));
+    Rendition coarsest = LadderCalibration.forSource(768, 2, SphereCover.WHOLE).trials().getLast();
+    RawSecond second = SourceDecoder.sample(video, 768, folder, 1).orElseThrow();
+
+    assertThat(new RowEncoder(new SvtAv1(), second, 1, List.of(coarsest)).encode().getFirst())
+        .hasSize(Grid.COLUMNS);
+  }
+}
