@@ -52,7 +52,11 @@ final class StoredShows {
    * @param damage why it is damaged or unreadable
    * @param failed whether that is the storage's fault, and may pass
    */
-  record Reading(@Nullable Offer whole, String title, @Nullable String damage, boolean failed) {}
+  record Reading(@Nullable Offer whole, String title, @Nullable String damage, boolean failed) {
+    boolean isUnread() {
+      return failed && whole == null;
+    }
+  }
 
   private final ShowStorage storage;
   private final WholeCopies wholeCopies;
@@ -114,7 +118,7 @@ final class StoredShows {
   /** The folders of which the storage has not let it see a whole copy. */
   List<String> unread() {
     return readings.entrySet().stream()
-        .filter(read -> read.getValue().failed && read.getValue().whole == null)
+        .filter(read -> read.getValue().isUnread())
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -141,10 +145,10 @@ final class StoredShows {
         .isPresent();
   }
 
-  /** Has each copy read again before it is next sold. */
+  /** Has each copy read again before it is next sold. One that is {@link #unread} stays so. */
   void forgetReadings() {
     forgettings.incrementAndGet();
-    readings.clear();
+    readings.values().removeIf(reading -> !reading.isUnread());
     titles.clear();
   }
 

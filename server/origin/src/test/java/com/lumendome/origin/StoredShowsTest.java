@@ -9,6 +9,7 @@ import com.lumendome.node.control.MemoryLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.Callable;
@@ -87,5 +88,20 @@ class StoredShowsTest {
             });
 
     assertThat(seen).isTrue();
+  }
+
+  @Test
+  void newsDoesNotHideThatACopyCannotBeRead() throws IOException {
+    String id = OriginRig.publish(shows, "encore", 1);
+    Files.delete(shows.resolve(id + "/manifest"));
+    Files.createDirectory(shows.resolve(id + "/manifest"));
+    StoredShows plain =
+        new StoredShows(
+            new FolderStorage(shows), shows, threads, new MemoryLog(), () -> true, node.parts());
+    plain.scan();
+
+    plain.forgetReadings();
+
+    assertThat(plain.unread()).containsExactly(id);
   }
 }
