@@ -16,6 +16,7 @@ export class Status {
   #movingAtMs = performance.now();
   #inStepAtMs = performance.now();
   #notOverAtMs = performance.now();
+  #wasOnline = false;
   #player;
   #scene;
 
@@ -31,7 +32,9 @@ export class Status {
     const { playhead, receiver, showing, failover, failure } = player;
     const inLobby = player.isInLobby(nowMs);
     const waiting = playhead.waiting && !failure && !inLobby;
-    const unserved = inLobby && (!navigator.onLine || failover.serving(nowMs).length === 0);
+    // A browser with only loopback calls itself offline all along, and plays.
+    this.#wasOnline ||= navigator.onLine;
+    const unserved = inLobby && ((this.#wasOnline && !navigator.onLine) || failover.serving(nowMs).length === 0);
     if (!(waiting || unserved || isLost) || (playhead.unseen && !isLost)) this.#movingAtMs = nowMs;
     const explanation = () => (isLost ? new ViewerError('picture-lost', 'The WebGL context is lost.') : player.whyWaiting(navigator.onLine, nowMs));
     const trouble = nowMs - this.#movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined;

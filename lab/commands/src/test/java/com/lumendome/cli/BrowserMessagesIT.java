@@ -88,6 +88,7 @@ class BrowserMessagesIT {
 
   @Test
   void aLobbyOffersTheSoundOnAPhoneAndSaysWhenItIsOffline() throws Exception {
+    browser.setOffline(false); // With only loopback, Chromium would be offline from the first.
     openShowing("phone", "--in-s=500");
     awaitState("lobby");
     for (int[] size : new int[][] {{844, 340}, {640, 360}, {375, 553}}) {
