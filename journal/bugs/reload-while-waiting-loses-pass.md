@@ -6,8 +6,10 @@
 
 **Cause.** `save` in `app.js` notes nothing until `receiver.title` is set, which takes a welcome. A pass that comes during the wait is never stored.
 
-**Fix.** Before a welcome, the page saves its pass, and nothing else.
+**Fix.** Before a welcome, the page saves its pass, and nothing else. A site that keeps a viewer waiting for the show sends the pass meanwhile.
+
+**A wrong guess.** The page alone was mended first, and the tester's script still failed. A site sent a pass only with a burst, which takes a welcome. A viewer who waits for a place still gets none.
 
 **Cost.** None is known.
 
-**Test.** `BrowserViewerIT.aPassThatComesBeforeAWelcomeIsKeptForAReload`.
+**Test.** `BrowserViewerIT.aPassThatComesBeforeAWelcomeIsKeptForAReload`, and `StandbysTest.aViewerWhoWaitsForTheShowGetsItsPassMeanwhile`.

@@ -219,6 +219,17 @@ class StandbysTest {
   }
 
   @Test
+  void aViewerWhoWaitsForTheShowGetsItsPassMeanwhile() {
+    SiteMessage pass = new SiteMessage.Renewed("pass");
+    rig.hasShow = false;
+    Client client = new Client("ann", hedging(Need.NEWCOMER, 0).and(Ability.WAIT));
+    rig.site.send(client.session, pass);
+    rig.run(4_500);
+
+    assertThat(client.got).containsOnlyOnce(pass);
+  }
+
+  @Test
   void wantsDoNotKeepABidAlive() {
     SiteRig.Viewer viewer = rig.join("ann", Need.NEWCOMER);
     rig.run(1_500);

@@ -38,6 +38,7 @@ public final class ReportNotices {
     if (session.hello.can(Ability.WAIT) && nowUs >= session.reportWantedAtUs) {
       session.reportWantedAtUs = nowUs + WAITING_US;
       session.outbox.sendNow(new ReportTaken(0));
+      session.sendOwedPass();
     }
   }
 

@@ -252,6 +252,12 @@ public final class Session {
     }
   }
 
+  /** A viewer that waits for its welcome gets no bursts, and its ticket may expire meanwhile. */
+  void sendOwedPass() {
+    owedNotices.stream().filter(SiteMessage.Renewed.class::isInstance).forEach(outbox::sendNow);
+    owedNotices = owedNotices.stream().filter(it -> !(it instanceof SiteMessage.Renewed)).toList();
+  }
+
   /** Takes the viewer's word on its playhead and its link. */
   public void follow(Playhead latest, LinkReport report, long nowUs) {
     if (stream != null) {
