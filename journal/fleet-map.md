@@ -35,7 +35,7 @@ If the command dies between the steps, repeating it finishes the work.
 
 That was not enough by itself. A machine kept its old floor until its next lease, so one that had the new map and no registrars still used the whole link. An edit now lowers the floor at once.
 
-Two ways remain, and both take an act of the operator: copying files by hand, and naming a running machine with `--stopped`.
+Two ways remained, and both take an act of the operator: copying files by hand, which was [mended later](bugs/copied-map-overfills-link.md), and naming a running machine with `--stopped`.
 
 ## Size
 

@@ -8,4 +8,4 @@
 
 **Fix.** Commands now go by the committed map. With the same steps, 15 of 15 revokes exited with 3.
 
-**Limit.** By reading, a node that starts still takes the first answer.
+A node that starts also took the first answer. It now waits for two registrars, and takes the newest.

@@ -6,4 +6,6 @@
 
 **Cause.** `KeyMaker.issueMissing` makes those files only in `create`, which runs only if `public/ca.pem` is missing, and refuses while `nodes/` is there.
 
-**Open.**
+**Fix.** Wherever the authority's key is, `keys issue` makes the public files again from the secrets. A lost operator credential gets a successor whose digest stands beside the old one, since others may be using copies; `rotate-operator` ends both.
+
+**Test.** `TypedInputTest.theAdviceToIssueAMissingKeyFileWorks`.

@@ -6,4 +6,10 @@
 
 **Cause.** `AccessChange.SiteDisk` names only the site's id, so a new disk under that id hides the old one.
 
-**Open.**
+**Fix.** Before it commits another `address` for a machine that has run, `map apply` notes the old disk as `ID@ADDRESS`, and commands name that like a removed site. A data folder lists the addresses at which it has run, so a site that brings it along clears the note.
+
+**Not chosen.** An id for each disk. Every replaced disk would then make `viewings` fail until the operator had answered for it.
+
+**Limit.** A move by copied files, or to a machine that takes over the address, is not noticed.
+
+**Test.** `MapApplyTest.aMovedSitesRecordsAreMissedUnlessItsFolderCameAlong`.

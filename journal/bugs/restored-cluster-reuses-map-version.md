@@ -6,4 +6,10 @@
 
 **Cause.** A rebuilt log skips indexes but not map versions, and a file holds only the version. `MapCommand.pull` and `MapRollOut` compare that alone.
 
-**Open.**
+**Fix.** `apply` and `pull` note the digests of the file's last six maps in a comment. If the cluster has another map under one of those versions, `apply` refuses and `pull` takes it.
+
+**Not chosen.** A key in the file, which nodes of 0.6.0 would refuse. Skipping versions at a rebuild, since a restored disk image looks like a reboot.
+
+**Limit.** A tool that drops comments leaves only the version to go by.
+
+**Test.** `MapApplyTest.aVersionThatARestoreHasGivenOutAgainIsNotTakenForTheFiles`.
