@@ -10,6 +10,8 @@
 
 Reading the code showed a second way: a file wins a tie of versions, so an edit that was never applied hid a site too. A node that the registrar counts in and the file lacks is now a doubt as well.
 
+**Failed attempt.** At first one node's unreadable answer ended any command with status 2, since every node may now be asked. `RestartWaitTest` showed it. `OperatorClient` counts that as the node's failure.
+
 **Cost.** While the control log is down, `viewings` and `traces delete --viewer` do their work but exit with 3, and a command may take up to 7 s more. A cluster on one machine that has provably never had a log is exempt.
 
 **Test.** `CommittedMapTest.anEditThatWasNotAppliedHidesNoNodeFromARevocation` and `withoutTheLogNoCommandSpeaksForEveryNode`.

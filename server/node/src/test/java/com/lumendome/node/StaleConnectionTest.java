@@ -7,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -19,11 +20,12 @@ class StaleConnectionTest {
   @Test
   void connectionsFromBeforeASilentRestartCostNoRequest(@TempDir Path folder) throws IOException {
     try (TestCluster cluster = new TestCluster(folder);
-        ServerSocket origin =
-            new ServerSocket(cluster.firstPort, 50, InetAddress.getLoopbackAddress())) {
+        ServerSocket origin = new ServerSocket()) {
       origin.setSoTimeout(20_000);
       cluster.turnTlsOff();
       Node site = cluster.start("s1");
+      // Only now, since a site asks the origins for the map as it starts.
+      origin.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), cluster.firstPort));
       CompletableFuture<byte[]> first = site.client().get("origin1", "/a", 20_000);
       try (Socket old = origin.accept()) {
         answer(old);

@@ -8,7 +8,6 @@ import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.Outcome;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.Table;
 import com.lumendome.node.showings.Showing;
@@ -62,8 +61,6 @@ public final class ShowingCommand {
       ClusterFile cluster = clusterFile.readOrLastGood();
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
         return report(ask(new OriginClient(cluster, client), client).strip(), cluster);
-      } catch (HttpError refusal) {
-        throw refusal.status() == 400 ? new BadInputException(Causes.describe(refusal)) : refusal;
       }
     }
   }

@@ -2,6 +2,7 @@ package com.lumendome.node.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.keys.Keys;
@@ -118,11 +119,20 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   public <T> T get(String node, String path, Class<T> type) throws IOException {
-    return Json.read(call(node, "GET", path, new byte[0]), type);
+    return read(node, call(node, "GET", path, new byte[0]), type);
   }
 
   public <T> T post(String node, String path, Object body, Class<T> type) throws IOException {
-    return Json.read(call(node, "POST", path, Json.write(body)), type);
+    return read(node, call(node, "POST", path, Json.write(body)), type);
+  }
+
+  /** An answer that makes no sense is that node's failure, and not the operator's bad input. */
+  private static <T> T read(String node, byte[] answer, Class<T> type) throws IOException {
+    try {
+      return Json.read(answer, type);
+    } catch (BadInputException e) {
+      throw new IOException(node + " gave an unusable answer: " + e.getMessage(), e);
+    }
   }
 
   public byte[] call(String node, String method, String path, byte[] body) throws IOException {
