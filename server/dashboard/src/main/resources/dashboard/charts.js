@@ -21,14 +21,14 @@ const CHARTS = [
   {
     title: 'Booked',
     lines: [['grants', bookedRate], ['base', point => point.base_rate]],
-    limit: now => now.link_rate,
+    limit: point => point.link_rate,
     value: now => rateOf(bookedRate(now), now.link_rate),
     axis: { values: (_, splits) => splits.map(rateUnit(splits.at(-1)).of) },
   },
   {
     title: 'Viewers',
     lines: [['takeover', point => point.viewers]],
-    limit: now => now.capacity,
+    limit: point => point.capacity,
     value: now => `${count(now.viewers)} / ${count(now.capacity)}`,
   },
   {
@@ -55,9 +55,8 @@ export function showCharts({ figures, history }, site, nowMs) {
   samples = history;
   for (const { figure, draw, lines, limit, value } of CHARTS) {
     if (value) fill(figure, { value: figures ? value(figures, site) : '–' });
-    const ceiling = figures && limit ? limit(figures) : null;
-    const values = lines.map(([, at]) => history.map(({ point }) => point && at(point)));
-    draw(secondsAgo(history, nowMs), [history.map(() => ceiling), ...values]);
+    const series = [limit ?? (() => null), ...lines.map(([, at]) => at)];
+    draw(secondsAgo(history, nowMs), series.map(at => history.map(({ point }) => point && at(point))));
   }
 }
 

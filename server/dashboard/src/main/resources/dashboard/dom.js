@@ -23,6 +23,14 @@ export function list(parent, template, items, show) {
   for (const [i, item] of items.entries()) show(parent.children[i], item, i);
 }
 
+/** Shows each notice's sentence, in its colour. */
+export function showSentences(parent, notices) {
+  list(parent, 'banner', notices, (line, { sentence, tone }) => {
+    if (line.textContent !== sentence) line.textContent = sentence;
+    line.dataset.tone = tone;
+  });
+}
+
 /** Keeps a choice in the address, so that it outlives a reload. */
 export function setQuery(choices) {
   history.replaceState(null, '', `?${new URLSearchParams({ ...Object.fromEntries(new URLSearchParams(location.search)), ...choices })}`);

@@ -1,4 +1,4 @@
-// The list of nodes that went silent, drained, restarted or came back, of fireworks, and of what steering did.
+// Two lists: what happened to nodes, and what crowds did. Apart, fireworks and moves cannot bury a crash.
 
 import { byId, fill, list } from './dom.js';
 import { count } from './format.js';
@@ -15,6 +15,10 @@ function describe({ kind, health, viewers }) {
       return { tone: 'draining', text: `has stopped after its drain${crowd}` };
     case 'restarted':
       return { tone: 'silent', text: `has restarted${crowd}` };
+    case 'added':
+      return { tone: 'up', text: 'was added to the cluster' };
+    case 'removed':
+      return { tone: 'draining', text: `was removed from the cluster${crowd}` };
     case 'firework':
       return { tone: 'turning', text: `saw a firework: its crowd of ${count(viewers)} turned together` };
     default:
@@ -31,7 +35,13 @@ export function showEvents({ events, steering_news: news, now_ms: nowMs }) {
     ...events.map(event => ({ atMs: event.at_ms, node: event.node, ...describe(event) })),
     ...news.map(({ at_ms: atMs, site, text, failure }) => ({ atMs, node: site, text, tone: failure ? 'failing' : 'sending' })),
   ];
-  list(byId('events'), 'event', lines.toSorted((a, b) => b.atMs - a.atMs), (element, { atMs, node, text, tone }) => {
+  const isOfCrowd = ({ tone }) => tone === 'turning' || tone === 'sending';
+  showLines(byId('node-events'), lines.filter(line => !isOfCrowd(line)));
+  showLines(byId('crowd-events'), lines.filter(isOfCrowd));
+}
+
+function showLines(parent, lines) {
+  list(parent, 'event', lines.toSorted((a, b) => b.atMs - a.atMs), (element, { atMs, node, text, tone }) => {
     fill(element, { time: new Date(startedMs + atMs).toLocaleTimeString('en-GB'), node, text });
     element.dataset.tone = tone;
   });

@@ -32,17 +32,23 @@ export function rateOf(part, whole) {
 export const bookedRate = now => now && now.base_rate + now.granted_rate;
 export const bookedShare = now => now && (now.link_rate > 0 ? bookedRate(now) / now.link_rate : 0);
 
+/** The link that counts in a total. A site that is not up offers nothing beyond what it has booked. */
+export const offeredRate = ({ health, now }) => now && (health === 'up' ? now.link_rate : bookedRate(now));
+
+export const HEALTHS = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' };
+
 /** What is worth saying about a site, the most urgent first: each a colour's name, a label and a sentence. */
-export function notices({ health, note, warnings, stalls, trouble_at_ms: troubleAtMs, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
-  if (health === 'silent' && troubleAtMs == null) return [{ tone: 'unasked', label: 'asking', sentence: 'The dashboard has yet to hear this site' }];
+export function notices({ health, place, note, warnings, stalls, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+  const what = place.machines > 1 ? `machine of ${place.site}` : 'site';
+  if (health === 'unasked') return [{ tone: health, label: 'asking', sentence: `The dashboard has yet to hear this ${what}` }];
   const stalledS = minute.stalled_seconds + minute.uncertain_stalled_seconds;
-  const label = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' }[health];
+  const label = HEALTHS[health];
   const ways = [
     turnDeg !== 0 && `${Math.abs(turnDeg)}° to the ${turnDeg > 0 ? 'right' : 'left'}`,
     riseDeg !== 0 && `${Math.abs(riseDeg)}° ${riseDeg > 0 ? 'up' : 'down'}`,
   ].filter(Boolean);
   return [
-    label && { tone: health, label, sentence: `This site is ${label}${note ? `: ${note}` : ''}` },
+    label && { tone: health, label, sentence: `This ${what} is ${label}${note ? `: ${note}` : ''}` },
     ways.length > 0 && {
       tone: 'turning',
       label: 'turning',

@@ -1,17 +1,22 @@
 // The fleet's totals, and the health of the nodes behind them.
 
-import { byId, field, fill, list } from './dom.js';
+import { byId, field, fill, list, showSentences } from './dom.js';
 import { experienceOf, stallCount, stallTime } from './experience.js';
-import { bookedRate, count, decibels, ms, rateOf, seconds } from './format.js';
+import { bookedRate, count, decibels, HEALTHS, ms, offeredRate, rateOf, seconds } from './format.js';
 
 const ROLES = { origin: 'Origins', registrar: 'Registrars', traces: 'Trace stores' };
 
-const upOf = nodes => `${nodes.filter(node => node.health === 'up').length} / ${nodes.length}`;
+const isUp = node => node.health === 'up';
+const allAsked = nodes => nodes.every(node => node.health !== 'unasked');
+
+/** Of nodes, or of sites as lists of their machines. A count is unknown until all have been asked. */
+const upOf = (all, up = isUp) => `${allAsked(all.flat()) ? all.filter(up).length : '–'} / ${all.length}`;
 const anySilent = nodes => nodes.some(node => node.health === 'silent');
 
 export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) {
   const known = sites.map(site => site.now).filter(Boolean);
-  const sum = figure => (known.length ? known.reduce((total, now) => total + figure(now), 0) : null);
+  const whole = known.length > 0 && allAsked(sites);
+  const sum = figure => (whole ? sites.reduce((total, site) => total + (figure(site) ?? 0), 0) : null);
   const clearings = known.map(now => now.clearing_ms).filter(value => value != null);
   const misses = sites.reduce((total, site) => total + site.base_misses, 0);
   const wholeSites = [...Map.groupBy(sites, ({ place }) => place.site).values()];
@@ -22,10 +27,10 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
     quality: decibels(qualityDb),
     stalls: mostStalledS > 0 ? `${stallCount(experience)}, ${stallTime(experience)}` : count(stalls),
     startup: seconds(startupS),
-    viewers: count(known.length ? viewers : null),
-    sites: `${wholeSites.filter(machines => machines.some(it => it.health === 'up')).length} / ${wholeSites.length}`,
+    viewers: count(whole ? viewers : null),
+    sites: upOf(wholeSites, machines => machines.some(isUp)),
     machines: upOf(sites),
-    booked: rateOf(sum(bookedRate), sum(now => now.link_rate)),
+    booked: rateOf(sum(site => bookedRate(site.now)), sum(offeredRate)),
     clearing: ms(clearings.length ? Math.max(...clearings) : null),
     misses: count(misses),
   });
@@ -42,6 +47,11 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
     const warning = nodes.filter(node => node.warnings.length > 0).length;
     fill(element, { role: name, count: upOf(nodes), warning: warning ? `${warning} ${warning === 1 ? 'warns' : 'warn'}` : '' });
     element.dataset.tone = anySilent(nodes) ? 'silent' : (ailing[0]?.health ?? (warning ? 'warning' : 'up'));
-    element.title = nodes.flatMap(node => [node.note, ...node.warnings].filter(Boolean).map(text => `${node.id}: ${text}`)).join('\n');
   });
+
+  const troubles = [
+    ...backends.filter(node => node.note && node.health !== 'unasked').map(({ id, health, note }) => ({ tone: health, sentence: `${id} is ${HEALTHS[health]}: ${note}` })),
+    ...backends.flatMap(({ id, warnings }) => warnings.map(text => ({ tone: 'warning', sentence: `${id} warns: ${text}` }))),
+  ];
+  showSentences(byId('troubles'), troubles);
 }

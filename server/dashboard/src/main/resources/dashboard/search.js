@@ -3,6 +3,9 @@
 import { byId, setQuery } from './dom.js';
 import { allNotices } from './format.js';
 
+/** The words of the legend, and other usual ones, that a notice's label lacks. */
+const ALSO_CALLED = { silent: 'down', turning: 'crowd', takeover: 'took viewers in', sending: 'sends viewers', hosting: 'has guests' };
+
 const box = /** @type {HTMLInputElement} */ (byId('search'));
 box.value = new URLSearchParams(location.search).get('q') ?? '';
 
@@ -19,10 +22,13 @@ export function searchRegion(region) {
   box.dispatchEvent(new Event('input'));
 }
 
+const names = ({ id, place }) => `${id} ${place.site} ${place.region}`.toLowerCase();
+
+const stateWords = site => [site.health, ...allNotices(site).flatMap(({ label, tone }) => [label, ALSO_CALLED[tone]])].join(' ').split(' ');
+
 export function matching(sites) {
   const region = /^region:(.+)/.exec(box.value)?.[1];
   if (region) return sites.filter(site => site.place.region === region);
   const words = box.value.toLowerCase().split(/\s+/).filter(Boolean);
-  const text = site => [site.id, site.place.site, site.place.region, ...allNotices(site).map(it => it.label)].join(' ').toLowerCase();
-  return sites.filter(site => words.every(word => text(site).includes(word)));
+  return sites.filter(site => words.every(word => names(site).includes(word) || stateWords(site).some(it => it.startsWith(word))));
 }

@@ -1,7 +1,7 @@
 // The selected site: its sphere, unrolled, with the crowd's gaze on it.
 
 import { showCharts } from './charts.js';
-import { byId, field, fill, list } from './dom.js';
+import { byId, field, fill, list, showSentences } from './dom.js';
 import { fillSentence } from './fill.js';
 import { showBadges } from './fleet.js';
 import { badges, bookedRate, count, notices, rateOf, state } from './format.js';
@@ -43,14 +43,8 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   fill(byId('site'), { id, neighbors: surroundings(selected), fill: fillSentence(site) });
   // Warnings may stand for long, so they go above the map and do not cover it.
   const isWarning = notice => notice.tone === 'warning';
-  list(byId('banners'), 'banner', notices(site).filter(notice => !isWarning(notice)), (banner, notice) => {
-    banner.textContent = notice.sentence;
-    banner.dataset.tone = notice.tone;
-  });
-  list(byId('steering'), 'banner', [...notices(site).filter(isWarning), ...steeringNotices(site)], (line, notice) => {
-    line.textContent = notice.sentence;
-    line.dataset.tone = notice.tone;
-  });
+  showSentences(byId('banners'), notices(site).filter(notice => !isWarning(notice)));
+  showSentences(byId('steering'), [...notices(site).filter(isWarning), ...steeringNotices(site)]);
   list(byId('machines'), 'machine', site.place.machines > 1 ? sites.filter(other => other.place.site === site.place.site) : [], (button, machine) => {
     mark(button, machine, { selected, now_ms: nowMs });
     const { now } = machine;

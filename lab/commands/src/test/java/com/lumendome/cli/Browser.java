@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.PublicKey;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,9 +54,22 @@ final class Browser implements AutoCloseable {
 
   /** {@code flags} are added to Chromium's command line. */
   Browser(String... flags) throws IOException {
+    this(onPath("chromium"), flags);
+  }
+
+  /** Runs Chromium through a command that enters another network, by a script in the folder. */
+  static Browser through(List<String> launcher, Path folder) throws IOException {
+    String script =
+        "#!/bin/sh\nexec %s %s \"$@\"\n".formatted(String.join(" ", launcher), onPath("chromium"));
+    Path program = Files.writeString(folder.resolve("chromium"), script);
+    Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
+    return new Browser(program.toFile(), "--remote-debugging-pipe", "--no-sandbox");
+  }
+
+  private Browser(File program, String... flags) throws IOException {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(onPath("chromium"))
+            .setBinary(program)
             .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run")
             .addArguments("--disable-background-networking", "--disable-component-update")
             .addArguments("--disable-sync", "--disable-dev-shm-usage")
@@ -167,8 +182,33 @@ final class Browser implements AutoCloseable {
         return [...document.querySelectorAll(arguments[0])]
             .filter(e => e.checkVisibility()).map(e => e.textContent.trim().replace(/\\s+/g, ' '))
         """;
-    return ((List<?>) driver.executeScript(script, selector))
+    return strings(script, selector);
+  }
+
+  /** Runs a script that returns a list. */
+  List<String> strings(String script, Object... arguments) {
+    return ((List<?>) driver.executeScript(script, arguments))
         .stream().map(String::valueOf).toList();
+  }
+
+  /** The result gives each text that a match has had since this call, however briefly. */
+  Supplier<List<String>> watch(String selector) {
+    driver.executeScript(
+        """
+        const seen = ((window.watched ??= {})[arguments[0]] = new Set());
+        const note = () => document.querySelectorAll(arguments[0]).forEach(e => seen.add(e.textContent));
+        new MutationObserver(note).observe(document, {subtree: true, childList: true, attributes: true});
+        note();
+        """,
+        selector);
+    return () -> strings("return [...watched[arguments[0]]]", selector);
+  }
+
+  boolean overflows(String selector) {
+    String script =
+        "return [...document.querySelectorAll(arguments[0])]"
+            + ".some(e => e.scrollHeight > e.clientHeight || e.scrollWidth > e.clientWidth)";
+    return (Boolean) driver.executeScript(script, selector);
   }
 
   /** Waits until some match is displayed with a text in which the pattern is found. */

@@ -7,7 +7,6 @@ import com.lumendome.node.config.LocalCluster;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,8 +69,7 @@ class DashboardIT {
       await().atMost(Duration.ofSeconds(60)).until(() -> Files.exists(out.resolve("logs/s1.log")));
       String listen = "127.0.0.1:" + LocalCluster.freePorts(1);
       Launched dashboard = lumen("dashboard", cluster, "--listen", listen);
-      dashboard.awaitOutput("#key=");
-      browser.open(URI.create(dashboard.output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1")));
+      browser.open(dashboard.dashboardLink());
 
       browser.awaitText("#totals [data-field=viewers]", "^90$");
       browser.awaitText("#backends", "Origins2 / 2Registrars3 / 3Trace stores3 / 3");
@@ -95,8 +93,7 @@ class DashboardIT {
       String listen = "127.0.0.1:" + LocalCluster.freePorts(1);
       Launched dashboard =
           lumen("dashboard", "cluster.yaml", "--listen", listen, "--certificate", IDENTITY);
-      dashboard.awaitOutput("#key=");
-      browser.open(URI.create(dashboard.output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1")));
+      browser.open(dashboard.dashboardLink());
       Viewing viewing = new Viewing(cluster.ticket("ann"), cluster.address("s1"));
       try (HeadsetPlayer _ = viewing.trust(cluster.authority()).open()) {
         browser.awaitText("#mosaic .cell", "^s11$");
@@ -112,6 +109,26 @@ class DashboardIT {
         browser.awaitText("#events li", "s1is draining, with 1 viewer");
         browser.awaitText("#events li", "s1has (stopped after its drain|restarted)$");
         assertThat(browser.texts("#events li")).noneMatch(line -> line.contains("s1went silent"));
+      }
+    }
+  }
+
+  @Test
+  void aSiteThatStopsAfterASlowDrainIsNotTakenForCrashed() throws Exception {
+    try (LiveCluster cluster = LiveCluster.start(folder, 120);
+        Browser browser = new Browser()) {
+      browser.open(cluster.up().dashboardLink());
+      Viewing viewing = new Viewing(cluster.ticket("ann"), cluster.address("s1"));
+      try (HeadsetPlayer _ = viewing.trust(cluster.authority()).open()) {
+        browser.awaitText("#mosaic .cell", "^s11$");
+        cluster.freeze("s2");
+        cluster.terminate("s1");
+        browser.awaitText("#events li", "s1is draining, with 1 viewer");
+        cluster.pause("s2", Duration.ofSeconds(2));
+        browser.awaitText("#events li", "s1(has stopped|has restarted|went silent)");
+        assertThat(browser.texts("#events li"))
+            .anyMatch(line -> line.matches(".*s1has (stopped after its drain|restarted)"))
+            .noneMatch(line -> line.contains("s1went silent"));
       }
     }
   }

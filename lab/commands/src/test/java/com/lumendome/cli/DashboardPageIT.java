@@ -43,8 +43,8 @@ class DashboardPageIT {
     browser.awaitText("#totals [data-field=sites]", "120 / 120");
     assertThat(browser.driver.getCurrentUrl()).doesNotContain("key");
     assertThat(browser.texts("#mosaic .cell")).hasSize(120);
-    assertThat(overflows("#mosaic")).isFalse();
-    assertThat(overflows("html")).isFalse();
+    assertThat(browser.overflows("#mosaic")).isFalse();
+    assertThat(browser.overflows("html")).isFalse();
 
     browser.find("#mosaic [data-site=s78]").click();
     browser.awaitText("#site h2", "s78");
@@ -140,7 +140,7 @@ class DashboardPageIT {
     browser.awaitText("#totals [data-field=stalls]", "^0–8, ≤8.0 s$");
     browser.awaitText("#steering p", "stalled for up to 2.0 s in the last minute");
     browser.screenshot("notices");
-    assertThat(overflows("html, #fleet .scroll")).isFalse();
+    assertThat(browser.overflows("html, #fleet .scroll")).isFalse();
     assertThat(browser.errors()).isEmpty();
   }
 
@@ -156,7 +156,7 @@ class DashboardPageIT {
     browser.await(() -> assertThat(browser.texts("#rows [data-site=s1] .badge")).hasSize(3));
     browser.await(
         () -> assertThat(browser.texts("#layers span")).containsExactlyInAnyOrder("s1", "s2"));
-    assertThat(overflows("html, #fleet .scroll")).isFalse();
+    assertThat(browser.overflows("html, #fleet .scroll")).isFalse();
   }
 
   @Test
@@ -220,13 +220,15 @@ class DashboardPageIT {
     browser.open(dashboard.link());
     browser.awaitText("#totals [data-field=sites]", "8 / 8");
     browser.screenshot("laptop");
-    assertThat(overflows("html, #fleet .scroll, #mosaic, .cell, .cell span, td button")).isFalse();
+    assertThat(browser.overflows("html, #fleet .scroll, #mosaic, .cell, .cell span, td button"))
+        .isFalse();
 
     browser.resize(390, 844);
     browser.awaitTrue("charts.offsetHeight > 600");
     browser.screenshot("phone");
     assertThat(browser.number("document.documentElement.scrollWidth")).isLessThanOrEqualTo(390);
-    assertThat(overflows("#fleet .scroll, .cell, td, figcaption, figcaption span")).isFalse();
+    assertThat(browser.overflows("#fleet .scroll, .cell, td, figcaption, figcaption span"))
+        .isFalse();
     dashboard.close();
     browser.awaitText("#offline", "figures are old");
     browser.driver.executeScript("scrollTo(0, 1100)");
@@ -260,7 +262,7 @@ class DashboardPageIT {
     browser.screenshot("240-sites");
     browser.find("#regions [data-region=coast-3]").click();
     browser.await(() -> assertThat(browser.texts(NAMES)).hasSize(24));
-    assertThat(overflows("html, .cell, td button")).isFalse();
+    assertThat(browser.overflows("html, .cell, td button")).isFalse();
     browser.screenshot("region");
 
     browser.find("#search").clear();
@@ -275,12 +277,5 @@ class DashboardPageIT {
     browser.screenshot("phone-site");
     assertThat(sites.polls.get() / sites.askedForReports.get()).as("in a round").isLessThan(200);
     assertThat(browser.errors()).isEmpty();
-  }
-
-  private boolean overflows(String selector) {
-    String script =
-        "return [...document.querySelectorAll(arguments[0])]"
-            + ".some(e => e.scrollHeight > e.clientHeight || e.scrollWidth > e.clientWidth)";
-    return (Boolean) browser.driver.executeScript(script, selector);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,14 +28,20 @@ record Launched(Process process, Path log) implements AutoCloseable {
 
   /** The packaged jar. */
   static Launched lumen(Path folder, Object... arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                JAVA,
-                QUICK_START,
-                "--sun-misc-unsafe-memory-access=allow",
-                "-jar",
-                System.getProperty("lumen.jar")));
+    return through(List.of(), folder, arguments);
+  }
+
+  /** The same, by way of a command that runs its arguments. */
+  static Launched through(List<String> launcher, Path folder, Object... arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(launcher);
+    command.addAll(
+        List.of(
+            JAVA,
+            QUICK_START,
+            "--sun-misc-unsafe-memory-access=allow",
+            "-jar",
+            System.getProperty("lumen.jar")));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
     return start(new ProcessBuilder(command).directory(folder.toFile()), folder);
   }
@@ -80,6 +87,12 @@ record Launched(Process process, Path log) implements AutoCloseable {
       Thread.sleep(50);
     }
     assertThat(output()).contains(text);
+  }
+
+  /** Waits until it is printed. */
+  URI dashboardLink() throws InterruptedException {
+    awaitOutput("#key=");
+    return URI.create(output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1"));
   }
 
   String output() {

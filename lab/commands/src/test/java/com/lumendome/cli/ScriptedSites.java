@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,6 +52,9 @@ final class ScriptedSites implements AutoCloseable {
 
   /** What a site has to do with others, by steering. */
   final Map<String, List<Dealings>> partners = new ConcurrentHashMap<>();
+
+  /** Changes a site's figures, each time that it is asked. */
+  final Map<String, Consumer<ObjectNode>> edits = new ConcurrentHashMap<>();
 
   /** Stalls of a second each that a lost site may have counted. */
   volatile int uncertainStalls;
@@ -83,12 +87,22 @@ final class ScriptedSites implements AutoCloseable {
     KeyMaker.issueMissing(cluster);
     for (Member member : cluster.members()) {
       viewers.put(member.id(), 60 + 2_400 / (1 + servers.size() * 37 % 41));
-      HttpServer server = listen(member);
-      server.createContext(NodeStatus.PATH, exchange -> answer(member, exchange));
-      server.createContext(HeardSite.PATH, exchange -> send(reports(), exchange));
-      server.start();
-      servers.put(member.id(), server);
+      start(member);
     }
+  }
+
+  /** After a crash. */
+  void start(String id) throws IOException {
+    crashedAtMs.remove(id);
+    start(cluster.members().stream().filter(it -> it.id().equals(id)).findAny().orElseThrow());
+  }
+
+  private void start(Member member) throws IOException {
+    HttpServer server = listen(member);
+    server.createContext(NodeStatus.PATH, exchange -> answer(member, exchange));
+    server.createContext(HeardSite.PATH, exchange -> send(reports(), exchange));
+    server.start();
+    servers.put(member.id(), server);
   }
 
   void crash(String id) {
@@ -120,7 +134,9 @@ final class ScriptedSites implements AutoCloseable {
     ObjectNode status = Json.MAPPER.createObjectNode().put("problem", problems.get(id));
     status.putPOJO("warnings", warnings.getOrDefault(id, List.of()));
     polls.incrementAndGet();
-    send(status.set("detail", detail(id)), exchange);
+    ObjectNode detail = detail(id);
+    edits.getOrDefault(id, _ -> {}).accept(detail);
+    send(status.set("detail", detail), exchange);
   }
 
   private List<HeardSite> reports() {

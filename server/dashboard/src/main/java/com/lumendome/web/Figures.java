@@ -3,6 +3,7 @@ package com.lumendome.web;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.node.http.Json;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -13,6 +14,8 @@ import tools.jackson.databind.JsonNode;
  * @param trying those that have yet to play
  * @param rescues how many viewers it has taken in from lost sites. For an edge of version 0.5.0,
  *     which does not say, its viewers stand in
+ * @param linkRate its part of the link, over the same second as what is booked. An edge of version
+ *     0.6.0 says only what it has now
  * @param clearingMs the longest clearing of the last second, if there was one with viewers
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that see it
@@ -35,7 +38,8 @@ record Figures(
     int[] gaze,
     float[] levels) {
 
-  static Figures of(JsonNode detail) {
+  /** {@code siblings} are the other machines of its site. */
+  static Figures of(JsonNode detail, List<String> siblings) {
     JsonNode clearing = detail.path("recent_clearing_ms");
     JsonNode gaze = detail.required("gaze");
     JsonNode levels = detail.required("levels");
@@ -49,16 +53,16 @@ record Figures(
         trying,
         detail.path("experience").path("rescues").asLong(viewers),
         ExperienceSums.of(detail.path("experience")),
-        SteeringFigures.of(detail.path("steering")),
+        SteeringFigures.of(detail.path("steering"), siblings),
         detail.required("capacity").intValue(),
         detail.required("draining").booleanValue(),
-        detail.required("link_rate").doubleValue(),
+        detail.path("recent_link_rate").asDouble(detail.required("link_rate").doubleValue()),
         detail.required("base_rate").doubleValue(),
         detail.required("granted_rate").doubleValue(),
         detail.required("price").doubleValue(),
         viewers > 0 && clearing.isNumber() ? clearing.doubleValue() : null,
         detail.required("base_misses").longValue(),
-        FillWatch.Totals.of(detail),
+        FillWatch.Totals.of(detail, !siblings.isEmpty()),
         Json.MAPPER.treeToValue(gaze, int[].class),
         Json.MAPPER.treeToValue(levels, float[].class));
   }

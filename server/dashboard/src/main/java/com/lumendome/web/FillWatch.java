@@ -14,24 +14,37 @@ final class FillWatch {
    * Bytes since the edge started.
    *
    * @param inBackground the part of those fetched for which nobody was waiting
+   * @param link null for an edge of version 0.6.0 in a site of several machines, which cannot say
    */
-  record Totals(long fetched, long inBackground, long toSites, long toViewers) {
-    static Totals of(JsonNode detail) {
+  record Totals(
+      long fetched, long inBackground, long toSites, long toViewers, @Nullable LinkBytes link) {
+    static Totals of(JsonNode detail, boolean hasSiblings) {
+      JsonNode fill = detail.path("fill");
+      long fetched = detail.path("fetched_bytes").asLong(0);
+      long toSites = fill.path("sent_to_sites_bytes").asLong(0);
+      LinkBytes link =
+          new LinkBytes(
+              fill.path("link_in_bytes").asLong(fetched),
+              fill.path("link_out_bytes").asLong(toSites));
       return new Totals(
-          detail.path("fetched_bytes").asLong(0),
-          detail.path("fill").path("background_bytes").asLong(0),
-          detail.path("fill").path("sent_to_sites_bytes").asLong(0),
-          detail.path("sent_bytes").asLong(0));
+          fetched,
+          fill.path("background_bytes").asLong(0),
+          toSites,
+          detail.path("sent_bytes").asLong(0),
+          hasSiblings && !fill.has("link_in_bytes") ? null : link);
     }
   }
 
+  /** Those that entered and left the site. What its machines hand each other crosses no link. */
+  record LinkBytes(long in, long out) {}
+
   /**
-   * In bytes a second.
+   * In bytes a second over the link, if the edge says.
    *
    * @param hits the share of what viewers and sites were sent that took no fetch; null if they got
    *     nothing
    */
-  record Rates(double inRate, double outRate, @Nullable Double hits) {}
+  record Rates(@Nullable Double inRate, @Nullable Double outRate, @Nullable Double hits) {}
 
   private record Count(long atMs, Totals totals) {}
 
@@ -61,9 +74,10 @@ final class FillWatch {
     long fetched = to.fetched - from.fetched;
     long missed = fetched - (to.inBackground - from.inBackground);
     long sent = to.toViewers - from.toViewers + to.toSites - from.toSites;
-    return new Rates(
-        fetched / seconds,
-        (to.toSites - from.toSites) / seconds,
-        sent > 0 ? Math.clamp(1 - (double) missed / sent, 0, 1) : null);
+    Double hits = sent > 0 ? Math.clamp(1 - (double) missed / sent, 0, 1) : null;
+    return from.link == null || to.link == null
+        ? new Rates(null, null, hits)
+        : new Rates(
+            (to.link.in - from.link.in) / seconds, (to.link.out - from.link.out) / seconds, hits);
   }
 }

@@ -4,14 +4,13 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.web.FleetView.Event;
 import com.lumendome.web.FleetView.Takeover;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +34,7 @@ final class FleetState {
 
   private final EventLog events = new EventLog();
   private final SteeringWatch steering = new SteeringWatch();
+  private ViewerTotal total = new ViewerTotal();
   private final Map<String, Loss> losses = new HashMap<>();
 
   /** When a page last showed each edge in full. */
@@ -49,10 +49,12 @@ final class FleetState {
   /**
    * A site lost its viewers.
    *
+   * @param viewers how many it had
    * @param rescuesBefore each neighbor's count before that
    * @param takenIn how far each count has risen in the failover, after which it stands
    */
-  private record Loss(long atMs, Map<String, Long> rescuesBefore, Map<String, Integer> takenIn) {}
+  private record Loss(
+      long atMs, int viewers, Map<String, Long> rescuesBefore, Map<String, Integer> takenIn) {}
 
   FleetState(ClusterFile cluster) {
     this.cluster = cluster;
@@ -72,21 +74,37 @@ final class FleetState {
         places.isEmpty() || !cluster.equals(this.cluster) ? FleetView.Place.allOf(cluster) : places;
     this.cluster = cluster;
     this.nowMs = nowMs;
+    if (cluster.sites().stream()
+        .map(site -> nodes.get(site.id()))
+        .anyMatch(it -> it == null || it.reading().equals(Reading.PENDING))) {
+      total = new ViewerTotal(); // The earlier rounds lack a site.
+    }
     Map<String, WatchedNode> present = new HashMap<>();
-    List<String> lost = new ArrayList<>();
+    Map<String, Integer> lost = new HashMap<>();
     for (Member member : cluster.members()) {
       String id = member.id();
       WatchedNode node = Objects.requireNonNullElseGet(nodes.get(id), () -> new WatchedNode(id));
       Reading reading = readings.apply(id);
+      if (!nodes.isEmpty() && !nodes.containsKey(id)) {
+        events.add(new Event(nowMs, id, Event.Kind.ADDED, reading.health(), 0));
+      }
+      int had = node.reading().viewers();
       if ((asked.test(id) || !node.knows(reading)) && node.update(reading, nowMs, events)) {
-        lost.add(id);
+        lost.put(id, had);
       }
       present.put(id, node);
     }
+    nodes.keySet().stream()
+        .filter(id -> !present.containsKey(id))
+        .forEach(
+            id ->
+                events.add(
+                    new Event(
+                        nowMs, id, Event.Kind.REMOVED, node(id).reading().health(), viewers(id))));
     nodes = present;
-    lost.forEach(id -> losses.put(id, newLoss(id)));
+    lost.forEach((id, had) -> losses.put(id, newLoss(id, had)));
     losses.entrySet().removeIf(loss -> isOver(loss.getKey(), loss.getValue()));
-    losses.values().forEach(this::follow);
+    losses.forEach(this::follow);
     chooseBusiest();
     Map<String, Figures> answering = new LinkedHashMap<>();
     for (SiteSpec site : cluster.sites()) {
@@ -96,15 +114,25 @@ final class FleetState {
       }
     }
     steering.update(answering, nowMs);
+    total.update(
+        answering.keySet().stream().mapToInt(this::viewersStillAt).sum(),
+        answering.values().stream().mapToInt(Figures::trying).sum(),
+        nowMs);
   }
 
-  /** The edges that pages show in full, and those that may be taking a lost neighbor's viewers. */
+  /**
+   * The edges that pages show in full, those whose drain is under way, and those that may be taking
+   * a lost neighbor's viewers.
+   */
   synchronized Set<String> watched() {
     shownAtMs.values().removeIf(atMs -> atMs < nowMs - SHOWN_MS);
     Set<String> ids = new HashSet<>(shownAtMs.keySet());
     losses.values().stream()
         .filter(loss -> nowMs - loss.atMs <= FAILOVER_MS)
         .forEach(loss -> ids.addAll(loss.rescuesBefore.keySet()));
+    nodes.keySet().stream()
+        .filter(id -> node(id).reading().health() == Health.DRAINING && viewers(id) > 0)
+        .forEach(ids::add);
     return ids;
   }
 
@@ -121,7 +149,7 @@ final class FleetState {
     return new FleetView(
         nowMs,
         cluster.settings().byteScale(),
-        cluster.sites().stream().mapToInt(site -> viewersStillAt(site.id())).sum(),
+        total.count(),
         cluster.sites().stream().map(site -> site(site.id(), takeovers.get(site.id()))).toList(),
         cluster.members().stream().filter(m -> m.role() != Role.EDGE).map(this::backend).toList(),
         events.newestFirst(),
@@ -143,7 +171,7 @@ final class FleetState {
     }
   }
 
-  private Loss newLoss(String site) {
+  private Loss newLoss(String site, int viewers) {
     Map<String, Long> before = new HashMap<>();
     for (String id : cluster.site(site).neighbors()) {
       node(id)
@@ -151,22 +179,32 @@ final class FleetState {
           .answerAt(Math.min(nowMs - NOTICE_MS, node(site).history.answeredMs()))
           .ifPresent(then -> before.put(id, then.rescues()));
     }
-    return new Loss(nowMs, before, new HashMap<>());
+    return new Loss(nowMs, viewers, before, new HashMap<>());
   }
 
-  private void follow(Loss loss) {
+  /** A site counts a viewer each time that it comes, so the counts can pass what was lost. */
+  private void follow(String site, Loss loss) {
     loss.rescuesBefore.forEach(
         (id, before) -> {
           Figures now = nodes.containsKey(id) ? node(id).reading().figures() : null;
           if (now != null && now.rescues() > before && nowMs - loss.atMs <= FAILOVER_MS) {
-            loss.takenIn.put(id, (int) (now.rescues() - before));
+            int known = loss.takenIn.getOrDefault(id, 0);
+            int missing = loss.viewers - loss.takenIn.values().stream().mapToInt(n -> n).sum();
+            int count =
+                (int) Math.min(now.rescues() - before, Math.min(known + missing, now.viewers()));
+            if (count > known) {
+              loss.takenIn.put(id, count);
+            }
           }
         });
+    if (viewers(site) > 0) {
+      loss.rescuesBefore.clear(); // It is back, so who leaves it from now on was not lost then.
+    }
   }
 
   private boolean isOver(String site, Loss loss) {
     return !nodes.containsKey(site)
-        || (node(site).reading().health() == Health.UP && nowMs - loss.atMs >= FAILOVER_MS);
+        || (node(site).reading().health() != Health.SILENT && nowMs - loss.atMs >= FAILOVER_MS);
   }
 
   /** A frozen site's last answer stands for a while, in which its viewers turn up next door. */

@@ -123,11 +123,15 @@ record FleetView(
       FOUND,
       @JsonProperty("changed")
       CHANGED,
-      /** It ended after a drain. */
+      /** It ended after a drain had moved all its viewers. */
       @JsonProperty("stopped")
       STOPPED,
       @JsonProperty("restarted")
       RESTARTED,
+      @JsonProperty("added")
+      ADDED,
+      @JsonProperty("removed")
+      REMOVED,
       @JsonProperty("firework")
       FIREWORK
     }

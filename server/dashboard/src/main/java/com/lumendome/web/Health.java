@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** How a node is, as far as the dashboard can tell. */
 enum Health {
+  /** The dashboard's first request has yet to succeed or fail. */
+  @JsonProperty("unasked")
+  UNASKED,
   @JsonProperty("up")
   UP,
   /** It answers, and says that it is not ready. */

@@ -38,9 +38,10 @@ final class Probe {
   private int refusals;
   private boolean gone;
 
-  void ask(Member node, OperatorClient client) {
+  /** {@code siblings} are the other machines of an edge's site. */
+  void ask(Member node, List<String> siblings, OperatorClient client) {
     if (asking.compareAndSet(false, true)) {
-      Thread.startVirtualThread(() -> fetch(node, client));
+      Thread.startVirtualThread(() -> fetch(node, siblings, client));
     }
   }
 
@@ -53,7 +54,9 @@ final class Probe {
   synchronized Reading poll() {
     Reading reading = latest();
     Reading aged =
-        reading.health() == Health.SILENT ? reading : reading.aged(missed * SiteHistory.PERIOD_MS);
+        last == null || reading.health() == Health.SILENT
+            ? reading
+            : reading.aged(missed * SiteHistory.PERIOD_MS);
     missed = Math.min(missed, MOST_MISSED) + 1;
     return aged;
   }
@@ -103,10 +106,10 @@ final class Probe {
     }
   }
 
-  private void fetch(Member node, OperatorClient client) {
+  private void fetch(Member node, List<String> siblings, OperatorClient client) {
     try (InputStream body = client.open(node.id(), "GET", NodeStatus.PATH, new byte[0])) {
       JsonNode status = Json.read(body.readNBytes(MAX_STATUS_BYTES), JsonNode.class);
-      answered(read(node, status).warning(warnings(status)));
+      answered(read(node, siblings, status).warning(warnings(status)));
     } catch (HttpError e) {
       if (e.status() == 401 || e.status() == 403) {
         refused(String.valueOf(e.getMessage()));
@@ -133,8 +136,9 @@ final class Probe {
         .toList();
   }
 
-  private static Reading read(Member node, JsonNode status) {
-    Figures figures = node.role() == Role.EDGE ? Figures.of(status.required("detail")) : null;
+  private static Reading read(Member node, List<String> siblings, JsonNode status) {
+    Figures figures =
+        node.role() == Role.EDGE ? Figures.of(status.required("detail"), siblings) : null;
     Reading.Life life =
         new Reading.Life(status.path("pid").asLong(0), status.path("uptime_s").asLong(0));
     if (figures != null && figures.draining()) {

@@ -22,8 +22,7 @@ record Reading(
     boolean gone,
     List<String> warnings) {
 
-  /** The first request has yet to succeed or fail. */
-  static final Reading PENDING = silent("not heard yet");
+  static final Reading PENDING = new Reading(Health.UNASKED, "not heard yet", null, null, 0);
 
   /** Which process answers. */
   record Life(long pid, long uptimeS) {

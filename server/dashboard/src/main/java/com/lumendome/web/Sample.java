@@ -18,6 +18,8 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
   record Point(
       int viewers,
       long rescues,
+      int capacity,
+      double linkRate,
       double baseRate,
       double grantedRate,
       double price,
@@ -31,6 +33,8 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
       return new Point(
           f.viewers(),
           f.rescues(),
+          f.capacity(),
+          f.linkRate(),
           f.baseRate(),
           f.grantedRate(),
           f.price(),

@@ -36,10 +36,6 @@ final class SiteHistory {
     samples.removeIf(sample -> sample.atMs() < nowMs - SPAN_MS);
   }
 
-  boolean isEmpty() {
-    return samples.isEmpty();
-  }
-
   long answeredMs() {
     return answeredMs;
   }
@@ -49,7 +45,9 @@ final class SiteHistory {
   }
 
   Herd.Turn turn() {
-    return new Herd.Turn(samples.getLast().turnDeg(), samples.getLast().riseDeg());
+    return samples.isEmpty()
+        ? Herd.Turn.NONE
+        : new Herd.Turn(samples.getLast().turnDeg(), samples.getLast().riseDeg());
   }
 
   /** By the last answer up to that time, or else by the first. */

@@ -24,7 +24,8 @@ record SteeringFigures(double price, int guests, List<Viewers> homes, List<Failu
 
   record Failure(String site, String why) {}
 
-  static SteeringFigures of(JsonNode steering) {
+  /** Viewers from {@code siblings}, the other machines of its site, are no guests. */
+  static SteeringFigures of(JsonNode steering, List<String> siblings) {
     List<Viewers> homes = new ArrayList<>();
     List<Failure> failures = new ArrayList<>();
     for (JsonNode partner : steering.path("partners")) {
@@ -37,7 +38,11 @@ record SteeringFigures(double price, int guests, List<Viewers> homes, List<Failu
         failures.add(new Failure(site, partner.required("why").asString()));
       }
     }
-    return new SteeringFigures(
-        steering.path("price").asDouble(0), steering.path("guests").asInt(0), homes, failures);
+    boolean anyOfSiblings = homes.removeIf(home -> siblings.contains(home.site()));
+    int guests =
+        anyOfSiblings
+            ? homes.stream().mapToInt(Viewers::count).sum()
+            : steering.path("guests").asInt(0);
+    return new SteeringFigures(steering.path("price").asDouble(0), guests, homes, failures);
   }
 }

@@ -33,15 +33,18 @@ final class WatchedNode {
 
   /** Returns whether the node has just lost viewers that it had, by a silence or a restart. */
   boolean update(Reading next, long nowMs, EventLog log) {
+    if (next.equals(Reading.PENDING)) {
+      return false;
+    }
     Reading before = reading;
     boolean restarted = life != null && next.life() != null && next.life().isAfterRestartOf(life);
     boolean changed = next.health() != before.health();
     if (before.equals(Reading.PENDING)) {
-      if (!next.equals(Reading.PENDING) && next.health() != Health.UP) {
+      if (next.health() != Health.UP) {
         log.add(new Event(nowMs, id, Kind.FOUND, next.health(), next.viewers()));
       }
     } else if (restarted || changed) {
-      boolean stopped = before.health() == Health.DRAINING && next.gone();
+      boolean stopped = before.health() == Health.DRAINING && before.viewers() == 0 && next.gone();
       Kind kind = restarted ? Kind.RESTARTED : stopped ? Kind.STOPPED : Kind.CHANGED;
       log.add(new Event(nowMs, id, kind, next.health(), before.viewers()));
     }
@@ -72,7 +75,7 @@ final class WatchedNode {
 
   /** Whether an update with a reading for which it was not asked would change nothing. */
   boolean knows(Reading standing) {
-    return standing.equals(reading) && !history.isEmpty() && !history.turn().isAny();
+    return standing.equals(reading) && !history.turn().isAny();
   }
 
   /** When the latest of its present troubles began; null if it has none. */
@@ -87,7 +90,7 @@ final class WatchedNode {
   /** Warnings are counted and not compared, since their texts hold figures that change. */
   private void noteTroubles(boolean restarted, long nowMs) {
     Set<String> now = new HashSet<>();
-    if (reading.health() != Health.UP && !reading.equals(Reading.PENDING)) {
+    if (reading.health() != Health.UP) {
       now.add(reading.health().name());
     }
     IntStream.range(0, reading.warnings().size()).forEach(nth -> now.add("warning " + nth));

@@ -111,7 +111,9 @@ final class Watcher implements AutoCloseable {
     for (Member node : setup.cluster.members()) {
       if (node.role() != Role.EDGE || asked.contains(node.id())) {
         asked.add(node.id());
-        probe(node.id()).ask(node, client);
+        List<String> siblings =
+            node.role() == Role.EDGE ? setup.cluster.site(node.id()).siblings() : List.of();
+        probe(node.id()).ask(node, siblings, client);
       }
     }
     return asked;

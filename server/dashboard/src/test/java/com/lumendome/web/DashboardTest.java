@@ -118,7 +118,7 @@ class DashboardTest {
         .forEach(name -> status.put(name, 1));
     status.set("gaze", Json.MAPPER.valueToTree(new int[72]));
     status.set("levels", Json.MAPPER.valueToTree(new int[72]));
-    assertThat(Figures.of(status).viewers()).isEqualTo(4);
+    assertThat(Figures.of(status, List.of()).viewers()).isEqualTo(4);
   }
 
   @Test

@@ -109,6 +109,29 @@ class FleetStateTest {
   }
 
   @Test
+  void viewersThatWentHomeAndAreDrainedAreNotTakenInTwice() {
+    play(0, "s1", rescuer(35, 0));
+    play(5_000, "s2", rescuer(35, 0));
+    play(500, "s1", SILENT);
+    play(1_000, "s2", rescuer(55, 20));
+    play(1_000, "s1", rescuer(20, 0));
+    play(0, "s1", rescuer(0, 0));
+    play(1_000, "s2", rescuer(55, 40));
+    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 20));
+  }
+
+  @Test
+  void viewersThatWaitForLongDoNotStandInForThoseThatLeft() {
+    cluster = ring(1);
+    play(2_000, "s1", rescuer(10, 0));
+    Reading waiting = edge(new int[72], 0, 15, 0, SteeringFigures.NONE, 1, 0);
+    play(3_000, "s1", waiting);
+    assertThat(fleet.view("").viewers()).isEqualTo(10);
+    play(1_000, "s1", waiting);
+    assertThat(fleet.view("").viewers()).isZero();
+  }
+
+  @Test
   void aHostWhoseGuestsHaveYetToPlayIsNoSender() {
     var guests =
         new SteeringFigures(0, 2, List.of(new SteeringFigures.Viewers("s2", 2)), List.of());
@@ -272,7 +295,7 @@ class FleetStateTest {
             0,
             0.0,
             misses,
-            new FillWatch.Totals(0, 0, 0, 0),
+            new FillWatch.Totals(0, 0, 0, 0, null),
             gaze,
             new float[72]),
         new Reading.Life(pid, 0),

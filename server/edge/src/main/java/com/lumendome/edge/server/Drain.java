@@ -33,7 +33,10 @@ final class Drain {
 
   private static final Duration POLL = Duration.ofMillis(50);
 
-  /** A drain can be over in a blink. The dashboard, which asks twice a second, must see it. */
+  /**
+   * A drain can be over in a blink. The dashboard, which asks twice a second, must see that the
+   * site is empty, or it would take the stop for a crash.
+   */
   private static final Duration NOTICE = Duration.ofMillis(1_200);
 
   private static final Logger LOG = LoggerFactory.getLogger(Drain.class);
@@ -140,12 +143,11 @@ final class Drain {
       }
       boolean canMove = !node.cluster().site(node.id()).neighbors().isEmpty();
       long untilUs = MachineLoop.nowUs() + PATIENCE.toNanos() / 1_000;
-      long noticedUs = MachineLoop.nowUs() + NOTICE.toNanos() / 1_000;
-      boolean hadViewers = false;
+      long noticedUs = Long.MIN_VALUE;
       while (canMove && !node.loop().ended().isDone() && MachineLoop.nowUs() < untilUs) {
         if (begin("it is stopping").viewers() > 0) {
-          hadViewers = true;
-        } else if (!hadViewers || MachineLoop.nowUs() >= noticedUs) {
+          noticedUs = MachineLoop.nowUs() + NOTICE.toNanos() / 1_000;
+        } else if (MachineLoop.nowUs() >= noticedUs) {
           return;
         }
         LockSupport.parkNanos(POLL.toNanos());

@@ -235,11 +235,17 @@ public final class EdgeServer {
     EdgeStatus.Fill fill =
         new EdgeStatus.Fill(
             cache.fetchedBytes(),
-            (long) node.metrics().counter("lumen.cache.fetched.background.bytes").count(),
-            cache.sentToSitesBytes());
+            counted("lumen.cache.fetched.background.bytes"),
+            cache.sentToSitesBytes(),
+            counted("lumen.cache.link.in.bytes"),
+            counted("lumen.cache.link.out.bytes"));
     return await(
         node.loop()
             .call(nowUs -> driver.status(linkStatus(nowUs), meters, fill, viewings.totals())));
+  }
+
+  private long counted(String counter) {
+    return (long) node.metrics().counter(counter).count();
   }
 
   private LinkStatus linkStatus(long nowUs) {

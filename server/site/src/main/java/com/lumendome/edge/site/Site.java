@@ -544,6 +544,7 @@ public final class Site implements PeerMachine {
         budget.bytesPerSecond(),
         capacity.bytesPerSecond(),
         capacity.limit(),
+        meter.linkRate(),
         meter.baseRate(),
         meter.grantedRate(),
         ports.allocator().price(),

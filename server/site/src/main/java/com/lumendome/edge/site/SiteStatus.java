@@ -10,6 +10,7 @@ import com.lumendome.edge.steering.SteeringStatus;
  * @param linkRate what the link, or this machine's slice of it, can carry after framing, TLS and
  *     TCP/IP
  * @param capacityRate what the site can send at present; see {@link Capacity}
+ * @param recentLinkRate the mean of {@code linkRate} over the time of the next two rates
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer was still unsent at its deadline, since the start
  * @param shortTicks ticks that sold less than the link, because CPU was short
@@ -27,6 +28,7 @@ public record SiteStatus(
     double linkRate,
     double capacityRate,
     Capacity.Limit limitedBy,
+    double recentLinkRate,
     double baseRate,
     double grantedRate,
     double price,

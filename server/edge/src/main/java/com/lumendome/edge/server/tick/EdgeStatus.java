@@ -33,6 +33,14 @@ public record EdgeStatus(
     Timings.@Nullable Summary regrantInSiteMs,
     Timings.@Nullable Summary tickGapMs,
     TcpControl.Status transport) {
-  /** {@code backgroundBytes} are those of the fetched for which nobody was waiting. */
-  public record Fill(long fetchedBytes, long backgroundBytes, long sentToSitesBytes) {}
+  /**
+   * {@code backgroundBytes} are those of the fetched for which nobody was waiting. The link's bytes
+   * leave out what the machines of one site hand each other.
+   */
+  public record Fill(
+      long fetchedBytes,
+      long backgroundBytes,
+      long sentToSitesBytes,
+      long linkInBytes,
+      long linkOutBytes) {}
 }

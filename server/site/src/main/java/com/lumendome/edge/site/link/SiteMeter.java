@@ -9,6 +9,7 @@ public final class SiteMeter {
   private final long[] baseBytes = new long[TICKS];
   private final long[] grantedBytes = new long[TICKS];
   private final long[] lengthsUs = new long[TICKS];
+  private final long[] linkBytes = new long[TICKS];
   private int slot;
 
   public void record(LinkBudget tick) {
@@ -16,6 +17,11 @@ public final class SiteMeter {
     baseBytes[slot] = tick.baseBytes();
     grantedBytes[slot] = tick.grantedBytes();
     lengthsUs[slot] = tick.untilUs() - tick.fromUs();
+    linkBytes[slot] = (long) (tick.bytesPerSecond() * lengthsUs[slot] / 1e6);
+  }
+
+  public double linkRate() {
+    return rate(linkBytes);
   }
 
   public double baseRate() {

@@ -36,6 +36,7 @@ final class SourceRequests {
   private final FillWindow window;
   private final Counter rejected;
   private final Counter backgroundBytes;
+  private final Counter linkBytes;
   private int unanswered;
 
   SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window) {
@@ -44,6 +45,7 @@ final class SourceRequests {
     this.window = window;
     sources = ports.sources();
     backgroundBytes = ports.meters().counter("lumen.cache.fetched.background.bytes");
+    linkBytes = ports.meters().counter("lumen.cache.link.in.bytes");
     rejected = ports.meters().counter("lumen.cache.rejected");
   }
 
@@ -100,7 +102,7 @@ final class SourceRequests {
 
           if (!(answer instanceof Failed)) {
             fetchedBytes.addAndGet(answer.bytes());
-
+            linkBytes.increment(remotes.owners.isSibling(remote) ? 0 : (double) answer.bytes());
             backgroundBytes.increment(background ? (double) answer.bytes() : 0);
             // An owner keeps the background waiting for its own viewers, which says nothing of the
             // origins.

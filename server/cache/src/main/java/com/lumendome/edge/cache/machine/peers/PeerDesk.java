@@ -43,6 +43,7 @@ public final class PeerDesk {
   private final PeerOutbox outbox;
   private final CacheTime time;
   private final Counter refused;
+  private final Counter linkBytes;
   private final AtomicLong sentBytes = new AtomicLong();
   private final Set<Call> loading = new LinkedHashSet<>();
   private long openBytes;
@@ -55,6 +56,7 @@ public final class PeerDesk {
     time = tools.time();
     MeterRegistry meters = tools.ports().meters();
     refused = meters.counter("lumen.cache.peer.refusals");
+    linkBytes = meters.counter("lumen.cache.link.out.bytes");
     FunctionCounter.builder("lumen.cache.peer.sent.bytes", sentBytes, AtomicLong::doubleValue)
         .register(meters);
   }
@@ -248,6 +250,7 @@ public final class PeerDesk {
     @Override
     public void allow(long allowedBytes) {
       sentBytes.addAndGet(allowedBytes);
+      linkBytes.increment(isWithinSite() ? 0 : (double) allowedBytes);
       reply.allow(allowedBytes);
     }
 

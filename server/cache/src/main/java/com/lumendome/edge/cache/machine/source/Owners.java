@@ -159,6 +159,11 @@ public final class Owners {
         && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true)));
   }
 
+  /** Whether it is another machine of this site. */
+  public boolean isSibling(Remote remote) {
+    return own.machines.stream().anyMatch(machine -> remote.equals(machine.remote));
+  }
+
   /** The lower it is, the likelier that other sites want the segment from this one. */
   public double ownLot(Digest show, int segment) {
     return fleet.size() < 2 ? segment : own.lot(key(show, segment));

@@ -1,0 +1,20 @@
+package com.lumendome.edge.site.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.api.Test;
+
+class SiteMeterTest {
+  @Test
+  void aSliceThatShrinksIsAveragedOverTheSameSecondAsWhatIsBooked() {
+    LinkBudget budget = new LinkBudget(4e6);
+    SiteMeter meter = new SiteMeter();
+    for (long nowUs = 0; nowUs < 2_000_000; nowUs += LinkBudget.TICK_US) {
+      budget.open(0, nowUs);
+      budget.fill(new LinkShare(nowUs < 1_500_000 ? 3e6 : 1e6, true, 4e6, 10, 2, LinkDemand.NONE));
+      meter.record(budget);
+    }
+    assertThat(meter.linkRate()).isCloseTo(2e6 * LinkBudget.PAYLOAD_SHARE, withinPercentage(0.1));
+  }
+}
