@@ -6,4 +6,6 @@
 
 **Cause.** `LogMember.doesItsPart` asks only whether the member hears the leader. Its answers travel on connections of its own, so it counts for no majority.
 
-**Open.**
+**Fix.** A member does its part only while its own messages arrive at the leader. It answers each heartbeat, so that costs no message.
+
+**Test.** `LogReadinessTest.aMemberThatHearsTheLeaderButCannotAnswerIsNotReady`.

@@ -6,4 +6,8 @@
 
 **Cause.** `LogFile.probe` and `LogFile.append` write to open channels, which works on deleted files. `LogFile.sealIsBroken` says no when the files are missing, so nothing notices or writes them anew.
 
-**Open.**
+**Fix.** Each sync, and each probe, fails if the log's file is gone. So the member is not ready, and confirms nothing until it has joined again and written the log anew.
+
+**Cost.** One `stat` for each sync.
+
+**Test.** `LogFileTest.aLogThatIsDeletedWhileOpenConfirmsNothingUntilItIsWrittenAnew`.

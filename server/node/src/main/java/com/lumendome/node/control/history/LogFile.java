@@ -63,6 +63,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private volatile @Nullable FileChannel channel;
   private @Nullable FileChannel lock;
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
+  private volatile boolean written;
   private int loadedTerm;
   private boolean own;
 
@@ -100,6 +101,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   /** Writes to the disk and changes nothing that is kept. Any thread may call this. */
   public void probe() throws IOException {
+    requireFile();
     FileChannel held = lock;
     if (held != null) {
       held.write(ByteBuffer.allocate(1), 0);
@@ -201,6 +203,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     Objects.requireNonNull(channel).force(false);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     AtomicFiles.sync(folder);
+    written = true;
     if (own && Files.exists(sealFile)) {
       seal();
     }
@@ -257,6 +260,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
   @Override
   public void sync() throws IOException {
     Objects.requireNonNull(channel).force(false);
+    requireFile();
     if (own && sealedIn != null) {
       witness.note(sealedIn, Objects.requireNonNull(channel).size());
     }
@@ -265,6 +269,13 @@ public final class LogFile implements LogDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     IOUtils.close(channel, lock);
+  }
+
+  /** A file that is open takes writes even after it has been deleted. */
+  private void requireFile() throws IOException {
+    if (written && !Files.exists(file)) {
+      throw new IOException(file + " is gone; restart the node");
+    }
   }
 
   private void appendSeal(Path log, String era) throws IOException {

@@ -113,7 +113,9 @@ public final class LogMember extends LogReplica {
     boolean lasting = knownLeader == null && host.nowMs() - leaderLostMs > LogHealth.QUIET_MS;
     boolean refuses = diskFailure != null || !wasLatelyFit();
     String trouble =
-        knownLeader == null ? whyNoLeader() : "it has not caught up with " + knownLeader;
+        knownLeader == null
+            ? whyNoLeader()
+            : "it cannot reach, or has not caught up with, the leader " + knownLeader;
     return new LogHealth(
         index(),
         knownLeader != null,
@@ -257,7 +259,10 @@ public final class LogMember extends LogReplica {
   private boolean doesItsPart() {
     return voter != null
         && (storage.history().last().index() == 0
-            || (knownLeader != null && caughtUp() && !lags()));
+            || (knownLeader != null
+                && caughtUp()
+                && !lags()
+                && (self.equals(knownLeader) || voter.reaches(knownLeader))));
   }
 
   private void seal() {

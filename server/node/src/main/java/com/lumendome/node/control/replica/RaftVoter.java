@@ -61,6 +61,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final ControlState state;
   private final RaftNode node;
   private final Map<Long, CompletableFuture<ControlState.Applied>> proposed = new HashMap<>();
+  private final Map<String, Long> reachedMs = new HashMap<>();
   private boolean stopped;
   private long changesWaitUntilMs = Long.MIN_VALUE;
 
@@ -104,6 +105,11 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   @Nullable String leader() {
     RaftEndpoint leader = node.getTerm().getLeaderEndpoint();
     return leader == null ? null : leader.getId().toString();
+  }
+
+  /** Its answers travel on connections of its own, so to hear a member is not to reach it. */
+  boolean reaches(String member) {
+    return reachedMs.getOrDefault(member, Long.MIN_VALUE) > host.nowMs() - LEADER_SILENCE_MS;
   }
 
   void receive(RaftLetter letter) {
@@ -194,7 +200,9 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     RaftLetter letter = RaftLetter.of(message, storage.history().snapshot().at());
-    host.ask(target.getId().toString(), LogCall.RAFT, letter, LEADER_SILENCE_MS);
+    String member = target.getId().toString();
+    host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
+        .thenRun(() -> reachedMs.put(member, host.nowMs()));
   }
 
   @Override

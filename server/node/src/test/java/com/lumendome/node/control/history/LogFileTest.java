@@ -1,6 +1,7 @@
 package com.lumendome.node.control.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Tally;
 import java.io.IOException;
@@ -54,6 +55,23 @@ class LogFileTest {
     assertThat(found.term()).isEqualTo(3);
     assertThat(found.trust()).isEqualTo(DiskTrust.OWN);
     assertThat(load(folder, "next boot").trust()).isEqualTo(DiskTrust.UNSURE);
+  }
+
+  @Test
+  void aLogThatIsDeletedWhileOpenConfirmsNothingUntilItIsWrittenAnew() throws IOException {
+    Path folder = sealedFolder();
+    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+      LogHistory history = file.load().history();
+      file.rewrite(history, 3);
+      FileUtils.deleteDirectory(folder.toFile());
+      file.append(entry(6, 88));
+      assertThatThrownBy(file::sync).hasMessageContaining("is gone");
+      assertThatThrownBy(file::probe).hasMessageContaining("is gone");
+
+      file.rewrite(history, 3);
+      file.probe();
+    }
+    assertThat(load(folder, "boot").history().last().index()).isEqualTo(5);
   }
 
   @Test

@@ -75,6 +75,17 @@ class LogReadinessTest {
   }
 
   @Test
+  void aMemberThatHearsTheLeaderButCannotAnswerIsNotReady() {
+    String mute =
+        MEMBERS.stream().filter(id -> !id.equals(world.leader())).findFirst().orElseThrow();
+    world.forbidToDial(mute);
+    world.run(5_000);
+    assertForTenSecondsThatAllAreReadyBut(mute);
+    world.heal();
+    awaitAllReady();
+  }
+
+  @Test
   void anElectionLeavesTheOthersReady() {
     world.kill(world.leader());
     assertForTenSecondsThatAllAreReadyBut();
