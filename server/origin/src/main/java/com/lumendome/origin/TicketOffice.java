@@ -251,7 +251,9 @@ public final class TicketOffice {
                       null,
                       epoch,
                       extras);
-              return new Sold(signer.issuer().sign(ticket), door.sitesFor(places.get(i), showId));
+              return new Sold(
+                  signer.issuer().sign(ticket),
+                  door.sitesFor(places.get(i), showId, opens.isAfter(now)));
             });
     issued.increment(sold.size());
     return Response.json(

@@ -111,9 +111,9 @@ public final class FrontDoor {
   }
 
   /** For a sale: the URLs of the viewer's home, of its neighbors, and of refuges. */
-  public List<String> sitesFor(ViewerPlace place, Digest show) {
+  public List<String> sitesFor(ViewerPlace place, Digest show, boolean opensLater) {
     Fleet now = fleet;
-    Router.Routing routing = route(now, place, show);
+    Router.Routing routing = route(now, place, show, opensLater);
     return now.urlsOf(Stream.concat(routing.sites().stream(), routing.refuges().stream()).toList());
   }
 
@@ -121,7 +121,8 @@ public final class FrontDoor {
   public SiteUrls direct(String viewer, ViewerPlace place, Digest show) {
     Fleet now = fleet;
     boolean known = now.router.canUse(place);
-    Router.Routing routing = route(now, known ? place : new ViewerPlace.Near(node.id()), show);
+    Router.Routing routing =
+        route(now, known ? place : new ViewerPlace.Near(node.id()), show, false);
     Function<Double, List<String>> landmarks =
         share ->
             known
@@ -135,9 +136,12 @@ public final class FrontDoor {
         landmarks.apply(CLOSE_SHARE));
   }
 
-  private Router.Routing route(Fleet now, ViewerPlace place, Digest show) {
+  private Router.Routing route(Fleet now, ViewerPlace place, Digest show, boolean inAdvance) {
     routed.increment();
-    return now.router.route(place, show, MachineLoop.nowUs());
+    long nowUs = MachineLoop.nowUs();
+    return inAdvance
+        ? now.router.routeInAdvance(place, show, nowUs)
+        : now.router.route(place, show, nowUs);
   }
 
   private Explanation explain(Request request) {
