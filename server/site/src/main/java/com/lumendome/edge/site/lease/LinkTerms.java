@@ -10,7 +10,7 @@ import com.lumendome.node.config.SiteMachines;
  * @param usualCapacity what the capacity would be if the file stated none
  */
 public record LinkTerms(SiteMachines machines, double link, int capacity, int usualCapacity) {
-  /** A segment's head, which takes 446 bytes or more, must fit in one tick. */
+  /** A tick then holds the shortest segment head, of 446 bytes. */
   public static final double LEAST_RATE = 20_000;
 
   /** The base layer of a full site and its failover reserve, with a tenth to spare. */

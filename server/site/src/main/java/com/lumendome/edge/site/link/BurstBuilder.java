@@ -76,8 +76,9 @@ public final class BurstBuilder {
   }
 
   /** A head cannot be cut, so it may overrun the viewer's queue, but never the site's tick. */
+  /** On a very narrow link, what no tick could hold is sent all the same, and the next ones pay. */
   public boolean siteHasRoom(int bytes) {
-    return bytes <= budget.left();
+    return bytes <= budget.left() || (budget.left() > 0 && budget.exceedsATick(bytes));
   }
 
   public boolean siteMayGrant(int bytes) {
@@ -86,7 +87,9 @@ public final class BurstBuilder {
 
   public void addBase(SiteMessage message) {
     int bytes = SiteCodec.size(message);
-    budget.spendOnBase(bytes);
+    int inThisTick = (int) Math.min(bytes, budget.left());
+    budget.spendOnBase(inThisTick);
+    budget.spendOnOverhead(bytes - inThisTick);
     path.sent(bytes);
     mediaBytes += bytes;
     media.add(message);

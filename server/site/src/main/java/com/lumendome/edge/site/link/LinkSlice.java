@@ -74,6 +74,10 @@ public final class LinkSlice {
     return mayGrant(SiteCodec.tileHeadBytes(0) + 1);
   }
 
+  boolean exceedsATick(int bytes) {
+    return bytes > tick.bytesPerSecond() * LinkBudget.TICK_US / 1e6;
+  }
+
   boolean mayGrant(int bytes) {
     return tick.isLeased() && bytes <= left();
   }
