@@ -83,7 +83,11 @@ function play(viewing, scene, stadium, look, note) {
 
   // This is also the last event of a page that is closed, reloaded or left.
   document.addEventListener('visibilitychange', () => {
-    tick();
+    // A page that is reloading must not bid as a hidden one, or its site would keep no place for it.
+    setTimeout(tick);
+    playhead.advance(performance.now());
+    playhead.unseen = display.isUnseen;
+    display.follow(performance.now());
     player.trace.cut();
     save();
   });

@@ -10,7 +10,7 @@ import { dropOthersChunks, keepChunks, keptChunks } from './unsaved.js';
 /** @import { Invitation } from './invitation.js' */
 /** @import { Pose } from './sphere.js' */
 /** @import { Loudness } from './video/volume.js' */
-/** @typedef {{pass: string, heardOf: string[], unsaved: string[], positionMs: number, paused?: boolean, gaze: Pose, loudness: Loudness}} Progress */
+/** @typedef {{pass: string, heardOf: string[], lastSite?: string, unsaved: string[], positionMs: number, paused?: boolean, gaze: Pose, loudness: Loudness}} Progress */
 /** @typedef {Invitation & Progress & {savedAtMs: number, placedAtMs: number}} Viewing */
 
 const PREFIX = 'lumen-viewing ';
@@ -29,6 +29,7 @@ export function recall() {
     ...link,
     pass: same?.pass ?? link.ticket,
     heardOf: same?.heardOf ?? [],
+    lastSite: !location.hash && history.state ? same?.lastSite : '',
     unsaved: [...new Set([...keptChunks(link), ...hers.flatMap(({ unsaved }) => unsaved)])],
     positionMs: place?.positionMs ?? 0,
     paused: !location.hash && history.state?.paused === true,

@@ -46,7 +46,7 @@ export class Player {
   #gaze;
 
   /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, twin, pass, sites, refuges = [], heardOf, unsaved, inShowing, routed, positionMs, paused = false, gaze }, nowMs) {
+  constructor({ show, twin, pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing, routed, positionMs, paused = false, gaze }, nowMs) {
     this.#gaze = gaze;
     this.#tickedAtMs = nowMs;
     this.trace = new Trace(unsaved);
@@ -58,6 +58,7 @@ export class Player {
     this.deadline = new Deadline(this.meter, this.partial, nowMs);
     this.failover = new Failover(sites, this, this.deadline, refuges);
     for (const address of heardOf) this.failover.sites.knows(address);
+    this.failover.sites.returnTo(lastSite);
     this.receiver = new Receiver(this, { show, twin }, pass);
     this.reporter = new Reporter(this, nowMs);
   }
@@ -79,6 +80,7 @@ export class Player {
     return {
       pass: this.receiver.pass,
       heardOf: this.failover.sites.addresses,
+      lastSite: this.failover.playing?.address ?? '',
       unsaved: this.trace.unsaved,
       positionMs: state === 'ended' ? 0 : Math.floor(positionMs),
       paused,

@@ -30,6 +30,9 @@ export class KnownSites {
   #refuges;
   #inUse;
 
+  /** Until one plays again: the site that keeps the player's place for a few seconds. */
+  #keeper = '';
+
   /** @param {string[]} addresses home first @param {string[]} refuges @param {(address: string) => boolean} inUse whether a site has a connection */
   constructor(addresses, refuges, inUse) {
     this.home = addresses[0];
@@ -50,6 +53,7 @@ export class KnownSites {
 
   /** Goes by this site's lists from now on, once it has sent them. @param {Connection} site */
   centerOn({ address, neighbors, refuges }) {
+    this.#keeper = '';
     if (neighbors.length + refuges.length > 0) [this.#near, this.#refuges] = [[address, ...neighbors], refuges];
   }
 
@@ -68,6 +72,11 @@ export class KnownSites {
   called(address) {
     this.#sites.delete(address);
     this.#site(address);
+  }
+
+  /** The page has just hung up on this site, and will dial it first. @param {string} address */
+  returnTo(address) {
+    this.#keeper = address;
   }
 
   /** @param {{address: string, room: number}[]} neighbors */
@@ -137,7 +146,7 @@ export class KnownSites {
   /** @param {string} address @param {number} nowMs */
   isPoor(address, nowMs) {
     const { room, failedAtMs, refusedAtMs } = this.#site(address);
-    return room === 0 || nowMs - Math.max(failedAtMs, refusedAtMs) < POOR_MS;
+    return (room === 0 && address !== this.#keeper) || nowMs - Math.max(failedAtMs, refusedAtMs) < POOR_MS;
   }
 
   /**
@@ -152,7 +161,7 @@ export class KnownSites {
       const { failedAtMs, refusedAtMs, draw, room } = this.#site(address);
       const poor = this.isPoor(address, nowMs);
       const group = this.#near.includes(address) ? (regionIsDown ? 3 : 1) : this.isRefuge(address) ? 2 : 4;
-      return [Number(poor), poor ? Math.max(0, failedAtMs + POOR_MS, refusedAtMs) : 0, address === this.home ? 0 : group, draw / Math.max(1, room)];
+      return [Number(poor), poor ? Math.max(0, failedAtMs + POOR_MS, refusedAtMs) : 0, address === this.#keeper ? -1 : address === this.home ? 0 : group, draw / Math.max(1, room)];
     };
     return this.addresses.sort((a, b) => rank(a).map((part, i) => part - rank(b)[i]).find(Boolean) ?? 0);
   }

@@ -258,6 +258,15 @@ final class Failover {
     drop(connection, cause, nowUs);
   }
 
+  /** The site that plays keeps the viewer's place for a few seconds, so it is dialed first. */
+  void closeToDialAgain() {
+    SiteConnection playing = connections.playing();
+    if (playing != null) {
+      sites.returnTo(playing.address);
+    }
+    close();
+  }
+
   void close() {
     connections.all().forEach(connections::close);
   }

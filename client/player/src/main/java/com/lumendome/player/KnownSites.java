@@ -42,6 +42,9 @@ final class KnownSites {
 
   private Set<String> refuges;
 
+  /** Until one plays again: the site that keeps the player's place for a few seconds. */
+  private String keeper = "";
+
   private final class Entry {
     /** Divided by the room, it orders the sites as draws in proportion to their room would. */
     final double draw = -Math.log(1 - random.nextDouble());
@@ -105,6 +108,7 @@ final class KnownSites {
 
   /** Goes by this site's lists from now on, once it has sent them. */
   void centerOn(SiteConnection site) {
+    keeper = "";
     if (!site.neighbors.isEmpty() || !site.refuges.isEmpty()) {
       near = site.neighbors.stream().map(Neighbor::address).collect(toCollection(HashSet::new));
       near.add(site.address);
@@ -134,6 +138,11 @@ final class KnownSites {
   /** The site keeps a place for the player, whatever it has said and done before. */
   void called(String address) {
     sites.put(address, new Entry());
+  }
+
+  /** The player is hanging up on this site, and will dial it first. */
+  void returnTo(String address) {
+    keeper = address;
   }
 
   void dialed(String address, long nowUs) {
@@ -194,7 +203,8 @@ final class KnownSites {
 
   boolean isPoor(String address, long nowUs) {
     Entry site = entry(address);
-    return site.room == 0 || nowUs - Math.max(site.failedAtUs, site.refusedAtUs) < POOR_US;
+    return (site.room == 0 && !address.equals(keeper))
+        || nowUs - Math.max(site.failedAtUs, site.refusedAtUs) < POOR_US;
   }
 
   /** For a player that no site is failing. */
@@ -223,6 +233,9 @@ final class KnownSites {
   }
 
   private int group(String address, boolean regionIsDown) {
+    if (address.equals(keeper)) {
+      return -1;
+    }
     if (address.equals(home)) {
       return 0;
     }

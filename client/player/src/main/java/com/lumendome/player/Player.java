@@ -219,7 +219,7 @@ public final class Player {
   public void replaceTicket(String ticket, long nowUs) {
     receiver.replaceTicket(ticket);
     stopWaitingForOldTicket(nowUs);
-    failover.close();
+    failover.closeToDialAgain();
     tick(nowUs);
   }
 

@@ -143,6 +143,20 @@ class FailoverTest {
   }
 
   @Test
+  void aNewTicketIsShownFirstWhereThePlayerHasItsPlace() {
+    PlayerRig away = new PlayerRig(1, "home", "near");
+    away.last().say(FULL);
+    away.runTo(100);
+    away.last().welcome().base(0, 10);
+    away.runTo(5_500);
+    assertThat(away.player.stats().site()).isEqualTo("near");
+
+    int dialed = away.sockets.size();
+    away.player.replaceTicket("second", away.nowUs);
+    assertThat(away.sockets.get(dialed).address).isEqualTo("near");
+  }
+
+  @Test
   void aSiteThatKeepsSendingBadSharpTilesIsLeft() {
     for (int tile = 0; tile < 8; tile++) {
       assertThat(rig.sockets).hasSize(1);
