@@ -11,6 +11,10 @@ import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.lab.report.ReportJson;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.report.ViewerFigures;
+import com.lumendome.lab.run.JudgedRun;
+import com.lumendome.lab.run.NetworkMode;
+import com.lumendome.lab.run.RunPlan;
+import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.node.http.Json;
@@ -95,9 +99,15 @@ class RunIT {
   @Test
   @Tag("alone")
   void aFullSiteSteersViewersToItsNeighborAndTakesThemBackWhenThatDies() throws Exception {
-    write(CrashScenarios.A_FULL_SITES_HOST_DIES);
+    write(CrashScenarios.A_FULL_SITES_HOST_DIES.replace("duration_s: 11", "duration_s: 30"));
+    RunPlan plan =
+        new RunPlan(folder.resolve("scenario.yaml"), "lumen", List.of(), 1, false, 1, null);
 
-    assertThat(run("loopback").exitsWith(0)).contains("moves by steering", "Every promise held.");
+    JudgedRun run =
+        new Runner(plan, NetworkMode.LOOPBACK, folder.resolve("out"), new OnceGuestsAreSeated())
+            .run();
+
+    assertThat(run.summary()).contains("moves by steering", "Every promise held.");
 
     JsonNode report = json("report.json");
     assertThat(report.at("/sites/s2/guest_quality/viewer_seconds").asInt()).isPositive();

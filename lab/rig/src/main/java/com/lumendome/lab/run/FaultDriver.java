@@ -88,8 +88,8 @@ final class FaultDriver {
 
     /** A fault is dated from just before it takes hold, which can only lengthen a failover. */
     private void apply(Fault fault) throws IOException {
-      long nowUs = clockUs.getAsLong();
       listener.fault(fault);
+      long nowUs = clockUs.getAsLong();
       switch (fault) {
         case Fault.Crash _ -> {
           node.crash();

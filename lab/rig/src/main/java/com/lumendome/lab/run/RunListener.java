@@ -14,5 +14,6 @@ public interface RunListener {
   /** Called once a second while viewers play. */
   void playing(long atUs, long durationUs, int viewers, double gbps);
 
+  /** Called when a fault is due. It is applied, and dated, once this has returned. */
   void fault(Fault fault);
 }
