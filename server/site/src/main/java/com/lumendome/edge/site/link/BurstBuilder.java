@@ -75,8 +75,10 @@ public final class BurstBuilder {
     return (long) Math.ceil(path.bytesPerSecond() * us / 1e6);
   }
 
-  /** A head cannot be cut, so it may overrun the viewer's queue, but never the site's tick. */
-  /** On a very narrow link, what no tick could hold is sent all the same, and the next ones pay. */
+  /**
+   * A head cannot be cut, so it may overrun the viewer's queue, but never the site's tick. On a
+   * very narrow link, what no tick could hold is sent all the same, and the next ones pay.
+   */
   public boolean siteHasRoom(int bytes) {
     return bytes <= budget.left() || (budget.left() > 0 && budget.exceedsATick(bytes));
   }
