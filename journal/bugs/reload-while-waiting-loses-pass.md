@@ -10,6 +10,6 @@
 
 **A wrong guess.** The page alone was mended first, and the tester's script still failed. A site sent a pass only with a burst, which takes a welcome. A viewer who waits for a place still gets none.
 
-**Cost.** None is known.
+**Cost.** A viewing now begins once a site has admitted the viewer, even if the show never comes. [A standby](no-pass-after-waiting.md) still gets no pass.
 
 **Test.** `BrowserViewerIT.aPassThatComesBeforeAWelcomeIsKeptForAReload`, and `StandbysTest.aViewerWhoWaitsForTheShowGetsItsPassMeanwhile`.
