@@ -217,8 +217,10 @@ class TraceStoresIT {
         .content()
         .contains(show + ",ann,0000000000000007,1,");
 
-    assertThat(said("traces", "delete", cluster, "--show", show.toString()))
-        .contains("Deleted 1 chunks");
+    try (LogMajority _ = new LogMajority(rig.clusterFile())) {
+      assertThat(said("traces", "delete", cluster, "--show", show.toString()))
+          .contains("Deleted 1 chunks");
+    }
     assertThat(said("traces", "export", cluster, "--out", folder + "/again"))
         .contains("(1 chunks)");
   }

@@ -127,8 +127,11 @@ final class TracesDeleteCommand implements Callable<Integer> {
       if (!asId.matches("[0-9a-f]{64}")) {
         throw e;
       }
-      doubts.add(
-          "the catalogue does not answer, so this is taken for one id, and not for a title or a film in two codecs; repeat the delete once it answers");
+      boolean mayMissATwin = viewer != null || !Set.of(asId).containsAll(held);
+      if (mayMissATwin && !KnownMap.hasNeverHadALog(cluster)) {
+        doubts.add(
+            "the catalogue does not answer, so this is taken for one id, and not for a title or a film in two codecs; repeat the delete once it answers");
+      }
       return Set.of(asId);
     }
   }

@@ -130,7 +130,7 @@ public record KnownMap(
   }
 
   /** Nodes on other machines would have left this one's mark alone. */
-  private static boolean hasNeverHadALog(ClusterFile cluster) {
+  public static boolean hasNeverHadALog(ClusterFile cluster) {
     return cluster.mapVersion() == 0
         && cluster.members().stream().allMatch(node -> node.address().isLoopback())
         && NewClusterMark.isIn(cluster.settings().keys());
