@@ -9,6 +9,6 @@
 **Fix.** `CatalogueClient.withTwins` widens an H.264 id, also to twins that are unpublished, since their traces remain. `unpublish` passes the twins as remnants. Widening `ShowCatalogue.named` would have made stored unpublishings take more down on replay.
 A twin stays while another H.264 version of its film is on sale, so a site also refuses a ticket whose own show is unpublished, whichever codec it would get.
 
-**Cost.** Up to four more reads of the control log for a command. Without the log, a delete by id exits with 3.
+**Cost.** Up to four more reads of the control log for a command. Without the log, a delete by id exits with 3 if a twin could be left.
 
 **Tests.** `WholeFilmTest` and `TicketJudgeTest.aTicketForAnUnpublishedShowDoesNotPlayItsTwin`.

@@ -6,4 +6,6 @@
 
 **Cause.** `SiteStores.usingAChangingGroup` leaves out silent sites without a word. `forget` advises a new backup only if the site still uses the group by then.
 
-**Open.**
+**Fix.** Once any site has left a group, a backup names the silent sites too, and exits with 3.
+
+**Test.** `TraceBackupsTest.aBackupNamesTheSitesThatStillUseAGroupWhichOthersHaveLeft`.

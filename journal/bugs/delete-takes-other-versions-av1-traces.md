@@ -6,4 +6,6 @@
 
 **Cause.** `CatalogueClient.withTwins` gives every AV1 encoding of the film. `Takedown.of` spares one that another H.264 version on sale uses, and `TracesDeleteCommand.ids` does not.
 
-**Open.**
+**Fix.** The fix that widened an id to its twin had caused this. Nothing records which H.264 id a chunk's ticket named, so a twin of several versions is kept. If it has chunks, the command names it and exits with 3.
+
+**Test.** `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.

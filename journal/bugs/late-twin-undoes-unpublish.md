@@ -6,4 +6,6 @@
 
 **Cause.** `Publication.requireH264Stays` runs only before the encode, and `Takedown` knows only the twins that the catalogue has.
 
-**Open.**
+**Fix.** The check is made again after the encode, before the show is put in place. An unpublishing between that and the commit still gets past it.
+
+**Test.** `LateTwinTest`.

@@ -6,4 +6,6 @@
 
 **Cause.** `ShowCatalogue.filmToKeep` keeps a show's film only for a twin that is on sale, and `CatalogueClient.withTwins` pairs by the present film alone.
 
-**Open.**
+**Fix.** `traces delete` and `viewings` name an unpublished AV1 version of the title that has the same length and no partner left, if it has chunks or records, and exit with 3. Keeping the old film in the catalogue was not taken: the retagged file could then never get a twin.
+
+**Test.** `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`. The note of `viewings` has none.

@@ -6,4 +6,6 @@
 
 **Cause.** `Restore.checkNoDeleteIsMissed` is content if any one group has come as far as at the backup. That shows neither that it has the later deletes, nor that the other groups still hold their chunks.
 
-**Open.**
+**Fix.** Every group of the cluster must have come as far as at the backup. The first fix had left this gap on purpose, for fear of blocking the restore of a removed group, but that group is no longer asked.
+
+**Test.** `TraceBackupsTest.oneGroupThatHasLastedDoesNotVouchForAnEmptyOne`.

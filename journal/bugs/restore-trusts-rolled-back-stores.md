@@ -6,7 +6,7 @@
 
 **Cause.** `Restore.checkNoDeleteIsMissed` takes an equal lineage for proof that a group has kept its disks since the backup. Any older copy of those disks has that lineage too.
 
-**Fix.** A backup notes how far two stores of each group have come in every stream. A restore goes past a silent site only if some group has come at least that far. A copy from after the backup passes, but then holds that group's chunks already.
+**Fix.** A backup notes how far two stores of each group have come in every stream. A restore goes past a silent site only if every group has come at least that far. A copy from after the backup passes, but then holds that group's chunks already.
 
 **Cost.** To restore a backup of 0.6.0, every site must answer, or the operator must give `--despite-silent-sites`.
 

@@ -55,28 +55,54 @@ class TraceBackupsTest {
   void aBackupNamesTheSitesThatStillUseAGroupWhichOthersHaveLeft() throws IOException {
     try (InProcessCluster club = new InProcessCluster(folder, 2)) {
       club.start("s1");
-      ClusterFile one = club.cluster();
-      int port = LocalCluster.freePorts(3);
-      List<Member> leaving =
-          IntStream.range(0, 3)
-              .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
-              .toList();
-      List<List<Member>> both = List.of(one.traceGroups().getFirst(), leaving);
-      new ClusterFile(one.settings(), one.origins(), one.registrarGroups(), both, one.sites())
-          .write(club.file());
-      club.lumen(0, "keys issue");
+      addGroup(club);
       club.start(STORES);
       club.start("t0", "t1", "t2", "s2");
 
       soon(
           () ->
-              assertThat(
-                      club.lumen(
-                          3,
-                          "traces backup",
-                          "--out=" + Files.createTempDirectory(folder, "backup")))
-                  .contains("its groups: s2.", "make the backup again"));
+              assertThat(failingBackup(club)).contains("its groups: s2.", "make the backup again"));
+      club.stop("s2");
+      assertThat(failingBackup(club)).as("while it is silent").contains("its groups: s2.");
     }
+  }
+
+  @Test
+  void oneGroupThatHasLastedDoesNotVouchForAnEmptyOne() throws IOException {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      String backup = folder.resolve("backup").toString();
+      String[] second = {"t0", "t1", "t2"};
+      addGroup(club);
+      club.start(STORES);
+      club.start(second);
+      soon(() -> club.lumen(0, "traces delete", "--viewer=bob"));
+      club.lumen(0, "traces backup", "--out", backup);
+      club.stop(second);
+      for (String store : second) {
+        PathUtils.deleteDirectory(club.cluster().dataFolder(store));
+      }
+      club.start(second);
+      soon(() -> club.lumen(0, "traces delete", "--viewer=bob"));
+
+      assertThat(club.lumen(3, "traces restore", backup)).contains("nothing was restored", "s1");
+    }
+  }
+
+  private String failingBackup(InProcessCluster club) throws IOException {
+    return club.lumen(3, "traces backup", "--out=" + Files.createTempDirectory(folder, "backup"));
+  }
+
+  private static void addGroup(InProcessCluster club) throws IOException {
+    ClusterFile one = club.cluster();
+    int port = LocalCluster.freePorts(3);
+    List<Member> leaving =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
+            .toList();
+    List<List<Member>> both = List.of(one.traceGroups().getFirst(), leaving);
+    new ClusterFile(one.settings(), one.origins(), one.registrarGroups(), both, one.sites())
+        .write(club.file());
+    club.lumen(0, "keys issue");
   }
 
   /** A store keeps a large file in reserve, which it makes again. */

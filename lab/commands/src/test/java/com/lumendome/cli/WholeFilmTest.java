@@ -4,6 +4,9 @@ import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.viewings.ViewingRecord;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
@@ -11,7 +14,10 @@ import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.origin.Publisher;
+import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that are given the H.264 id of a film that is also in AV1. */
 class WholeFilmTest {
@@ -84,7 +92,36 @@ class WholeFilmTest {
     assertThat(club.lumen(0, "traces delete", "--viewer=ann", "--show", h264)).contains(h264, av1);
     assertThat(club.lumen(0, "traces delete", "--show", av1)).doesNotContain(h264);
     club.stop("registrar1", "registrar2");
-    assertThat(club.lumen(3, "traces delete", "--show", h264)).contains("repeat the delete");
+    assertThat(club.lumen(3, "traces delete", "--viewer=ann", "--show", h264))
+        .contains("repeat the delete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions(boolean retagged) throws IOException {
+    if (retagged) {
+      club.lumen(0, "unpublish", av1);
+      store(1, VideoCodec.H264, "e".repeat(64));
+    } else {
+      store(3, VideoCodec.H264);
+    }
+    club.start("traces1", "traces2", "traces3");
+    byte[] chunk = new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode();
+    try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
+      soon(
+          () ->
+              operator.call(
+                  "traces1",
+                  "POST",
+                  TraceServer.RESTORE_PATH,
+                  new Entry.Chunk(Digest.parse(av1), "ann", chunk).encode()));
+    }
+
+    soon(
+        () ->
+            assertThat(club.lumen(3, "traces delete", "--show", h264))
+                .contains("the AV1 show " + av1));
+    assertThat(club.lumen(0, "traces delete", "--show", av1)).contains("Deleted 1 chunks");
   }
 
   @Test
@@ -133,6 +170,10 @@ class WholeFilmTest {
 
   /** A synthetic show stands in, of which only the catalogue thinks that it is a film. */
   private String store(int seed, VideoCodec codec) throws IOException {
+    return store(seed, codec, SOURCE);
+  }
+
+  private String store(int seed, VideoCodec codec, String source) throws IOException {
     String id =
         new Publisher(club.cluster().settings().shows())
             .publish("encore", seed, 2, 0.01, _ -> {})
@@ -142,7 +183,7 @@ class WholeFilmTest {
     soon(() -> assertThat(listing(id).sellable()).isTrue());
     CatalogueChange.Copy copy =
         new CatalogueChange.Copy(
-            id, "encore", 2, 0.01, Instant.now(), id, new FilmCoding(SOURCE, codec));
+            id, "encore", 2, 0.01, Instant.now(), id, new FilmCoding(source, codec));
     try (ControlClient log = new ControlClient(club.cluster())) {
       new CatalogueClient(log).commit(new CatalogueChange.Publish(copy, false));
     }

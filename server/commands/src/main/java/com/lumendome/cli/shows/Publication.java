@@ -57,6 +57,8 @@ final class Publication implements VersionOrder, AutoCloseable {
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
 
+  private boolean keepsH264;
+
   Publication(ClusterFile cluster, Consumer<String> notes) {
     this.cluster = cluster;
     this.notes = notes;
@@ -88,11 +90,20 @@ final class Publication implements VersionOrder, AutoCloseable {
   @Override
   public FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
     List<ShowEntry> versions = versions(storage, show.title());
-    return Objects.requireNonNull(ShowCatalogue.filmToKeep(show.id().toString(), made, versions));
+    FilmCoding film =
+        Objects.requireNonNull(ShowCatalogue.filmToKeep(show.id().toString(), made, versions));
+    if (keepsH264) {
+      requireH264Stays(storage, show.title(), film);
+    }
+    return film;
   }
 
-  /** Refuses a show that would lock out the devices that have only H.264. */
+  /**
+   * Refuses a show that would lock out the devices that have only H.264. It is asked again after
+   * the encode, which can take hours.
+   */
   void requireH264Stays(ShowStorage storage, String title, FilmCoding film) throws IOException {
+    keepsH264 = true;
     if (ShowCatalogue.wouldDisplaceH264(film, versions(storage, title))) {
       throw new BadInputException(
           "this AV1 show would take the title's H.264 version off sale, which is not known to be of the same file and options."

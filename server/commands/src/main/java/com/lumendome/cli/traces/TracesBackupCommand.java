@@ -48,7 +48,7 @@ final class TracesBackupCommand implements Callable<Integer> {
         .printf("Wrote %d chunks and %d deletes to %s%n", made.chunks(), made.deletes(), out);
     if (!late.isEmpty()) {
       throw new IOException(
-          "the backup is whole, but only some sites send uploads to one of its groups: %s. If that group is being removed, restart them without it, and make the backup again"
+          "the backup is whole, but only some sites may send uploads to one of its groups: %s. If that group is being removed, restart them without it, and make the backup again"
               .formatted(String.join(", ", late)));
     }
     return ExitStatus.OK;

@@ -6,7 +6,9 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.viewings.RemovedSites;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.LogUnavailableException;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -121,6 +124,15 @@ final class TracesDeleteCommand implements Callable<Integer> {
           return Set.of(asId);
         }
         doubtUntitled(stores, held, catalogue);
+      } else {
+        for (String twin : uncertainTwins(asId, catalogue)) {
+          ids.remove(twin);
+          if (held.contains(twin) && hasChunks(stores, twin)) {
+            doubts.add(
+                "the AV1 show %s may have viewers of this version and of another, so its chunks were kept. To delete them, give that id"
+                    .formatted(twin));
+          }
+        }
       }
       return ids;
     } catch (LogUnavailableException e) {
@@ -136,12 +148,25 @@ final class TracesDeleteCommand implements Callable<Integer> {
     }
   }
 
+  private static List<String> uncertainTwins(String id, CatalogueClient catalogue) {
+    Stream<String> shared =
+        catalogue.withTwins(id).stream()
+            .filter(
+                it -> !it.id().equals(id) && catalogue.encodingsOf(it, VideoCodec.H264).size() > 1)
+            .map(ShowEntry::id);
+    return Stream.concat(shared, catalogue.formerTwins(id).stream()).toList();
+  }
+
+  /** For a show of which the stores hold some. */
+  private boolean hasChunks(TraceClient stores, String id) throws IOException {
+    return viewer == null || stores.count(new DeleteRequest(viewer, id)) > 0;
+  }
+
   /** Traces can outlast every record of their show's title, as when a backup is restored. */
   private void doubtUntitled(TraceClient stores, Set<String> held, CatalogueClient catalogue)
       throws IOException {
     for (String id : held) {
-      if (catalogue.named(id).getFirst().title().isEmpty()
-          && (viewer == null || stores.count(new DeleteRequest(viewer, id)) > 0)) {
+      if (catalogue.named(id).getFirst().title().isEmpty() && hasChunks(stores, id)) {
         doubts.add(
             "no node knows the title of show %s, whose chunks were kept. If it is a version of '%s', delete it by that id"
                 .formatted(id, show));

@@ -36,6 +36,16 @@ record ViewingSearch(Function<String, FoundViewings> sites, CatalogueClient cata
                 .filter(id -> !id.equalsIgnoreCase(show))
                 .map(sites)
                 .reduce(found, FoundViewings::and);
+        for (String twin :
+            ids.stream().flatMap(id -> catalogue.formerTwins(id).stream()).toList()) {
+          if (!sites.apply(twin).records().isEmpty()) {
+            found =
+                found.and(
+                    new FoundViewings(
+                        List.of(),
+                        List.of("those of the AV1 show " + twin + " may be of this version")));
+          }
+        }
       } catch (LogUnavailableException e) {
         String why = "the catalogue cannot say which shows this id stands for: " + e.getMessage();
         return found.and(new FoundViewings(List.of(), List.of(why)));

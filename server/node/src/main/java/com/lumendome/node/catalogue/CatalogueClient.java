@@ -45,14 +45,32 @@ public record CatalogueClient(Proposer log) {
    */
   public List<ShowEntry> withTwins(String idOrTitle) {
     List<ShowEntry> named = named(idOrTitle);
-    if (named.size() != 1) {
-      return named;
-    }
-    FilmCoding film = named.getFirst().film();
-    return film == null || film.codec() == VideoCodec.AV1
+    return named.size() != 1 || !isIn(VideoCodec.H264, named.getFirst())
         ? named
         : Stream.concat(named.stream(), encodingsOf(named.getFirst(), VideoCodec.AV1).stream())
             .toList();
+  }
+
+  /**
+   * For an H.264 show's id, the unpublished AV1 versions of its title that now pair with none. It
+   * may have been their twin, before it returned from a retagged file.
+   */
+  public List<String> formerTwins(String id) {
+    return named(id).stream()
+        .filter(show -> show.id().equalsIgnoreCase(id) && isIn(VideoCodec.H264, show))
+        .flatMap(show -> named(show.title()).stream().filter(it -> it.seconds() == show.seconds()))
+        .filter(
+            it ->
+                it.unpublished()
+                    && isIn(VideoCodec.AV1, it)
+                    && encodingsOf(it, VideoCodec.H264).isEmpty())
+        .map(ShowEntry::id)
+        .toList();
+  }
+
+  private static boolean isIn(VideoCodec codec, ShowEntry show) {
+    FilmCoding film = show.film();
+    return film != null && film.codec() == codec;
   }
 
   /** The ids of {@link #withTwins}, of which there is at least one. */

@@ -129,7 +129,7 @@ public final class Restore {
     }
   }
 
-  /** Every group has every delete, so one that has lasted since the backup needs no site. */
+  /** No site is needed while every group has all that it had at the backup. */
   private void checkNoDeleteIsMissed(Backup.Summary backup, KnownMap map) throws IOException {
     List<GroupHeads> then = Objects.requireNonNullElse(backup.heads(), List.of());
     Optional<String> unasked =
@@ -139,7 +139,7 @@ public final class Restore {
                 "these sites, which would know them, did not answer: %s. Start them"
                     .formatted(String.join(", ", sites.silent())));
     if (unasked.isPresent()
-        && client.heads().stream().noneMatch(now -> then.stream().anyMatch(now::follow))) {
+        && !client.heads().stream().allMatch(now -> then.stream().anyMatch(now::follow))) {
       throw new IOException(
           "nothing was restored. The stores may have lost deletes since the backup, and %s, or add --despite-silent-sites"
               .formatted(unasked.get()));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The trace stores to which a site sends uploads. It keeps them until it restarts. */
 public final class SiteStores {
@@ -42,8 +43,7 @@ public final class SiteStores {
           "nothing was forgotten. First restart these sites with this cluster file, since they still send uploads to the group: %s. To keep its traces, then start the group and make its backup again"
               .formatted(String.join(", ", using)));
     }
-    List<String> silent =
-        cluster.sites().stream().map(SiteSpec::id).filter(id -> !used.containsKey(id)).toList();
+    List<String> silent = silent(cluster, used);
     if (!deadSites.containsAll(silent)) {
       throw new IOException(
           "nothing was forgotten, since a site that does not answer may still send uploads to the group. If you know that these do not run, add --dead-sites "
@@ -51,13 +51,13 @@ public final class SiteStores {
     }
   }
 
-  /** The sites that send uploads to a group which other sites have left, or have yet to take up. */
+  /** The sites that may send uploads to a group which others have left, or have yet to take up. */
   public static List<String> usingAChangingGroup(ClusterFile cluster) {
     Map<String, List<String>> used = cluster.traceIds().size() > 1 ? ask(cluster) : Map.of();
     return cluster.traceIds().stream()
         .map(group -> using(group, used))
         .filter(sites -> sites.size() < used.size())
-        .flatMap(List::stream)
+        .flatMap(sites -> Stream.concat(sites.stream(), silent(cluster, used).stream()))
         .distinct()
         .toList();
   }
@@ -68,6 +68,10 @@ public final class SiteStores {
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
+  }
+
+  private static List<String> silent(ClusterFile cluster, Map<String, List<String>> used) {
+    return cluster.sites().stream().map(SiteSpec::id).filter(id -> !used.containsKey(id)).toList();
   }
 
   /** By each site that answers. */
