@@ -13,3 +13,5 @@
 **Limit.** The answering machine does not know who asks. It books an answer to such a last resort on its link, and counts it as sent out.
 
 **Test.** `DashboardFiguresIT#whatASitesMachinesHandEachOtherIsNoUseOfItsFillLink`, and `DashboardNetworkIT` behind a link that the kernel shapes.
+
+That test's first scenario gave each machine 1.5 Mbps. The shaper's least queue then lasts 1.4 s, and the dashboard's requests wait in it too. Machines went silent and viewers stalled and moved, so the scenario now gives each 10 Mbps. The page read at most 54% of that.

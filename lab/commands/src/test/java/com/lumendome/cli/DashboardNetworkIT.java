@@ -1,0 +1,103 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.lumendome.lab.run.net.OwnNamespace;
+import com.sun.security.auth.module.UnixSystem;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The dashboard and Chromium inside a run's own network, where the kernel shapes and drops. */
+@Timeout(240)
+class DashboardNetworkIT {
+  /**
+   * Cold viewers all over a show take about half of their fill links. At a smaller scale, the least
+   * queue of a shaper would last over a second, and silence the nodes. The test ends the run.
+   */
+  private static final String SCENARIO =
+      """
+      name: dashboard
+      seed: 5
+      duration_s: 60
+      byte_scale: 0.2
+      steering: "off"
+      generate: {site_viewers: [8, 4], site_edges: [2, 1], site_link_mbps: [120], fill_mbps: 100,
+                 timing: scattered, show_seconds: 150, history: 0}
+      faults:
+        - {at_s: 15, do: isolate, target: s2, from: all, for_s: 6}
+      """;
+
+  private static final String VIEWERS = "#totals [data-field=viewers]";
+  private static final String FILL = "#rows [data-site=s1-1] [data-field=fill]";
+
+  @TempDir Path folder;
+
+  @Test
+  @Tag("alone")
+  void showsAShapedFillLinkAndAPartitionAsTheyAre() throws Exception {
+    OwnNamespace.obstacle().ifPresent(why -> abort("Skipped: no network namespaces: " + why));
+    Files.writeString(folder.resolve("scenario.yaml"), SCENARIO);
+    try (Launched run =
+        Launched.lumen(folder, "run", "scenario.yaml", "--out=out", "--network=kernel")) {
+      List<String> inside = wayInto(run);
+      try (Launched dashboard = Launched.through(inside, folder, "dashboard", "out/cluster.yaml");
+          Browser browser = Browser.through(inside, folder)) {
+        browser.open(dashboard.dashboardLink());
+        Supplier<List<String>> fills = browser.watch(FILL);
+        Supplier<List<String>> bookings = browser.watch("#rows [data-field=booked]");
+        Supplier<List<String>> totals = browser.watch(VIEWERS);
+
+        browser.awaitText(VIEWERS, "^12$");
+        browser.awaitText("#events li", "s2went silent, with 4 viewers");
+        browser.await(
+            () ->
+                assertThat(numbers(browser.texts("#rows .badge[data-tone=takeover]")).sum())
+                    .isEqualTo(4));
+        browser.screenshot("partition");
+        browser.awaitText("#node-events", "s2is up.*s2went silent, with");
+        browser.awaitText("#totals [data-field=sites]", "2 / 2");
+        browser.awaitText(VIEWERS, "^12$");
+
+        assertThat(browser.texts("#events li"))
+            .noneMatch(line -> line.matches(".*(restarted|stopped).*"));
+        assertThat(numbers(totals.get()).max()).hasValue(12);
+        assertThat(numbers(fills.get()).max().orElseThrow()).as("fill").isBetween(25, 100);
+        assertThat(numbers(bookings.get()).max().orElseThrow()).as("booked").isBetween(1, 100);
+        assertThat(browser.errors()).isEmpty();
+      }
+    }
+  }
+
+  /** A command that runs its arguments in the network of the runner's second process. */
+  private List<String> wayInto(Launched run) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> Files.exists(folder.resolve("out/logs/origin1.log")) || !run.process().isAlive());
+    assertThat(run.process().isAlive()).as(run::output).isTrue();
+    long pid = run.process().children().findFirst().orElseThrow().pid();
+    List<String> command = new ArrayList<>(List.of("nsenter", "--target=" + pid, "--net"));
+    if (new UnixSystem().getUid() != 0) {
+      command.addAll(List.of("--user", "--preserve-credentials"));
+    }
+    return command;
+  }
+
+  private static IntStream numbers(List<String> texts) {
+    return texts.stream()
+        .map(text -> text.replaceAll("\\D", ""))
+        .filter(digits -> !digits.isEmpty())
+        .mapToInt(Integer::parseInt);
+  }
+}
