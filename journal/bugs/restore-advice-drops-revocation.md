@@ -6,4 +6,6 @@
 
 **Cause.** `LogReplica.refuse` has each node name itself, however old its copy is. With `--from`, `LogRebuild.renumber` drops what other copies have, even one that simply continues the chosen copy, and does not say so.
 
-**Open.**
+**Fix.** `--from` now chooses between copies that have parted. If a follower's copy continues the named one, the rebuild takes the longest such, and says whose it is.
+
+**Test.** `LogRestoreStoriesTest.aRebuildFromOneSiteKeepsWhatAnothersCopyAddsToIt`.

@@ -6,4 +6,8 @@
 
 **Cause.** The sale's epoch began after the backup, so `Ancestry.sharedUpTo` does not know it and gives 0. `TicketJudge.objection` then counts every revocation of the viewer, even those in the backup itself, which came before everything that the restore lost.
 
-**Open.**
+**Fix.** The ticket of a viewer who was revoked before names the epoch of that revocation. All of that epoch came before the sale, and any backup with the revocation knows it. Entries from before a copy's first known epoch count as earlier too.
+
+**What is left.** If the restore has also lost a second revocation of that viewer, with its whole epoch, the first one still ends the ticket. Nothing in the log then tells it from one that came after the restore.
+
+**Test.** `LogRestoreStoriesTest.aRevocationInTheBackupDoesNotEndALostTicket`.

@@ -6,4 +6,6 @@
 
 **Cause.** `TicketOffice.keysUsedSoFar` gives only the keys up to the one that signs now. A copied key looks new to `SigningSchedule.atStart`, and the log has lost that it signed, so it waits out its delay again, by default 300 s. `LostSales.keepKeys` runs once, during that delay.
 
-**Open.**
+**Fix.** Every key that the origin holds is kept. The note has an id of its own, since a key that is on record as having signed skips its delay. That was why the first fix had left such keys out.
+
+**Test.** `ControlLogIT.afterARebuildTheKeysThatCouldHaveSignedAreKeptForTheLongestAdvance`.

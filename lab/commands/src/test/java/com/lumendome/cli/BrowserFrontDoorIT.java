@@ -23,6 +23,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -212,7 +213,8 @@ class BrowserFrontDoorIT {
 
   @Test
   void aRequestForAShowingMayBeRepeatedAtAnotherOrigin() throws IOException {
-    Map<String, Object> plan = Map.of("show", "encore", "name", "twice", "in_s", 900);
+    Map<String, Object> plan =
+        Map.of("show", "encore", "name", "twice", "starts", Instant.now().plusSeconds(900));
     Showing first = storefront.post("origin1", ShowingOffice.PRIVATE_PATH, plan, Showing.class);
 
     assertThat(storefront.post("origin2", ShowingOffice.PRIVATE_PATH, plan, Showing.class))

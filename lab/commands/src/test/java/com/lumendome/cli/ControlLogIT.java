@@ -15,8 +15,11 @@ import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogFile;
 import com.lumendome.node.files.Boot;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketIssuer;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.RevocationKey;
 import java.io.IOException;
@@ -123,12 +126,19 @@ class ControlLogIT {
     awaitStatus("registrar3 +registrar +ready");
     lumen("control", "rebuild", "cluster.yaml", "--from", "origin1", "--skip-silent").exitsWith(0);
     String key = new TicketIssuer(origin.keys(), InstantSource.system()).keyId();
+    String waiting = new TicketKeys(origin.keys(), InstantSource.system()).add(Duration.ofHours(1));
     long aYearOnS = Instant.now().plus(Duration.ofDays(373)).getEpochSecond();
 
     start("origin2");
-    await()
-        .atMost(PATIENCE)
-        .until(() -> log.part(AccessState.KIND).use(key).lastExpiryS() >= aYearOnS);
+    try (OperatorClient operator = new OperatorClient(cluster, PATIENCE)) {
+      await()
+          .atMost(PATIENCE)
+          .until(
+              new AccessClient(cluster, operator)::survey,
+              it -> Math.min(it.lastExpiryS(key), it.lastExpiryS(waiting)) >= aYearOnS);
+      assertThat(new AccessClient(cluster, operator).survey().signing())
+          .containsEntry("origin2", key);
+    }
   }
 
   @Test

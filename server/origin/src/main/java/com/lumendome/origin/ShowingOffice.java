@@ -15,7 +15,6 @@ import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -104,7 +103,7 @@ public final class ShowingOffice {
     Optional<ChangeId> id = ChangeId.of(request);
     Showing showing;
     try {
-      showing = planned(id.isPresent() ? plan : asBefore(plan), unlisted);
+      showing = planned(plan, unlisted);
     } catch (BadInputException | HttpError refusal) {
       boolean goesOn = refusal instanceof HttpError error && error.status() == 503;
       if (goesOn || id.isEmpty() || !anotherTryActed(id.get())) {
@@ -129,21 +128,6 @@ public final class ShowingOffice {
         .named(planned.name())
         .filter(it -> showings.indexOf(it) <= index)
         .orElse(planned);
-  }
-
-  /**
-   * A request without an id that is repeated within a minute means the start that it got before.
-   */
-  private Plan asBefore(Plan plan) {
-    if (plan.name == null || plan.inS == null || plan.starts != null) {
-      return plan;
-    }
-    Instant byNow = Instant.now().plusSeconds(plan.inS);
-    return current()
-        .named(plan.name)
-        .filter(it -> Duration.between(it.start(), byNow).abs().toMinutes() == 0)
-        .map(it -> new Plan(plan.show, plan.name, it.start(), null, plan.lobbyS))
-        .orElse(plan);
   }
 
   private Showing planned(Plan plan, boolean unlisted) {

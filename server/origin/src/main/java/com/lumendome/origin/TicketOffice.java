@@ -15,9 +15,9 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.SigningSchedule;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
-import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.RetiredKeys;
 import com.lumendome.node.tickets.SaleOrder;
@@ -106,7 +106,7 @@ public final class TicketOffice {
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
     access.keepChecking(office::reportKey);
-    access.keepAfterRestore(office::keysUsedSoFar);
+    access.keepAfterRestore(() -> List.copyOf(office.signing.passSecrets().keySet()));
     access.routes().reportSigningKeyWith(() -> office.keyId(office.signing));
     OrderRoom room = new OrderRoom(node.metrics());
     node.routes()
@@ -146,14 +146,6 @@ public final class TicketOffice {
     faultOf(keyId(signing))
         .ifPresentOrElse(
             why -> node.parts().failsAndStopsNode(part, why), () -> node.parts().works(part));
-  }
-
-  private List<String> keysUsedSoFar() {
-    Signing signer = signing;
-    int current = TicketKeys.number(keyId(signer));
-    return signer.passSecrets().keySet().stream()
-        .filter(id -> TicketKeys.number(id) <= current)
-        .toList();
   }
 
   static void checkLife(int lifeS) {
@@ -225,7 +217,7 @@ public final class TicketOffice {
     }
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
-    long epoch = access.state().epochOf(serial);
+    AccessState state = access.state();
     String cluster = access.log().clusterId();
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
@@ -249,10 +241,10 @@ public final class TicketOffice {
                       false,
                       cluster,
                       null,
-                      epoch,
+                      0,
                       extras);
               return new Sold(
-                  signer.issuer().sign(ticket),
+                  signer.issuer().sign(state.withEpoch(ticket)),
                   door.sitesFor(places.get(i), showId, opens.isAfter(now)));
             });
     issued.increment(sold.size());

@@ -39,7 +39,7 @@ public final class ControlCommand {
         names = "--from",
         paramLabel = "NODE",
         description =
-            "Take this node's copy, even if the log works. Changes that it lacks are lost.")
+            "Take this node's copy, or the longest that continues it, even if the log works. Changes that it lacks are lost.")
     private @Nullable String from;
 
     @Option(

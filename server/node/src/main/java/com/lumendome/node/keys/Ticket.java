@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
  * @param cluster whose control log gave the serials; empty in a ticket of an earlier release
- * @param epoch of that log at {@code viewerSerial}; 0 if the ticket does not say
+ * @param epoch of that log at {@code viewerSerial}, or an earlier one; 0 if the ticket does not say
  */
 public record Ticket(
     String viewer,
@@ -96,6 +96,14 @@ public record Ticket(
 
   /** The ticket as it holds for a viewer who watches its twin. */
   public Ticket withTwin(Digest chosen) {
+    return with(chosen, epoch);
+  }
+
+  public Ticket inEpoch(long named) {
+    return with(show, named);
+  }
+
+  private Ticket with(Digest chosen, long named) {
 
     return new Ticket(
         viewer,
@@ -109,7 +117,7 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
-        epoch,
+        named,
         extras);
   }
 

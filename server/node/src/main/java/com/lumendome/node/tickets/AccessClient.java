@@ -57,7 +57,9 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
       Map<String, Long> lastExpiriesS, Optional<Instant> originTime, Map<String, String> signing) {
     /** No ticket of this key, or of this show, expires later. */
     public long lastExpiryS(String keyOrShow) {
-      return lastExpiriesS.getOrDefault(keyOrShow, 0L);
+      return Math.max(
+          lastExpiriesS.getOrDefault(keyOrShow, 0L),
+          lastExpiriesS.getOrDefault(LostSales.idFor(keyOrShow), 0L));
     }
 
     /**

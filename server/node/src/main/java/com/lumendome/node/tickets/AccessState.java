@@ -162,8 +162,19 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     return ancestry;
   }
 
-  /** For a sale that has just got this serial. */
-  public long epochOf(long serial) {
+  /**
+   * Gives a ticket that is being sold its epoch: that of the viewer's last revocation, or else of
+   * the sale. All of the earlier epoch came before the sale too, and a backup that has the
+   * revocation knows it.
+   */
+  public Ticket withEpoch(Ticket ticket) {
+    long revoked = revocationSerial(RevocationKey.covering(ticket));
+    long epoch =
+        revoked == 0 ? Ancestry.NO_EPOCH : epochOf(Math.min(revoked, ticket.viewerSerial()));
+    return ticket.inEpoch(epoch == Ancestry.NO_EPOCH ? epochOf(ticket.viewerSerial()) : epoch);
+  }
+
+  private long epochOf(long serial) {
     return ancestry.nameOf(serial - FIRST_SERIAL).epoch();
   }
 

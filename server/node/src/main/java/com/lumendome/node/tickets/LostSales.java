@@ -44,8 +44,13 @@ final class LostSales {
     }
     KeyUse longest = new KeyUse("", now.plus(TicketHorizon.LONGEST_TO_EXPIRY).getEpochSecond());
     Map<String, KeyUse> uses = new HashMap<>(Map.of(noteFor(log), longest));
-    keyIds.forEach(id -> uses.put(id, longest));
+    keyIds.forEach(id -> uses.put(idFor(id), longest));
     return List.of(new AccessChange.Sales(uses, TicketHorizon.MOST_HOURS));
+  }
+
+  /** Not the key's own id, by which a key that still waits out its delay would sign at once. */
+  static String idFor(String keyId) {
+    return ANY_KEY + "-of-" + keyId;
   }
 
   /** Until then the record does not tell how long a key's tickets last. */

@@ -37,6 +37,7 @@ public final class NodeAccess {
   private final ClockExchange clocks;
   private final AccessUpkeep upkeep;
   private final AccessRoutes routes;
+  private final SaleReads reads;
 
   // The upkeep's thread only.
   private long hourSeen = -1;
@@ -47,6 +48,7 @@ public final class NodeAccess {
   public NodeAccess(Node node, ControlLog log) {
     this.node = node;
     this.log = log;
+    reads = new SaleReads(log);
     clocks = node.own(new ClockExchange(node));
     upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(node.membership().isOrigin() ? this::countHours : this::noteDisk);
@@ -136,7 +138,7 @@ public final class NodeAccess {
 
   /** One that judges by the keys of this moment. */
   public TicketJudge judge() {
-    return new TicketJudge(node.tickets(), log, clocks::timeAt, clocks.slowest());
+    return new TicketJudge(node.tickets(), log, clocks::timeAt, clocks.slowest(), reads);
   }
 
   /** For an origin, whose keys' secrets the sites need for passes; by key id. */
@@ -150,7 +152,7 @@ public final class NodeAccess {
         });
   }
 
-  /** For an origin: the ids of the keys with which it could have sold tickets so far. */
+  /** For an origin: the ids of its ticket keys, any of which may have signed. */
   public void keepAfterRestore(Supplier<List<String>> keyIds) {
     upkeep.add(_ -> LostSales.keepKeys(log, keyIds.get(), node.tickets().now()));
   }

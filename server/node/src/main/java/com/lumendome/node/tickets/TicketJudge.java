@@ -16,13 +16,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Decides who may watch, from what a node knows. It reads the control log only before it would
- * refuse a ticket whose sale it has not heard of.
+ * Decides who may watch, from what a node knows. It waits for no other node.
  *
  * @param timeAt an origin's wall clock, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
@@ -31,9 +29,16 @@ public record TicketJudge(
     Tickets tickets,
     ControlLog log,
     Function<String, Optional<Instant>> timeAt,
-    Optional<Instant> slowestTime) {
-  /** A viewer who has waited this long for a read of the log is better off at another site. */
-  private static final int READ_MS = 1_000;
+    Optional<Instant> slowestTime,
+    SaleReads reads) {
+  /** One that shares no reads with another. */
+  public TicketJudge(
+      Tickets tickets,
+      ControlLog log,
+      Function<String, Optional<Instant>> timeAt,
+      Optional<Instant> slowestTime) {
+    this(tickets, log, timeAt, slowestTime, new SaleReads(log));
+  }
 
   /**
    * A ticket that was let in. It is judged again four times a second, so it keeps what that needs.
@@ -80,7 +85,7 @@ public record TicketJudge(
         objection(admitted)
             .flatMap(
                 first ->
-                    first.kind() == Kind.SITE && readsLog()
+                    first.kind() == Kind.SITE && reads.areDoneFor(admitted.ticket)
                         ? objection(admitted, true)
                         : Optional.of(first))
             .or(() -> untimely(admitted));
@@ -88,14 +93,6 @@ public record TicketJudge(
       throw objection.get();
     }
     return admitted;
-  }
-
-  private boolean readsLog() {
-    return log.caughtUp()
-        && log.read()
-            .handle((_, failure) -> failure == null)
-            .completeOnTimeout(false, READ_MS, TimeUnit.MILLISECONDS)
-            .join();
   }
 
   /** Why a viewing must end, other than its time. */

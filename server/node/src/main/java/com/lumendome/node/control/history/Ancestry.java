@@ -98,7 +98,7 @@ public final class Ancestry {
       return Math.min(entry.index, span.last);
     }
     long firstKnown = spans.isEmpty() ? end + 1 : spans.firstEntry().getValue().first;
-    return entry.epoch == NO_EPOCH || entry.index < firstKnown ? entry.index : 0;
+    return entry.epoch == NO_EPOCH ? entry.index : Math.min(entry.index, firstKnown - 1);
   }
 
   /**

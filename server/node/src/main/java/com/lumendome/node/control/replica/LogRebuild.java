@@ -5,13 +5,18 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +91,7 @@ final class LogRebuild {
     List<String> known = member.followers();
     return askAll()
         .thenCompose(all -> fetch(sourceAmong(all, asked), all))
+        .thenCompose(named -> asked.from() == null ? completedFuture(named) : continued(named))
         .thenCompose(
             chosen ->
                 host.takeUpMapOf(chosen.state)
@@ -94,6 +100,34 @@ final class LogRebuild {
                             known.containsAll(member.followers())
                                 ? completedFuture(chosen)
                                 : choose(asked)));
+  }
+
+  /** The operator chooses between copies that have parted. A follower may have more of that one. */
+  private CompletableFuture<Chosen> continued(Chosen named) {
+    LogCensus longer =
+        named
+            .all
+            .losersTo(named.state.ancestry())
+            .where(node -> !node.last().isForeignTo(named.state.at()));
+    Map<LogPosition, String> byEnd =
+        new TreeMap<>(Comparator.<LogPosition>reverseOrder().thenComparingLong(LogPosition::id));
+    member.followers().stream()
+        .filter(longer.answers()::containsKey)
+        .forEach(node -> byEnd.put(longer.of(node).last(), node));
+    return firstThatContinues(named, byEnd.values().iterator());
+  }
+
+  private CompletableFuture<Chosen> firstThatContinues(Chosen named, Iterator<String> nodes) {
+    Ancestry.EntryName last = named.state.lastEntry();
+    if (!nodes.hasNext() || last.epoch() == Ancestry.NO_EPOCH) {
+      return completedFuture(named);
+    }
+    return fetch(nodes.next(), named.all)
+        .thenCompose(
+            other ->
+                other.state.ancestry().sharedUpTo(last) == last.index()
+                    ? completedFuture(other)
+                    : firstThatContinues(named, nodes));
   }
 
   private CompletableFuture<Chosen> fetch(String node, LogCensus all) {

@@ -156,6 +156,40 @@ class LogRestoreStoriesTest {
   }
 
   @Test
+  void aRebuildFromOneSiteKeepsWhatAnothersCopyAddsToIt() {
+    world.run(100);
+    Map<String, SimulatedDisk> images =
+        world.backUp(List.of("r1", "r2", "r3", "o1"), DiskTrust.UNSURE);
+    world.commit(1);
+    world.run(100);
+    world.kill("s1");
+    commitAndStopAll(2);
+    world.restore(images);
+    images.keySet().forEach(world::start);
+    world.run(5_000);
+    List.of("s1", "s2").forEach(world::start);
+    world.run(5_000);
+
+    assertThat(world.rebuild(FROM_S1)).contains("from s2");
+    world.assertAllHave(1L, 2L);
+  }
+
+  @Test
+  void aRevocationInTheBackupDoesNotEndALostTicket(@TempDir Path folder) throws IOException {
+    SimulatedTickets tickets = new SimulatedTickets(world, SimulatedTickets.keysIn(folder));
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    Map<String, SimulatedDisk> backup = world.backUp(ALL, DiskTrust.UNSURE);
+    restartAllFrom(backup);
+    TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
+    restartAllFrom(backup);
+    assertThat(tickets.show("s1", lost)).isEmpty();
+
+    world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
+    assertThat(tickets.show("s1", lost)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
   void oneMembersDiskFromAnAbandonedRestoreDoesNotReplaceTheLog() {
     world.run(100);
     Map<String, SimulatedDisk> originals = world.backUp(ALL, DiskTrust.OWN);

@@ -59,9 +59,10 @@ final class SimulatedTickets {
             false,
             log.clusterId(),
             null,
-            log.part(AccessState.KIND).epochOf(serial),
+            0,
             Ticket.Extras.NONE);
-    return Optional.of(judge(new MemoryLog()).admit(issuer.sign(ticket)));
+    return Optional.of(
+        judge(new MemoryLog()).admit(issuer.sign(log.part(AccessState.KIND).withEpoch(ticket))));
   }
 
   Outcome revoke(String viewer) {

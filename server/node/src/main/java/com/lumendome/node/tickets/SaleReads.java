@@ -1,0 +1,41 @@
+package com.lumendome.node.tickets;
+
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.keys.Ticket;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+
+/**
+ * The reads of the control log that a site has begun for tickets whose sale it had not heard of.
+ * Nobody waits for one, since that would hold up other viewers. Any thread may use it.
+ */
+public final class SaleReads {
+  /** At this many they are all forgotten, and made again as needed. */
+  private static final int MOST = 10_000;
+
+  private record SoldAt(long epoch, long serial) {}
+
+  private final ControlLog log;
+  private final Map<SoldAt, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
+
+  SaleReads(ControlLog log) {
+    this.log = log;
+  }
+
+  /** Whether the log has been read since this ticket first came. If not, a read is under way. */
+  boolean areDoneFor(Ticket ticket) {
+    if (reads.size() >= MOST) {
+      reads.clear();
+    }
+    return log.caughtUp()
+        && reads
+                .compute(
+                    new SoldAt(ticket.epoch(), ticket.viewerSerial()),
+                    (_, begun) ->
+                        begun == null || begun.isCompletedExceptionally() ? log.read() : begun)
+                .state()
+            == Future.State.SUCCESS;
+  }
+}
