@@ -190,6 +190,11 @@ public final class Cache implements TileSource, AutoCloseable {
     thread.execute(() -> machine.refuse(unpublished));
   }
 
+  /** See {@link CacheMachine#keepOffDisk}. It is asked on the cache's thread. */
+  public void keepOffDisk(Predicate<Digest> unpublished) {
+    thread.execute(() -> machine.keepOffDisk(unpublished));
+  }
+
   /** The share of each show's sharp tiles that was on disk a second ago. Any thread may ask. */
   public Map<Digest, Double> sharpShares() {
     return machine.sharpShares();

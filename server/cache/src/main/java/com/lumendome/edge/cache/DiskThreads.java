@@ -45,7 +45,7 @@ final class DiskThreads implements DiskPort {
   private final ExecutorService baseReaders = readers(BASE_READERS);
   private final ExecutorService sharpReaders = readers(SHARP_READERS);
 
-  private final ExecutorService writer = threads("cache-write", 1);
+  private final ThreadPoolExecutor writer = threads("cache-write", 1);
   private final ReadTimes times = new ReadTimes();
   private final ReadBuffers indexBuffers = new ReadBuffers();
   private final CacheFolder folder;
@@ -53,6 +53,13 @@ final class DiskThreads implements DiskPort {
 
   private interface Task {
     Answer run() throws IOException;
+  }
+
+  private record Change(Task task, Consumer<Answer> reply) implements Runnable {
+    @Override
+    public void run() {
+      reply.accept(tryToWrite(task));
+    }
   }
 
   DiskThreads(CacheFolder folder, Executor machine) {
@@ -136,6 +143,15 @@ final class DiskThreads implements DiskPort {
   }
 
   @Override
+  public void dropWrites() {
+    for (Runnable queued : writer.getQueue()) {
+      if (queued instanceof Change change && writer.remove(change)) {
+        change.reply.accept(HUNG);
+      }
+    }
+  }
+
+  @Override
   public void convert(SegmentKey segment, Consumer<Answer> reply) {
     change(() -> folder.convert(segment), reply);
   }
@@ -175,7 +191,7 @@ final class DiskThreads implements DiskPort {
   }
 
   private void change(Task task, Consumer<Answer> reply) {
-    run(writer, () -> tryToWrite(task), reply);
+    writer.execute(new Change(task, answer -> machine.execute(() -> reply.accept(answer))));
   }
 
   private <T> void run(Executor threads, Supplier<T> task, Consumer<T> reply) {
@@ -215,7 +231,7 @@ final class DiskThreads implements DiskPort {
   }
 
   /** After a stop, work gets no reply, as on a disk that hangs. */
-  private static ExecutorService threads(String name, int count) {
+  private static ThreadPoolExecutor threads(String name, int count) {
     return new ThreadPoolExecutor(
         count,
         count,

@@ -301,6 +301,11 @@ public final class CacheMachine implements TileSource {
     shows.refuse(unpublished);
   }
 
+  /** Sets which shows' files are deleted wherever they turn up, as on a disk that was away. */
+  public void keepOffDisk(Predicate<Digest> unpublished) {
+    disk.keepOff(unpublished);
+  }
+
   /** Drops a show from memory and disk. It opens again only if an origin still has it. */
   public void forget(Digest id) {
     shows.forget(id);

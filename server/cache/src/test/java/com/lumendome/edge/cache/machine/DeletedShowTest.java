@@ -51,6 +51,18 @@ class DeletedShowTest {
   }
 
   @Test
+  void anUnpublishedShowLeavesADiskThatIsMountedAfterwards() {
+    rig.cache.keepOffDisk(ID::equals);
+    rig.cache.forget(ID);
+    rig.pass(1_000);
+
+    rig.disk.warm(CacheRig.CATALOG);
+    rig.pass(31_000);
+
+    assertThat(rig.disk.bytes()).isZero();
+  }
+
+  @Test
   void oneLostSegmentDoesNotEndAShow() {
     Show show = rig.open();
     rig.origin1.answers = wanted -> wanted instanceof Wanted.Head ? DENIED : CacheRig.truth(wanted);

@@ -3,6 +3,7 @@ package com.lumendome.edge.cache.machine;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.cache.machine.peers.PeerOutbox;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site asks of its owner, and what of the store and the origins. */
 class ThroughOwnersTest {
@@ -94,6 +96,40 @@ class ThroughOwnersTest {
 
     rig.pass(10_000);
     assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWarmingLeavesAnOwnerThatStaysFullUnlessTheOriginsAreNarrow(boolean narrow) {
+    letTheNeighborOwnAll();
+    if (narrow) {
+      rig.bothOrigins(origin -> origin.load = new SourceLoad(1e9f, 1, 0));
+    }
+    rig.neighbor.answers =
+        wanted ->
+            wanted instanceof Wanted.Tiles
+                ? PeerOutbox.refusal(FetchClass.BACKGROUND)
+                : CacheRig.truth(wanted);
+    rig.pass(2_000);
+
+    rig.cache.warm(ID, 3, Waiter.nobody());
+    rig.pass(2_900);
+    assertThat(tiles(rig.fromOrigins())).isEmpty();
+
+    rig.pass(1_100);
+    assertThat(tiles(rig.fromOrigins()).isEmpty()).isEqualTo(narrow);
+  }
+
+  @Test
+  void aCrowdsTileLeavesASlowOwnerAndTheNextGoesRoundIt() {
+    letTheNeighborOwnAll();
+    rig.soon(() -> rig.open().tile(3, 8, 1));
+    askedForCrowd(3, Pieces.piece(8, 1), OwnerRank.REGION);
+    rig.neighbor.readMs = () -> CacheRig.HUNG;
+
+    assertThat(rig.waitMs(() -> rig.open().tile(3, 9, 1))).isBetween(200L, 700L);
+    assertThat(rig.waitMs(() -> rig.open().tile(3, 10, 1))).isLessThan(50L);
+    assertThat(tiles(rig.neighbor.asked)).hasSize(1);
   }
 
   @ParameterizedTest

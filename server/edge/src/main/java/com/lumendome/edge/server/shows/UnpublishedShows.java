@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Takes each unpublished show out of a site's cache, also one that went while the site was down.
@@ -47,8 +48,10 @@ public final class UnpublishedShows implements AutoCloseable {
 
   public static UnpublishedShows install(NodeAccess access, Cache cache, FailingParts parts) {
     UnpublishedShows shows = new UnpublishedShows(access, cache, parts);
-    cache.refuse(
-        show -> access.log().part(ShowCatalogue.KIND).listing(show.toString()).unpublished());
+    Predicate<Digest> unpublished =
+        show -> access.log().part(ShowCatalogue.KIND).listing(show.toString()).unpublished();
+    cache.refuse(unpublished);
+    cache.keepOffDisk(show -> access.log().caughtUp() && unpublished.test(show));
     access.log().onChange(shows::clearAll);
     access.reportWorkLeftWith(shows::workLeft);
     shows.clearAll();

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -35,9 +36,15 @@ final class DiskContents {
   /** For a disk that was mounted late, and files that could not be deleted. */
   private static final long SURVEY_EVERY_MS = 3_600_000;
 
+  /** A disk may be mounted at any time, and nothing tells of it. */
+  private static final long SPOT_CHECK_EVERY_MS = 30_000;
+
   private static final BitSet NONE = new BitSet(0);
 
   final DiskLedger ledger;
+
+  /** The shows whose files are deleted when they are found. */
+  Predicate<Digest> unwanted = _ -> false;
 
   /** The pieces of the segments that were read or written lately. The sets never change. */
   private final SequencedMap<SegmentKey, BitSet> seen = new LinkedHashMap<>(16, 0.75f, true);
@@ -50,6 +57,8 @@ final class DiskContents {
   private final CacheTime time;
   private final int mostSeen;
   private long surveyAtMs = Long.MAX_VALUE;
+  private long spotCheckAtMs;
+  private boolean spotChecking;
   private boolean loaded;
   private boolean surveying;
   private boolean surveyed;
@@ -59,6 +68,7 @@ final class DiskContents {
     this.time = time;
     mostSeen = DiskTier.MOST_SEGMENTS_IN_USE / disks;
     ledger = new DiskLedger(limits, disks, this::delete);
+    spotCheckAtMs = time.nowMs() + SPOT_CHECK_EVERY_MS;
     disk.loadIndex(
         saved -> {
           loaded = true;
@@ -70,6 +80,9 @@ final class DiskContents {
   void tick() {
     if (time.nowMs() >= surveyAtMs && !surveying) {
       survey();
+    }
+    if (time.nowMs() >= spotCheckAtMs && !spotChecking) {
+      spotCheck();
     }
   }
 
@@ -164,6 +177,9 @@ final class DiskContents {
       return;
     }
     Digest show = shows.next();
+    if (unwanted.test(show)) {
+      delete(show);
+    }
     disk.list(
         show,
         there -> {
@@ -205,6 +221,14 @@ final class DiskContents {
                 ledger.keepLimit();
               });
         });
+  }
+
+  /** Looks at the few shows that cannot wait for the next survey. */
+  private void spotCheck() {
+    spotChecking = true;
+    spotCheckAtMs = time.nowMs() + SPOT_CHECK_EVERY_MS;
+    disk.listShows(
+        there -> recheck(there.stream().filter(unwanted).iterator(), () -> spotChecking = false));
   }
 
   private void found(Extent extent) {

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -47,6 +48,14 @@ public final class DiskTier {
    * For each disk. Sharp tiles may fill half, so that the base layer is the last to be left out.
    */
   static final long MAX_QUEUED_WRITE_BYTES = 64 << 20;
+
+  /**
+   * The same for all disks together: a quarter of the least heap that an edge has beyond indexes.
+   */
+  private static final long MAX_ALL_QUEUED_BYTES = 128 << 20;
+
+  /** A disk that has not listed its files by then is taken to hold what it did. */
+  private static final long RECHECK_PATIENCE_MS = 3_000;
 
   /** Bounds the heap. It is both layers of 1,160 two-hour shows, or 150 TB if they are whole. */
   static final int MOST_EXTENTS = 1 << 19;
@@ -110,6 +119,7 @@ public final class DiskTier {
   }
 
   private final List<Disk> disks = new ArrayList<>();
+  private final AtomicLong allQueuedBytes = new AtomicLong();
   private final LongSupplier fetchMs;
   private final CacheTime time;
   private final boolean used;
@@ -135,7 +145,7 @@ public final class DiskTier {
     for (DiskPort port : ports) {
       String name = count == 1 ? "the disk cache" : "cache disk " + (disks.size() + 1);
       DiskContents contents = new DiskContents(port, limits, count, time);
-      DiskWriter writer = new DiskWriter(name, port, contents, tools);
+      DiskWriter writer = new DiskWriter(name, port, contents, allQueuedBytes, tools);
       DiskReader reader = new DiskReader(name, port, contents, tools);
       disks.add(new Disk(contents, reader, writer, new DiskTakeover(contents, writer, time)));
     }
@@ -157,6 +167,9 @@ public final class DiskTier {
       if (used) {
         disk.reader.tick();
         disk.writer.tick();
+      }
+      if (disk.writer.isHung() && disks.stream().anyMatch(Disk::isWell)) {
+        disk.writer.giveUpWrites();
       }
       if (!disk.reader.isSlow()) {
         disk.takeover.tick();
@@ -247,14 +260,20 @@ public final class DiskTier {
     List<Disk> well = disks.stream().filter(Disk::isWell).toList();
     Set<Disk> awaited = new LinkedHashSet<>(well.isEmpty() ? disks : well);
     for (Disk disk : List.copyOf(awaited)) {
-      disk.contents.recheck(
-          shows.iterator(),
+      Runnable over =
           () -> {
             if (awaited.remove(disk) && awaited.isEmpty()) {
               done.run();
             }
-          });
+          };
+      disk.contents.recheck(shows.iterator(), over);
+      time.after(RECHECK_PATIENCE_MS, over);
     }
+  }
+
+  /** Sets which shows' files are deleted when they are found. */
+  public void keepOff(Predicate<Digest> shows) {
+    disks.forEach(disk -> disk.contents.unwanted = shows);
   }
 
   public void reserve(long byteCount) {
@@ -312,7 +331,7 @@ public final class DiskTier {
   /** Stores a show's own files, which mends any that are there. */
   public void store(Catalog catalog) {
     Disk disk = toWrite(SegmentKey.ofShow(catalog.manifest().id()));
-    if (used && disk.writer.queuedBytes() < MAX_QUEUED_WRITE_BYTES) {
+    if (used && queueShare(disk) < 1) {
       disk.writer.write(catalog);
     }
   }
@@ -398,6 +417,10 @@ public final class DiskTier {
       return;
     }
     Disk disk = toWrite(SegmentKey.of(where));
+    if (areQueuesStuck()) {
+      waiter.failed().accept(DiskWriter.refusal(DiskPort.HUNG));
+      return;
+    }
     // Each disk has the show's own files, so that it is of use without the others.
     if (!disk.has(SegmentKey.ofShow(where.show()))) {
       disk.writer.write(catalog);
@@ -408,9 +431,26 @@ public final class DiskTier {
   /** How much is taken of a disk's queue, or of what may be offered at once. */
   private double fullShare(Disk disk) {
     offeredS.refill(nowUs());
-    return Math.max(
-        (double) disk.writer.queuedBytes() / MAX_QUEUED_WRITE_BYTES,
-        1 - offeredS.left() / OFFERED_BURST_S);
+    return Math.max(queueShare(disk), 1 - offeredS.left() / OFFERED_BURST_S);
+  }
+
+  private double queueShare(Disk disk) {
+    return disk.writer.isHung()
+        ? 1
+        : Math.max(
+            (double) disk.writer.queuedBytes() / MAX_QUEUED_WRITE_BYTES,
+            (double) allQueuedBytes.get() / MAX_ALL_QUEUED_BYTES);
+  }
+
+  /** Each disk that hangs keeps the write that it had begun, which may be a whole segment. */
+  private boolean areQueuesStuck() {
+    return allQueuedBytes.get() >= MAX_ALL_QUEUED_BYTES
+        && disks.stream()
+                .map(Disk::writer)
+                .filter(DiskWriter::isHung)
+                .mapToLong(DiskWriter::queuedBytes)
+                .sum()
+            >= MAX_ALL_QUEUED_BYTES;
   }
 
   /** A stretch is on two disks only if the first failed for a while. */

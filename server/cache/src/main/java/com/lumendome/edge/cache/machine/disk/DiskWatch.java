@@ -28,6 +28,10 @@ final class DiskWatch {
     tickedAtMs = time.nowMs();
   }
 
+  boolean isHung() {
+    return hung;
+  }
+
   void answered() {
     silentMs = 0;
   }

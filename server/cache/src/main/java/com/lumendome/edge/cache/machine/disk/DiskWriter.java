@@ -17,10 +17,14 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import io.micrometer.core.instrument.Counter;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Counts what one disk has yet to write, ranks what it has written, and saves its index. */
@@ -49,19 +53,31 @@ final class DiskWriter {
   /** Any write makes one of these larger, and so worth less, and must not get it evicted. */
   private final SequencedSet<ExtentName> warming = new LinkedHashSet<>();
 
+  /** Who waits for each write of pieces, by its number. */
+  private final SequencedMap<Long, Waiter<Long>> waiters = new LinkedHashMap<>();
+
+  private final AtomicLong allQueuedBytes;
   private final DiskPort disk;
   private final DiskContents contents;
   private final DiskLedger ledger;
   private final DiskWatch watch;
   private final CacheTime time;
   private final Counter skippedWrites;
+  private long writes;
   private long queuedBytes;
   private long saveAtMs = Long.MAX_VALUE;
 
   /** How often room was made for a write that had failed. */
   private int shortages;
 
-  DiskWriter(String name, DiskPort disk, DiskContents contents, DiskTier.Tools tools) {
+  /** {@code allQueuedBytes} counts for all disks together. */
+  DiskWriter(
+      String name,
+      DiskPort disk,
+      DiskContents contents,
+      AtomicLong allQueuedBytes,
+      DiskTier.Tools tools) {
+    this.allQueuedBytes = allQueuedBytes;
     this.disk = disk;
     this.contents = contents;
     time = tools.time();
@@ -72,13 +88,32 @@ final class DiskWriter {
 
   void tick() {
     watch.tick(queuedBytes == 0);
-    if (time.nowMs() >= saveAtMs && queuedBytes < DiskTier.MAX_QUEUED_WRITE_BYTES) {
+    if (time.nowMs() >= saveAtMs && !isHung() && queuedBytes < DiskTier.MAX_QUEUED_WRITE_BYTES) {
       saveIndex();
     }
   }
 
+  /** Fails the writes of pieces that it has, so that another disk can take them. */
+  void giveUpWrites() {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    disk.dropWrites();
+    // It may hang in other work, and then only this write's answer shows that it is back.
+    saveIndexSoon();
+    saveIndex();
+    while (!waiters.isEmpty()) {
+      waiters.pollFirstEntry().getValue().failed().accept(refusal(DiskPort.HUNG));
+    }
+  }
+
   boolean isFailing() {
-    return watch.health.isFailing();
+    return isHung() || watch.health.isFailing();
+  }
+
+  /** That ends when it has answered all that it has. */
+  boolean isHung() {
+    return watch.isHung();
   }
 
   long queuedBytes() {
@@ -121,13 +156,26 @@ final class DiskWriter {
         warming.removeFirst();
       }
     }
+    long number = writes++;
+    waiters.put(number, waiter);
     Consumer<Answer.Written> done =
         written -> {
           contents.saw(SegmentKey.of(where), written.stored());
           count(written, purpose);
-          waiter.done().accept(bytes);
+          takeWaiter(number).done().accept(bytes);
         };
-    disk.write(where, pieces, queued(bytes, waiter.after(done)));
+    disk.write(
+        where,
+        pieces,
+        queued(bytes, new Waiter<>(done, failed -> takeWaiter(number).failed().accept(failed))));
+  }
+
+  private Waiter<Long> takeWaiter(long write) {
+    return Objects.requireNonNullElse(waiters.remove(write), Waiter.nobody());
+  }
+
+  static Failed refusal(Failed ofDisk) {
+    return new Failed(Reason.REFUSED, "cannot write to the disk cache: " + ofDisk.cause());
   }
 
   /** The new extents are as popular as the files were. */
@@ -160,9 +208,14 @@ final class DiskWriter {
   /** Counts a write as queued, and returns what takes its reply. */
   private Consumer<Answer> queued(long bytes, Waiter<Answer.Written> waiter) {
     int shortagesBefore = shortages;
-    queuedBytes += bytes + OVERHEAD_BYTES;
+    countQueued(bytes + OVERHEAD_BYTES);
     return answer -> {
-      queuedBytes -= bytes + OVERHEAD_BYTES;
+      countQueued(-bytes - OVERHEAD_BYTES);
+      if (answer.equals(DiskPort.HUNG)) {
+        skip();
+        waiter.failed().accept(refusal(DiskPort.HUNG));
+        return;
+      }
       watch.answered();
       if (answer instanceof Answer.Written written) {
         watch.health.worked();
@@ -175,9 +228,13 @@ final class DiskWriter {
         }
         skip();
         watch.health.failed(failed.cause());
-        String cause = "cannot write to the disk cache: " + failed.cause();
-        waiter.failed().accept(new Failed(Reason.REFUSED, cause));
+        waiter.failed().accept(refusal(failed));
       }
     };
+  }
+
+  private void countQueued(long bytes) {
+    queuedBytes += bytes;
+    allQueuedBytes.addAndGet(bytes);
   }
 }

@@ -16,6 +16,9 @@ final class SourceOrder {
   /** A newcomer's first two base layers are due within this time. */
   private static final long NEWCOMER_MS = 2_500;
 
+  /** Behind wide origins. A sound owner keeps an answer in its outbox for 2 s at most. */
+  private static final long LONGEST_WAIT_MS = 3_000;
+
   /** What an owner may do wrong, the least first. A fetch leaves it from some point on. */
   private enum Lapse {
     /** A fetch that leaves even then does not ask it at all. */
@@ -34,6 +37,7 @@ final class SourceOrder {
   private @Nullable List<Owners.Hop> route;
   private long waitsSinceMs = Long.MAX_VALUE;
   private long toldDueAtMs;
+  private @Nullable Remote lastOwner;
 
   /** At the origins, during that wait. The owner's own fetch may stand behind it. */
   private long mostBacklogMs;
@@ -68,12 +72,21 @@ final class SourceOrder {
   }
 
   /** Call it when an owner is asked, and at each tick. Owners in a row share one wait. */
-  void waitsForOwner(long nowMs) {
+  void waitsForOwner(Remote owner, long nowMs) {
+    lastOwner = owner;
     if (nowMs < waitsSinceMs) {
       waitsSinceMs = nowMs;
       toldDueAtMs = fetch.need.dueAtMs();
     }
     mostBacklogMs = Math.max(mostBacklogMs, remotes.backlogMs());
+  }
+
+  /** Call it when another source is asked. Later fetches then spare themselves a wait in vain. */
+  void leavesOwners(long nowMs) {
+    if (lastOwner != null && hasWaitedEnough(nowMs)) {
+      lastOwner.lateness.keptWaiting(waitsSinceMs, nowMs);
+    }
+    lastOwner = null;
   }
 
   /** How much a fetch bears from an owner depends on what it would cost the origins to leave. */
@@ -93,16 +106,30 @@ final class SourceOrder {
   }
 
   /**
-   * A base layer leaves while they can still bring it in time. Warming waits, since it is large.
+   * A fetch leaves while they can still bring it in time. Warming is large, so it waits longest.
    */
   private Lapse behindWideOrigins(OwnerRank rank, long nowMs) {
-    if (rank != OwnerRank.SITE && isForFewViewers()) {
+    if (hasWaitedEnough(nowMs) || (rank != OwnerRank.SITE && isForFewViewers())) {
       return Lapse.NONE;
     }
     if (fetch.sharp) {
       return fetch.need.hasDeadline() || !fetch.waiters.isEmpty() ? Lapse.FAILS : Lapse.IS_BUSY;
     }
     return fetch.need.dueAtMs() - nowMs > NEWCOMER_MS ? Lapse.IS_BUSY : Lapse.NONE;
+  }
+
+  /** However near the deadline, an owner has the time for its own fetch and for the way back. */
+  private boolean hasWaitedEnough(long nowMs) {
+    boolean isDue = fetch.need.dueAtMs() - nowMs <= remotes.patienceMs();
+    return nowMs - waitsSinceMs >= Math.max(2 * remotes.patienceMs(), isDue ? 0 : LONGEST_WAIT_MS)
+        && leavesLateOwners();
+  }
+
+  /** A base layer with a deadline has rules of its own. */
+  private boolean leavesLateOwners() {
+    return (fetch.sharp || !fetch.need.hasDeadline())
+        && !remotes.areNarrow()
+        && !remotes.isCutOff();
   }
 
   /** Whether a sound owner would have answered by now. */
@@ -169,6 +196,9 @@ final class SourceOrder {
   }
 
   private boolean goesRound(Remote owner, long nowMs) {
+    if (owner.lateness.holds(nowMs) && leavesLateOwners()) {
+      return true;
+    }
     return refusals(owner).holds(nowMs)
         && (fetch.need.hasDeadline() || !bears(Lapse.IS_BUSY, owner, nowMs));
   }

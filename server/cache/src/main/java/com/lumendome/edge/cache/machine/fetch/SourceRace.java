@@ -129,8 +129,8 @@ public final class SourceRace {
       dueAtMs = time.nowMs();
     }
     Remote source = awaited;
-    if (awaitsOwner()) {
-      order.waitsForOwner(time.nowMs());
+    if (source != null && awaitsOwner()) {
+      order.waitsForOwner(source, time.nowMs());
     }
     if (source != null && isTimeToPing(source)) {
       remotes.fetchWaitsFor(source, fetch.need.hasDeadline() || fetch.waiters.isEmpty());
@@ -388,8 +388,10 @@ public final class SourceRace {
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     askedAtMs = time.nowMs();
     dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
-    if (awaitsOwner()) {
-      order.waitsForOwner(askedAtMs);
+    if (source != null && awaitsOwner()) {
+      order.waitsForOwner(source, askedAtMs);
+    } else {
+      order.leavesOwners(askedAtMs);
     }
   }
 

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
  * order.
  */
 public interface DiskPort {
+  Answer.Failed HUNG = new Answer.Failed(Answer.Reason.REFUSED, "the disk does not answer");
+
   /** Gives what was last saved, or nothing if that is lost. It may be out of date. */
   void loadIndex(Consumer<List<Extent>> reply);
 
@@ -46,6 +48,9 @@ public interface DiskPort {
 
   /** Adds the pieces that are missing or wrong. The index goes with the base layer. */
   void write(Wanted.Tiles where, List<Payload> pieces, Consumer<Answer> reply);
+
+  /** Fails the writes that have not begun, out of their order, which frees their bytes. */
+  default void dropWrites() {}
 
   /** Moves what is right in an earlier release's file into the extents, and deletes the file. */
   void convert(SegmentKey segment, Consumer<Answer> reply);

@@ -101,13 +101,13 @@ public final class PieceLoader {
   void offerToDisk(
       CachedSegment segment, Wanted.Tiles where, List<Payload> pieces, boolean unshared) {
     Runnable ended = unshared ? () -> tools.ports().sources().recycle(pieces) : () -> {};
+    // A write that was given up may still be reading them, so they are then left to the collector.
     Waiter<Long> waiter =
-        new Waiter<>(
+        Waiter.ifDone(
             _ -> {
               lookAtDisk(segment);
               ended.run();
-            },
-            _ -> ended.run());
+            });
     if (!tools.disk().offer(segment.show.catalog(), where, pieces, waiter)) {
       ended.run();
     }

@@ -19,8 +19,14 @@ public final class RefusalBackoff {
 
   /** The pause doubles if the site refuses again soon after the last one. */
   public void refused(long nowMs) {
+    keptWaiting(nowMs, nowMs);
+  }
+
+  /** A wait that was in vain counts as a refusal at its start. */
+  public void keptWaiting(long sinceMs, long nowMs) {
     if (!holds(nowMs)) {
-      pauseMs = nowMs - untilMs < FIRST_MS + pauseMs ? Math.min(LONGEST_MS, 2 * pauseMs) : FIRST_MS;
+      pauseMs =
+          sinceMs - untilMs < FIRST_MS + pauseMs ? Math.min(LONGEST_MS, 2 * pauseMs) : FIRST_MS;
       untilMs = nowMs + pauseMs;
     }
   }

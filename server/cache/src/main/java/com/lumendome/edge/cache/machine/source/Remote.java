@@ -39,6 +39,9 @@ public final class Remote {
 
   public final PartHealth health;
 
+  /** Of a site that has kept fetches waiting until they left it. */
+  public final RefusalBackoff lateness = new RefusalBackoff();
+
   /** That its fetches take now. */
   public int connections;
 

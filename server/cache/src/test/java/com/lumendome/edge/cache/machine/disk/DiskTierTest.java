@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -263,6 +264,57 @@ class DiskTierTest {
     assertThat(whole(tier, warm(tier, show("next", 64)))).isEqualTo(64);
   }
 
+  @Test
+  void aDiskThatHangsFailsItsWritesAndTheOtherTakesThem() {
+    drives.add(new Drive());
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog show = show("show", 64);
+    List<Integer> failed = new ArrayList<>();
+
+    drives.getLast().hangs = true;
+    for (int segment : List.of(0, 32)) {
+      Waiter<Long> waiter = new Waiter<>(_ -> {}, _ -> failed.add(segment));
+      tier.complete(show, where(show, segment, Pieces.ALL), pieces(Pieces.ALL), waiter);
+    }
+    pass(tier, 2_100);
+
+    assertThat(failed).hasSize(1);
+    assertThat(whole(tier, warm(tier, show))).isEqualTo(64);
+  }
+
+  @Test
+  void aLookAtTheDisksEndsThoughOneHangs() {
+    drives.add(new Drive());
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    AtomicInteger ends = new AtomicInteger();
+
+    drives.getLast().hangs = true;
+    tier.recheck(List.of(TILES.id), ends::incrementAndGet);
+    pass(tier, 3_100);
+    assertThat(ends).hasValue(1);
+
+    drives.getLast().hangs = false;
+    pass(tier, 25);
+    assertThat(ends).hasValue(1);
+  }
+
+  @Test
+  void disksThatHangTogetherShareOneBoundOnTheirQueues() {
+    IntStream.range(1, 32).forEach(_ -> drives.add(new Drive()));
+    DiskTier tier = start(1L << 40);
+    Catalog show = show("cold", 32 * 32);
+    List<Payload> megabyte = List.of(new Bytes(ByteBuffer.allocate(1 << 20)));
+
+    drives.forEach(drive -> drive.hangs = true);
+    long queuedMb =
+        IntStream.range(0, 32 * 32)
+            .mapToObj(segment -> where(show, segment, Pieces.BASE_LAYER))
+            .filter(where -> tier.offer(show, where, megabyte, Waiter.nobody()))
+            .count();
+
+    assertThat(queuedMb).isBetween(120L, 128L);
+  }
+
   /** As after a crash: what the disks had queued is lost. */
   private DiskTier start(long diskBytes) {
     drives.forEach(drive -> drive.work.clear());
@@ -290,6 +342,7 @@ class DiskTierTest {
     for (long endMs = nowMs + ms; nowMs < endMs; tier.tick()) {
       nowMs += 25;
       time.set(nowMs * 1_000);
+      time.tick();
       for (Drive drive : drives) {
         while (!drive.hangs && !drive.work.isEmpty()) {
           drive.work.remove().run();
