@@ -121,6 +121,23 @@ class ThroughOwnersTest {
   }
 
   @Test
+  void aFewLatePingsDoNotBindAWarmingToAFullOwnerForLong() {
+    letTheNeighborOwnAll();
+    rig.neighbor.answers = _ -> PeerOutbox.refusal(FetchClass.BACKGROUND);
+    rig.pass(2_000);
+    rig.bothOrigins(origin -> origin.pingExtraMs = 80);
+    rig.pass(12_000);
+    rig.bothOrigins(origin -> origin.pingExtraMs = 0);
+
+    rig.cache.warm(ID, 3, Waiter.nobody());
+    rig.pass(4_000);
+    assertThat(tiles(rig.fromOrigins())).isEmpty();
+
+    rig.pass(20_000);
+    assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  @Test
   void aCrowdsTileLeavesASlowOwnerAndTheNextGoesRoundIt() {
     letTheNeighborOwnAll();
     rig.soon(() -> rig.open().tile(3, 8, 1));

@@ -91,6 +91,9 @@ final class SourceOrder {
 
   /** How much a fetch bears from an owner depends on what it would cost the origins to leave. */
   private Lapse leavesAt(OwnerRank rank, long nowMs) {
+    if (hasWaitedEnough(nowMs)) {
+      return Lapse.NONE;
+    }
     return remotes.areNarrow() ? behindNarrowOrigins(nowMs) : behindWideOrigins(rank, nowMs);
   }
 
@@ -109,7 +112,7 @@ final class SourceOrder {
    * A fetch leaves while they can still bring it in time. Warming is large, so it waits longest.
    */
   private Lapse behindWideOrigins(OwnerRank rank, long nowMs) {
-    if (hasWaitedEnough(nowMs) || (rank != OwnerRank.SITE && isForFewViewers())) {
+    if (rank != OwnerRank.SITE && isForFewViewers()) {
       return Lapse.NONE;
     }
     if (fetch.sharp) {
@@ -127,9 +130,7 @@ final class SourceOrder {
 
   /** A base layer with a deadline has rules of its own. */
   private boolean leavesLateOwners() {
-    return (fetch.sharp || !fetch.need.hasDeadline())
-        && !remotes.areNarrow()
-        && !remotes.isCutOff();
+    return (fetch.sharp || !fetch.need.hasDeadline()) && remotes.haveRoom();
   }
 
   /** Whether a sound owner would have answered by now. */

@@ -64,8 +64,8 @@ public final class Remotes {
   /** Sites take turns, so that a tick's work does not grow with the fleet. */
   private static final int SITES_A_TICK = 16;
 
-  /** A store whose link viewers fill shows a queue more often than this. */
-  private static final long NARROW_STORE_MS = 10_000;
+  /** A holder whose link viewers fill shows a queue more often than this. */
+  private static final long QUEUE_REMEMBERED_MS = 10_000;
 
   public final Owners owners;
   public final BaseBacklog backlog;
@@ -130,6 +130,17 @@ public final class Remotes {
   public boolean areNarrow() {
     return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS)
         || Double.isFinite(narrowBytesPerSecond());
+  }
+
+  /**
+   * Whether the holders seem able to stand in for an owner. A queue that only pings have shown is
+   * soon forgotten here, since a moment without CPU looks the same.
+   */
+  public boolean haveRoom() {
+    return !wereNarrowSince(time.nowMs() - QUEUE_REMEMBERED_MS)
+        && !wereBusySince(time.nowMs() - NARROW_REMEMBERED_MS)
+        && Double.isInfinite(narrowBytesPerSecond())
+        && !isCutOff();
   }
 
   /** How long base layers wait for each other at the holders. */
@@ -292,7 +303,7 @@ public final class Remotes {
 
   /** Whether to fetch a crowd's levels whole, which saves requests to stores and costs bytes. */
   public boolean hasWideStores() {
-    long sinceMs = time.nowMs() - NARROW_STORE_MS;
+    long sinceMs = time.nowMs() - QUEUE_REMEMBERED_MS;
     return hasStores() && stores.stream().noneMatch(it -> it.delay.wasQueuedSince(sinceMs));
   }
 
