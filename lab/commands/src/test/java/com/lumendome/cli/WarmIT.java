@@ -1,5 +1,7 @@
 package com.lumendome.cli;
 
+import java.time.ZoneOffset;
+import java.time.OffsetDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -123,6 +125,90 @@ class WarmIT {
   }
 
   @Test
+  void aStandingOrderBringsBackWhatARunningSiteLoses() throws IOException {
+    start(100, "");
+    String show = publish("encore", 40, 1);
+    lumen(0, "warm", "encore");
+
+    Files.delete(cached(show).resolve("1.sharp"));
+
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%") && segments(show) == 40);
+  }
+
+  @Test
+  void anOrderThatHasFailedSaysWhyAndIsTriedAgain() throws IOException {
+    start(100, "");
+    String show = publish("encore", 3, 1);
+    Path last = folder.resolve("shows/" + show + "/2/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    Files.createSymbolicLink(last, folder.resolve("later"));
+    lumen(0, "warm", "encore", "--no-wait");
+    await().atMost(WAIT).until(() -> segments(show) == 2 && lumen(0, "warm").contains("66%"));
+    Files.delete(cached(show).resolve("0.sharp"));
+    Files.move(aside, folder.resolve("later"));
+
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("kept only 1 of"));
+    await().atMost(WAIT.multipliedBy(2)).until(() -> segments(show) == 3);
+  }
+
+  @Test
+  void anOrderThatFitsNowhereIsRefused() throws IOException {
+    start(1, "");
+    publish("encore", 10, 1);
+
+    assertThat(lumen(3, "warm", "encore", "--no-wait")).contains("holds 1 MB");
+
+    assertThat(lumen(0, "warm")).doesNotContain("encore");
+  }
+
+  @Test
+  void theShowThatIsWantedFirstGetsTheRoomAndTheOtherIsListedAsUnmet() throws Exception {
+    start(3, "");
+    publish("late", 10, 1);
+    String soon = publish("soon", 10, 2);
+    started.removeLast().close();
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    lumen(0, "warm", "late", "--no-wait", "--by=" + now.plusHours(10));
+    lumen(0, "warm", "soon", "--no-wait", "--by=" + now.plusHours(1));
+
+    startSite();
+
+    await().atMost(WAIT).until(() -> segments(soon) == 10);
+    assertThat(lumen(3, "warm")).containsPattern("late +0% +no room").contains("(soon)");
+  }
+
+  @Test
+  void aRestartDoesNotRepeatAnOlderReplace() throws Exception {
+    start(3, "");
+    String first = publish("first", 10, 1);
+    String second = publish("second", 10, 2);
+    lumen(0, "warm", "first", "--replace");
+    lumen(0, "warm", "second", "--replace");
+    started.removeLast().close();
+    Folders.delete(cached(first));
+
+    startSite();
+
+    await().atMost(WAIT).until(() -> lumen(0, "warm").matches("(?s).*first +0% +replaced.*"));
+    assertThat(segments(second)).isEqualTo(10);
+  }
+
+  @Test
+  void aSiteThatIsRefusedItsFolderLeavesTheCacheThereAlone() throws Exception {
+    start(100, "");
+    String show = publish("encore", 40, 1);
+    lumen(0, "warm", "encore");
+    Path smaller = folder.resolve("smaller.yaml");
+    Files.writeString(smaller, Files.readString(file()).replace("cache_disk_mb: 100", "cache_disk_mb: 1"));
+
+    try (Node second = new Node(smaller, "s1", Role.EDGE)) {
+      assertThatThrownBy(() -> new EdgeServer(second, new Auction(), null))
+          .hasMessageContaining("already running");
+      await().during(Duration.ofSeconds(1)).until(() -> segments(show) == 40);
+    }
+  }
+
+  @Test
   void aSlowWarmingIsListedUntilItIsCancelled() throws IOException {
     start(100, "");
     publish("encore", 10, 1);
@@ -155,6 +241,7 @@ class WarmIT {
     start(100, "");
     String show = publish("encore", 64, 1);
     lumen(0, "warm", "encore");
+    lumen(0, "warm", "encore", "--cancel");
     started.removeLast().close();
     long bytes = 0;
     for (int extent = 0; extent < 4; extent++) {

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.edge.cache.machine.placement.OwnPart;
+import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
@@ -221,15 +223,19 @@ public final class Cache implements TileSource, AutoCloseable {
     return ask(waiter -> waiter.done().accept(machine.takeWatchedSeconds()));
   }
 
-  /** See {@link CacheMachine#reserveDisk}. */
-  public void reserveDisk(long bytes) {
-    thread.execute(() -> machine.reserveDisk(bytes));
+  /** See {@link CacheMachine#pin}. */
+  public void pin(List<Pin> highestFirst) {
+    thread.execute(() -> machine.pin(highestFirst));
   }
 
-  /** About how much disk a show takes, whole. */
-  public static long diskBytes(Manifest manifest) {
+  public CompletableFuture<OwnPart> ownPart(Manifest show) {
+    return ask(waiter -> waiter.done().accept(machine.ownPart(show.id(), show.segments())));
+  }
+
+  /** About how much disk so many whole segments of a show take. */
+  public static long diskBytes(Manifest manifest, int segments) {
     double bytes = SegmentExtents.OVERHEAD_BYTES + manifest.bitrates().segmentBytes();
-    return (long) (bytes * manifest.segments());
+    return (long) (bytes * segments);
   }
 
   /** The most that indexes have taken of the heap. */

@@ -55,14 +55,22 @@ public final class WarmCommand implements Callable<Integer> {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
   private static final Duration STALL = Duration.ofSeconds(30);
 
-  /** A command that waits begins the warming itself, once it has seen what each site holds. */
-  private static final Duration HEAD_START = Duration.ofSeconds(5);
-
   /** A site's answer, in segments. */
   record Warming(int done, int total) {}
 
-  /** A show that a site has warmed, and how much of it is still there. */
-  record Held(String id, String title, Instant warmed, int percent, @Nullable Boolean underWay) {}
+  /** A show that a site has warmed or is to warm, how much of it is there, and why no more. */
+  record Held(String id, String title, Instant warmed, int percent, @Nullable Boolean underWay, @Nullable String hindrance, @Nullable Boolean lacksRoom) {
+    boolean isUnmet() {
+      return Boolean.TRUE.equals(lacksRoom);
+    }
+
+    String state() {
+      if (hindrance != null) {
+        return isUnmet() ? "no room" : Excerpt.of(hindrance);
+      }
+      return Boolean.TRUE.equals(underWay) ? "under way" : warmed.truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+  }
 
   @Mixin private ClusterArgument clusterFile;
 
@@ -133,7 +141,7 @@ public final class WarmCommand implements Callable<Integer> {
                   status,
                   cancel
                       ? cancel(log, client, sites, id)
-                      : give(log, client, sites, order(id, sites), newestFirst));
+                      : give(log, client, sites, id, newestFirst));
         }
         return status;
       }
@@ -159,7 +167,7 @@ public final class WarmCommand implements Callable<Integer> {
   private WarmOrder order(String id, List<Member> sites) {
     long nowMs = System.currentTimeMillis();
     long fromMs =
-        at != null ? at.toInstant().toEpochMilli() : noWait ? 0 : nowMs + HEAD_START.toMillis();
+        at != null ? at.toInstant().toEpochMilli() : noWait ? 0 : nowMs + WarmOrder.HEAD_START.toMillis();
     return new WarmOrder(
         id,
         only.isEmpty() ? List.of() : sites.stream().map(Member::id).toList(),
@@ -175,13 +183,21 @@ public final class WarmCommand implements Callable<Integer> {
       ControlClient log,
       OperatorClient client,
       List<Member> sites,
-      WarmOrder order,
+      String id,
       List<String> wanted) {
+    RoomForecast room = RoomForecast.ask(client, sites, path(order(id, sites), "/room"));
+    if (room.fitsNowhere()) {
+      complain(room.shortages());
+      return ExitStatus.FAILED;
+    }
+    // Made anew, since the wait must not use up its head start.
+    WarmOrder order = order(id, sites);
     CompletableFuture<Outcome> kept = PlacementState.order(log, order);
     if (noWait || at != null) {
       kept.join().orThrow();
       spec.commandLine().getOut().println("The sites will warm show " + order.show() + ".");
-      return ExitStatus.OK;
+      complain(room.shortages());
+      return room.shortages().isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
     }
     int status = warmAll(client, sites, order, wanted);
     if (!(kept.join() instanceof Outcome.Committed)) {
@@ -235,6 +251,7 @@ public final class WarmCommand implements Callable<Integer> {
 
   private int list(OperatorClient client, List<Member> sites) {
     Table table = new Table("SITE", "TITLE", "ON DISK", "WARMED", "ID");
+    List<String> unmet = new ArrayList<>();
     List<NodePoll.Answer<List<Held>>> answers = NodePoll.ask(sites, site -> held(client, site));
     for (NodePoll.Answer<List<Held>> answer : answers) {
       for (Held held : Objects.requireNonNullElse(answer.value(), List.<Held>of())) {
@@ -242,29 +259,21 @@ public final class WarmCommand implements Callable<Integer> {
             answer.node().id(),
             held.title,
             held.percent + "%",
-            Boolean.TRUE.equals(held.underWay)
-                ? "under way"
-                : held.warmed.truncatedTo(ChronoUnit.SECONDS).toString(),
+            held.state(),
             held.id);
+        if (held.isUnmet()) {
+          unmet.add(answer.node().id() + " cannot warm " + held.title + ": " + held.hindrance);
+        }
       }
     }
     table.listing().lines().forEach(spec.commandLine().getOut()::println);
-    return printFailures(answers) == 0 ? ExitStatus.OK : ExitStatus.FAILED;
+    complain(unmet);
+    return printFailures(answers) == 0 && unmet.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
   private int warmAll(
       OperatorClient client, List<Member> sites, WarmOrder order, List<String> wanted) {
-    String path =
-        PATH
-            + "/"
-            + order.show()
-            + "?given_ms="
-            + order.givenMs()
-            + "&by_ms="
-            + order.byMs()
-            + "&mbps="
-            + order.mbps()
-            + (replace ? "" : "&spare_recent=1");
+    String path = path(order, "");
     Map<String, Integer> done = new ConcurrentHashMap<>();
     List<NodePoll.Answer<List<String>>> answers;
     try (Progress progress = new Progress("Warming")) {
@@ -318,9 +327,18 @@ public final class WarmCommand implements Callable<Integer> {
   private <T> int printFailures(List<NodePoll.Answer<T>> answers) {
     List<String> failures =
         answers.stream().map(NodePoll.Answer::failure).filter(Objects::nonNull).toList();
+    complain(failures);
+    return failures.size();
+  }
+
+  private void complain(List<String> failures) {
     failures.forEach(
         failure -> spec.commandLine().getErr().println("lumen: " + Excerpt.of(failure)));
-    return failures.size();
+  }
+
+  private static String path(WarmOrder order, String route) {
+    return "%s/%s%s?given_ms=%s&from_ms=%s&by_ms=%s&mbps=%s%s"
+        .formatted(PATH, order.show(), route, order.givenMs(), order.fromMs(), order.byMs(), order.mbps(), order.replace() ? "" : "&spare_recent=1");
   }
 
   private List<Held> held(OperatorClient client, String site) throws IOException {

@@ -136,8 +136,7 @@ public final class EdgeServer {
     Warmer warmer =
         new Warmer(
             cache,
-            new WarmedShows(node.dataFolder().resolve("warmed.json")),
-            () -> node.cluster().site(node.id()).machines().count());
+            new WarmedShows(node.dataFolder().resolve("warmed.json")));
     warmer.addTo(node.routes());
     node.own(
         new SitePlacement(

@@ -29,6 +29,9 @@ public record WarmOrder(
    */
   public static final Duration RECENT = Duration.ofHours(12);
 
+  /** A command that waits begins the warming itself, once it has seen what each site holds. */
+  public static final Duration HEAD_START = Duration.ofSeconds(5);
+
   public static final double MAX_MBPS = 1_000_000;
 
   public WarmOrder {
@@ -38,6 +41,11 @@ public record WarmOrder(
     if (!(mbps >= 0 && mbps <= MAX_MBPS)) {
       throw new BadInputException("a warming's rate is at most 1,000,000 Mbps, and not negative");
     }
+  }
+
+  /** When it comes into force, which says which of two orders is the later. */
+  public long sinceMs() {
+    return Math.max(givenMs, fromMs - HEAD_START.toMillis());
   }
 
   public boolean holdsFor(String edge, long nowMs) {

@@ -1,5 +1,10 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.edge.cache.machine.port.ExtentName;
+import com.lumendome.edge.cache.machine.placement.OwnPart;
+import com.lumendome.edge.cache.machine.disk.Pin;
+import java.util.BitSet;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
 import com.lumendome.edge.cache.machine.fetch.Need;
@@ -72,6 +77,7 @@ public final class CacheMachine implements TileSource {
   private final PeerDesk peers;
   private final Placer placer;
   private final ShowLoader.Tools tools;
+  private List<Pin> pins = List.of();
   private DoubleSupplier shareBytesPerSecond = () -> 0;
 
   // What the site has asked for lately of shows that are not open. A race only repeats a wish.
@@ -142,6 +148,7 @@ public final class CacheMachine implements TileSource {
   /** The same for the edges that feed each other. */
   public void useSites(FeedingFleet fleet) {
     remotes.useSites(fleet);
+    pin(pins);
     outbox.useFillLink(
         fleet.hasFillLink() ? SendQueue.usableBytesPerSecond(fleet.self().mbps()) : 0);
   }
@@ -291,9 +298,24 @@ public final class CacheMachine implements TileSource {
     disk.recheck(ids, done);
   }
 
-  /** For the next minute, other shows' base layers give way to so many bytes of warmed ones. */
-  public void reserveDisk(long bytes) {
-    disk.reserve(bytes);
+  /** Sets which shows eviction spares. */
+  public void pin(List<Pin> highestFirst) {
+    pins = highestFirst;
+    disk.pin(pins, extent -> keeps(extent.show(), extent.segment(0).segment()));
+  }
+
+  public OwnPart ownPart(Digest show, int segments) {
+    BitSet own = new BitSet();
+    for (int first = 0; first < segments; first += ExtentName.SEGMENTS) {
+      own.set(first, Math.min(segments, first + ExtentName.SEGMENTS), keeps(show, first));
+    }
+    int count = own.cardinality();
+    own.andNot(disk.wholeOf(show));
+    return new OwnPart(count, own.isEmpty());
+  }
+
+  private boolean keeps(Digest show, int segment) {
+    return remotes.owners.owns(show, segment, OwnerRank.SITE);
   }
 
   /** Sets which shows are not to be loaded, though a cache or a neighbor may still have them. */

@@ -60,13 +60,13 @@ public final class SitePlacement implements AutoCloseable {
   public SitePlacement(String edge, IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
     this.log = log;
     this.cache = cache;
-    every(
-        Duration.ofSeconds(1), () -> warmer.follow(orders(log, edge, System.currentTimeMillis())));
+    timer.scheduleWithFixedDelay(
+        () -> warmer.follow(atMs -> orders(log, edge, atMs), log.caughtUp()), 0, 1, TimeUnit.SECONDS);
     every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }
 
-  /** Those that hold now. */
+  /** Those that hold at that time. */
   static List<WarmOrder> orders(ControlLog log, String edge, long nowMs) {
     ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
     List<WarmOrder> orders = new ArrayList<>(log.part(PlacementState.KIND).orders());

@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.shows;
 
+import com.lumendome.node.placement.WarmOrder;
+import java.util.Optional;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
@@ -32,11 +34,20 @@ public final class WarmedShows {
    *
    * @param bytes what the show then took on disk
    * @param whole true if that was all of it. Version 0.4.0 did not check
+   * @param orderedMs when its order came into force. Versions up to 0.6.0 did not note that
    */
-  record Warmed(String id, String title, long bytes, Instant at, @Nullable Boolean whole) {
+  record Warmed(String id, String title, long bytes, Instant at, @Nullable Boolean whole, @Nullable Long orderedMs) {
     Warmed {
       Json.requirePresent(id, title, at);
       Digest.parse(id);
+    }
+
+    long sinceMs() {
+      return orderedMs != null ? orderedMs : at.toEpochMilli();
+    }
+
+    boolean fulfils(WarmOrder order) {
+      return sinceMs() >= order.sinceMs();
     }
   }
 
@@ -61,6 +72,10 @@ public final class WarmedShows {
       }
     }
     return oldestFirst;
+  }
+
+  Optional<Warmed> find(String id) {
+    return all().stream().filter(it -> it.id.equals(id)).findFirst();
   }
 
   synchronized void add(Warmed latest) {

@@ -1,266 +1,150 @@
 package com.lumendome.edge.server.shows;
 
+import com.lumendome.media.Manifest;
 import com.lumendome.edge.cache.Cache;
+import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.media.BadInputException;
+import com.lumendome.edge.server.shows.WarmPlan.Claim;
+import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Manifest;
-import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.Request;
-import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.placement.WarmOrder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Puts whole shows on disk before their showing, behind every fetch that a viewer waits for. */
+/**
+ * Carries out the {@link WarmPlan}. It pins the shows that fit, and fetches what the disks lack of
+ * the ordered ones, behind every fetch that a viewer waits for.
+ */
 public final class Warmer {
   private static final int MAX_JOBS = 8;
 
   /** After a failure, an order of the control log is tried again this much later. */
-  private static final Duration RETRY = Duration.ofMinutes(1);
+  private static final Duration RETRY = Duration.ofSeconds(20);
 
-  /** The same if the disk has lost a part, since each try may fetch the whole show. */
-  private static final Duration RETRY_IF_FULL = Duration.ofHours(4);
+  /** The same if the disks have less room than they should, since a try evicts all that it can. */
+  private static final Duration RETRY_IF_FULL = Duration.ofMinutes(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(Warmer.class);
-
-  private final Cache cache;
-  private final WarmedShows warmed;
-  private final Map<Digest, Job> jobs = new HashMap<>(); // guarded by this
-
-  /** When to look again at each of the log's orders. */
-  private final Map<OrderKey, Instant> nextLooks = new ConcurrentHashMap<>();
-
-  private final Set<OrderKey> followed = new HashSet<>(); // guarded by this
-
-  private final IntSupplier machines;
-
-  private record OrderKey(String show, long givenMs) {
-    OrderKey(WarmOrder order) {
-      this(order.show(), order.givenMs());
-    }
-  }
 
   /** In segments. */
   public record Progress(int done, int total) {}
 
-  /** A show that was warmed or is being warmed, and how much of it is on disk. */
-  record Held(String id, String title, Instant warmed, int percent, boolean underWay) {}
+  /**
+   * How one show stands.
+   *
+   * @param progress if it is being fetched
+   * @param hindrance why it is not, although an order wants more of it
+   * @param lacksRoom whether the operator must act on that
+   */
+  record Standing(Claim claim, @Nullable Progress progress, @Nullable String hindrance, boolean lacksRoom) {}
 
-  /** {@code roomBytes} is for the show, and for those that it must leave alone. */
+  /** {@code isNamed} unless its caller gave no time by which to know the order again. */
   private record Job(
-      WarmOrder order,
-      Manifest manifest,
-      PlacementJob work,
-      CompletableFuture<Optional<Answer.Failed>> noted,
-      long roomBytes) {
+      WarmOrder order, boolean isNamed, int segments, PlacementJob work, CompletableFuture<Optional<Answer.Failed>> noted) {
+    boolean runs() {
+      return !noted.isDone();
+    }
+
+    Progress progress() {
+      return new Progress(Math.min(work.done(), segments - 1), segments);
+    }
+
     /** A caller that names no order must not be told the end of somebody else's. */
-    boolean standsFor(WarmOrder other) {
-      boolean stale = noted.isDone() && other.givenMs() == 0 && order.givenMs() != 0;
-      return !stale && order.givenMs() >= other.givenMs();
+    boolean standsFor(WarmOrder other, boolean otherIsNamed) {
+      return otherIsNamed ? isNamed && order.givenMs() >= other.givenMs() : runs() || !isNamed;
     }
   }
 
-  /** {@code machines} tells how many this site has, each of which holds its part of a show. */
-  public Warmer(Cache cache, WarmedShows warmed, IntSupplier machines) {
-    this.machines = machines;
+  /** An order's last failure. */
+  private record Setback(WarmOrder order, Answer.Failed failure, long retryAtMs) {
+    boolean isLackOfRoom() {
+      return failure.reason() == Answer.Reason.DISK_FULL;
+    }
+  }
+
+  private final Cache cache;
+  private final WarmedShows warmed;
+  private final WarmClaims claims;
+  private final Map<String, Setback> setbacks = new ConcurrentHashMap<>();
+  private volatile LongFunction<List<WarmOrder>> ordersAt = _ -> List.of();
+
+  // Guarded by this. A job that has ended stays only so that its caller can be told.
+  private final Map<String, Job> jobs = new HashMap<>();
+  private List<WarmOrder> followed = List.of();
+  private List<Pin> pins = List.of();
+
+  public Warmer(Cache cache, WarmedShows warmed) {
     this.cache = cache;
     this.warmed = warmed;
+    claims = new WarmClaims(cache, warmed);
   }
 
   public void addTo(Routes routes) {
-    routes
-        .get("/v1/warm", Access.OPERATOR, _ -> Response.json(held()))
-        .post(
-            "/v1/warm/{show}", Access.OPERATOR, request -> Response.json(progress(order(request))))
-        .post(
-            "/v1/warm/{show}/cancel",
-            Access.OPERATOR,
-            request -> Response.json(cancel(Digest.parse(request.path("show")))));
-  }
-
-  /** The command names the order that it has given the log too, so that it is carried out once. */
-  private static WarmOrder order(Request request) {
-    try {
-      long givenMs = request.query("given_ms").map(Long::parseLong).orElse(0L);
-      return new WarmOrder(
-          Digest.parse(request.path("show")).toString(),
-          List.of(),
-          givenMs,
-          0,
-          request.query("by_ms").map(Long::parseLong).orElse(System.currentTimeMillis()),
-          request.query("mbps").map(Double::parseDouble).orElse(0.0),
-          request.query("spare_recent").isEmpty());
-    } catch (NumberFormatException e) {
-      throw new BadInputException("given_ms, by_ms and mbps take numbers");
-    }
+    new WarmingDesk(this, cache, warmed, System::currentTimeMillis).addTo(routes);
   }
 
   /**
-   * Takes the log's orders that hold now. It starts the new ones, and stops those that have gone.
+   * Makes one pass.
+   *
+   * @param ordersAt gives the log's orders that hold at a time
+   * @param caughtUp if false they may be out of date, and only keep what they have already brought
    */
-  void follow(List<WarmOrder> orders) {
-    for (WarmOrder order : due(orders)) {
-      try {
-        if (isCarriedOut(order)) {
-          lookAgain(order, Instant.MAX);
-        } else {
-          begin(order, manifest(order));
-        }
-      } catch (HttpError e) {
-        LOG.warn("cannot warm show {} yet: {}", order.show(), e.getMessage());
+  void follow(LongFunction<List<WarmOrder>> ordersAt, boolean caughtUp) {
+    this.ordersAt = ordersAt;
+    long nowMs = System.currentTimeMillis();
+    setbacks.values().removeIf(it -> it.retryAtMs <= nowMs);
+    List<WarmOrder> orders = ordersAt.apply(nowMs).stream().filter(it -> caughtUp || fulfilment(it).isPresent()).toList();
+    for (WarmOrder order : orders) {
+      if (caughtUp && setback(order).isEmpty()) {
+        learnSize(order);
       }
     }
-  }
-
-  private synchronized List<WarmOrder> due(List<WarmOrder> orders) {
-    Set<OrderKey> keys = orders.stream().map(OrderKey::new).collect(Collectors.toSet());
-    followed.removeAll(keys);
-    jobs.values().stream()
-        .filter(job -> followed.contains(new OrderKey(job.order)))
-        .toList()
-        .forEach(job -> job.work.cancel());
-    long recentMs = System.currentTimeMillis() - WarmOrder.RECENT.toMillis();
-    nextLooks
-        .keySet()
-        .removeIf(key -> !keys.contains(key) && (followed.contains(key) || key.givenMs < recentMs));
-    followed.clear();
-    followed.addAll(keys);
-    Instant now = Instant.now();
-    List<WarmOrder> due =
-        orders.stream()
-            .filter(it -> nextLooks.getOrDefault(new OrderKey(it), Instant.MIN).isBefore(now))
-            .toList();
-    due.forEach(order -> lookAgain(order, now.plus(RETRY)));
-    return due;
-  }
-
-  private void lookAgain(WarmOrder order, Instant at) {
-    if (order.givenMs() != 0) {
-      nextLooks.put(new OrderKey(order), at);
+    try {
+      carryOut(orders, caughtUp, nowMs);
+    } catch (HttpError e) {
+      LOG.warn("cannot plan the warming now: {}", e.getMessage());
     }
   }
 
-  /** What has been evicted since is not fetched again, unless nothing at all is left. */
-  private boolean isCarriedOut(WarmOrder order) {
-    return warmed.all().stream()
-        .anyMatch(
-            it ->
-                it.id().equals(order.show())
-                    && it.at().toEpochMilli() >= order.givenMs()
-                    && left(it, bytesOnDisk()) > 0);
-  }
-
-  /** Returns whether it was under way. */
-  private synchronized boolean cancel(Digest show) {
-    Job job = jobs.get(show);
-    boolean underWay = job != null && !job.noted.isDone();
-    if (job != null) {
-      job.work.cancel();
-    }
-    return underWay;
-  }
-
-  private List<Held> held() {
-    Map<Digest, Long> onDisk = bytesOnDisk();
-    Map<String, Held> underWay = underWay();
-    Stream<Held> finished =
-        warmed.all().stream()
-            .filter(show -> !underWay.containsKey(show.id()))
-            .filter(show -> onDisk.containsKey(Digest.parse(show.id())))
-            .map(
-                show ->
-                    new Held(
-                        show.id(),
-                        show.title(),
-                        show.at(),
-                        (int) (100 * left(show, onDisk) / Math.max(1, wholeBytes(show))),
-                        false));
-    return Stream.concat(finished, underWay.values().stream()).toList();
-  }
-
-  private synchronized Map<String, Held> underWay() {
-    return jobs.values().stream()
-        .filter(job -> !job.noted.isDone())
-        .collect(
-            Collectors.toMap(
-                job -> job.order.show(),
-                job ->
-                    new Held(
-                        job.order.show(),
-                        job.manifest.title(),
-                        Instant.now(),
-                        Math.min(99, 100 * job.work.done() / job.manifest.segments()),
-                        true)));
-  }
-
-  private long diskBytes(Manifest manifest) {
-    return Cache.diskBytes(manifest) / machines.getAsInt();
-  }
-
-  private Map<Digest, Long> bytesOnDisk() {
-    return Answers.await(
-        cache.showBytesOnDisk(warmed.all().stream().map(it -> Digest.parse(it.id())).toList()));
-  }
-
-  /** An estimate if its warming was not checked, or all that is known if no source has the show. */
-  private long wholeBytes(WarmedShows.Warmed show) {
-    if (Boolean.TRUE.equals(show.whole())) {
-      return show.bytes();
-    }
-    return Answers.await(
-        cache
-            .catalog(Digest.parse(show.id()))
-            .thenApply(catalog -> Math.max(show.bytes(), diskBytes(catalog.manifest())))
-            .exceptionally(_ -> show.bytes()));
-  }
-
-  private static long left(WarmedShows.Warmed show, Map<Digest, Long> onDisk) {
-    return Math.min(show.bytes(), onDisk.getOrDefault(Digest.parse(show.id()), 0L));
-  }
-
-  /** Throws status 507 if the show cannot fit. */
-  private Manifest manifest(WarmOrder order) {
-    Manifest manifest = Answers.await(cache.catalog(Digest.parse(order.show()))).manifest();
-    long neededMb = diskBytes(manifest) >> 20;
-    if (diskBytes(manifest) > cache.diskLimitBytes()) {
-      long limitMb = cache.diskLimitBytes() >> 20;
-      throw new HttpError(
-          507, "the show takes " + neededMb + " MB, and the disk cache holds " + limitMb + " MB");
-    }
-    return manifest;
+  private synchronized void carryOut(List<WarmOrder> orders, boolean caughtUp, long nowMs) {
+      running()
+          .filter(job -> caughtUp && isAmong(followed, job.order) && !isAmong(orders, job.order))
+          .forEach(job -> job.work.cancel());
+      followed = orders;
+      WarmPlan plan = plan(standing(followed), nowMs);
+      enforce(plan);
+      if (caughtUp) {
+        startWork(plan);
+      }
   }
 
   /**
    * Starts, or tells how far it has come. A job's end is told once, so the next call starts anew,
    * which checks what is on disk and fetches only what has gone.
    */
-  private Progress progress(WarmOrder order) {
-    Job job = begin(order, manifest(order));
-    int segments = job.manifest.segments();
-    if (!job.noted.isDone()) {
-      return new Progress(Math.min(job.work.done(), segments - 1), segments);
+  Progress progress(WarmOrder order, boolean isNamed) {
+    claims.learn(order.show());
+    Job job = jobFor(order, isNamed);
+    if (job.runs()) {
+      return job.progress();
     }
     synchronized (this) {
-      jobs.remove(job.manifest.id(), job);
+      jobs.remove(order.show(), job);
     }
     Answers.await(job.noted)
         .ifPresent(
@@ -273,106 +157,212 @@ public final class Warmer {
                   },
                   failed.cause());
             });
-    return new Progress(segments, segments);
+    return new Progress(job.segments, job.segments);
+  }
+
+  /**
+   * Looks ahead to when a new order's show is wanted, and throws status 507 if it would not fit.
+   *
+   * @return the titles of other orders that it would leave unmet
+   */
+  List<String> foresee(WarmOrder order) {
+    long atMs = Math.max(order.byMs(), System.currentTimeMillis());
+    List<WarmOrder> others = standing(ordersAt.apply(atMs));
+    claims.learn(order.show());
+    others.forEach(this::learnSize);
+    WarmPlan after = planWith(order, others, atMs);
+    return plan(others, atMs).kept().stream()
+        .filter(it -> it.byMs() - WarmOrder.RECENT.toMillis() < atMs)
+        .filter(it -> after.leftOut(it.show()).isPresent() && !after.isReplaced(it))
+        .map(Claim::title)
+        .toList();
+  }
+
+  /** Of each show that is ordered or was warmed. */
+  synchronized List<Standing> standings() {
+    List<Claim> all = claims.of(standing(followed));
+    WarmPlan plan = planOf(all, System.currentTimeMillis());
+    return all.stream().map(claim -> standingOf(claim, plan)).toList();
+  }
+
+  private Standing standingOf(Claim claim, WarmPlan plan) {
+    Job job = jobs.get(claim.show());
+    if (job != null && job.runs()) {
+      return new Standing(claim, job.progress(), null, false);
+    }
+    if (!claim.needsWork()) {
+      return new Standing(claim, null, null, false);
+    }
+    if (plan.leftOut(claim.show()).isPresent()) {
+      return plan.isReplaced(claim)
+          ? new Standing(claim, null, "replaced", false)
+          : new Standing(claim, null, plan.lackOfRoom(claim), true);
+    }
+    return setback(claim)
+        .map(it -> new Standing(claim, null, it.failure.cause(), it.isLackOfRoom()))
+        .orElse(new Standing(claim, null, "waiting", false));
+  }
+
+  /** These orders of the log, and those that are being carried out, which it may not have. */
+  private synchronized List<WarmOrder> standing(List<WarmOrder> ofLog) {
+    return Stream.concat(ofLog.stream(), running().map(Job::order)).toList();
+  }
+
+  private WarmPlan plan(List<WarmOrder> orders, long atMs) {
+    return planOf(claims.of(orders), atMs);
+  }
+
+  /** The part of a show that has never fitted is not kept, since it would fill the disk. */
+  private WarmPlan planOf(List<Claim> all, long atMs) {
+    return new WarmPlan(
+        all.stream().filter(it -> it.wasFulfilled() || setback(it).filter(Setback::isLackOfRoom).isEmpty()).toList(),
+        cache.diskLimitBytes(),
+        atMs);
+  }
+
+  /** Throws status 507 if the plan leaves the order out. */
+  private WarmPlan planWith(WarmOrder order, List<WarmOrder> others, long atMs) {
+    WarmPlan plan = plan(Stream.concat(others.stream(), Stream.of(order)).toList(), atMs);
+    Optional<Claim> leftOut = plan.leftOut(order.show());
+    if (leftOut.isPresent()) {
+      throw new HttpError(507, plan.lackOfRoom(leftOut.get()));
+    }
+    return plan;
+  }
+
+  private void enforce(WarmPlan plan) {
+    running().forEach(job -> plan.leftOut(job.order.show()).map(plan::lackOfRoom).ifPresent(job.work::cancel));
+    if (!pins.equals(plan.pins())) {
+      pins = plan.pins();
+      cache.pin(pins);
+    }
+  }
+
+  /** If there are not places for all, the shows that are wanted first get them. */
+  private void startWork(WarmPlan plan) {
+    List<Claim> due =
+        plan.kept().stream()
+            .filter(it -> runs(it.show()) || (it.needsWork() && claims.knows(it.show()) && setback(it).isEmpty()))
+            .sorted(Comparator.comparingLong(Claim::byMs))
+            .toList();
+    for (Claim claim : due.subList(0, Math.min(due.size(), MAX_JOBS))) {
+      if (!runs(claim.show())) {
+        WarmOrder order = claim.latest().orElseThrow();
+        Job earlier = jobs.get(claim.show());
+        boolean again = claim.wasFulfilled() || (earlier != null && earlier.standsFor(order, true));
+        start(order, true, again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
+      }
+    }
   }
 
   /** A later order takes the place of one that is under way, so that its rate holds. */
-  private synchronized Job begin(WarmOrder order, Manifest manifest) {
-    Job known = jobs.get(manifest.id());
-    if (known != null && known.standsFor(order)) {
+  private synchronized Job jobFor(WarmOrder order, boolean isNamed) {
+    Job known = jobs.get(order.show());
+    if (known != null && known.standsFor(order, isNamed)) {
       return known;
     }
-    if (jobs.size() >= MAX_JOBS) {
-      jobs.values().removeIf(job -> job.noted.isDone());
-    }
-    if (jobs.size() >= MAX_JOBS && known == null) {
+    if (running().count() >= MAX_JOBS && !runs(order.show())) {
       throw new HttpError(429, "a site warms at most " + MAX_JOBS + " shows at once");
     }
-    long roomBytes = order.replace() ? diskBytes(manifest) : roomWithRecent(manifest);
-    cancel(manifest.id());
+    setbacks.remove(order.show());
+    enforce(planWith(order, standing(followed), System.currentTimeMillis()));
+    cancel(order.show());
+    return start(order, isNamed, PlacementJob.Kind.ORDERED);
+  }
+
+  /** Returns whether it was under way. */
+  synchronized boolean cancel(String show) {
+    boolean underWay = runs(show);
+    Optional.ofNullable(jobs.get(show)).ifPresent(job -> job.work.cancel());
+    return underWay;
+  }
+
+  private Job start(WarmOrder order, boolean isNamed, PlacementJob.Kind kind) {
+    Manifest manifest = claims.manifest(order.show());
+    // A site's machines share the rate as they share the show.
+    double share = Math.max(1.0, Answers.await(cache.ownPart(manifest)).segments()) / manifest.segments();
     CompletableFuture<Optional<Answer.Failed>> ended = new CompletableFuture<>();
     PlacementJob work =
         new PlacementJob(
             manifest.id(),
-            PlacementJob.Kind.ORDERED,
+            kind,
             order.byMs(),
-            order.mbps() > 0
-                ? order.mbps() * 1e6 / 8 / machines.getAsInt()
-                : Double.POSITIVE_INFINITY,
+            order.mbps() > 0 ? order.mbps() * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
-    lookAgain(order, Instant.MAX);
     Job job =
         new Job(
             order,
-            manifest,
+            isNamed,
+            manifest.segments(),
             work,
-            ended.whenCompleteAsync(
-                (failure, _) -> note(order, manifest, failure), Thread::startVirtualThread),
-            roomBytes);
-    jobs.put(manifest.id(), job);
-    keepRoom(job);
+            new CompletableFuture<>());
+    ended.thenAcceptAsync(failure -> finish(job, manifest, failure), Thread::startVirtualThread);
+    jobs.put(order.show(), job);
     cache.place(work);
     return job;
   }
 
-  /** A reservation lasts a minute. */
-  private synchronized void keepRoom(Job job) {
-    if (!job.noted.isDone()) {
-      cache.reserveDisk(
-          jobs.values().stream()
-              .filter(it -> !it.noted.isDone())
-              .mapToLong(Job::roomBytes)
-              .max()
-              .orElse(0));
-      CompletableFuture.delayedExecutor(20, TimeUnit.SECONDS, Thread::startVirtualThread)
-          .execute(() -> keepRoom(job));
+  /** Under the lock, so that no plan sees a job's end without what it has left. */
+  private synchronized void finish(Job job, Manifest manifest, Optional<Answer.Failed> failure) {
+    try {
+      failure.ifPresentOrElse(it -> noteSetback(job.order, it), () -> noteWarm(job.order, manifest));
+    } finally {
+      job.noted.complete(failure);
     }
   }
 
-  /** Throws status 507 if the disk cache is smaller. */
-  private long roomWithRecent(Manifest manifest) {
-    Map<Digest, Long> onDisk = bytesOnDisk();
-    Map<String, Long> bytes = new HashMap<>();
-    Set<String> titles = new TreeSet<>();
-    for (WarmedShows.Warmed show : warmed.all()) {
-      if (show.at().plus(WarmOrder.RECENT).isAfter(Instant.now()) && left(show, onDisk) > 0) {
-        bytes.put(show.id(), left(show, onDisk));
-        titles.add(show.title());
-      }
-    }
-    for (Job job : jobs.values()) {
-      if (!job.noted.isDone()) {
-        bytes.put(job.manifest.id().toString(), diskBytes(job.manifest));
-        titles.add(job.manifest.title());
-      }
-    }
-    bytes.putIfAbsent(manifest.id().toString(), 0L);
-    bytes.merge(manifest.id().toString(), diskBytes(manifest), Math::max);
-    long roomBytes = bytes.values().stream().mapToLong(n -> n).sum();
-    if (roomBytes > cache.diskLimitBytes()) {
-      throw new HttpError(
-          507,
-          "its disk cache of %d MB has no room beside what was warmed in the last %d hours (%s). Raise cache_disk_mb, or add --replace"
-              .formatted(
-                  cache.diskLimitBytes() >> 20,
-                  WarmOrder.RECENT.toHours(),
-                  String.join(", ", titles)));
-    }
-    return roomBytes;
+  private Stream<Job> running() {
+    return jobs.values().stream().filter(Job::runs);
   }
 
-  private void note(WarmOrder order, Manifest whole, Optional<Answer.Failed> failure) {
-    if (failure.isPresent()) {
-      LOG.warn("the warming of show {} has ended: {}", whole.id(), failure.get().cause());
-      lookAgain(
-          order,
-          Instant.now()
-              .plus(failure.get().reason() == Answer.Reason.DISK_FULL ? RETRY_IF_FULL : RETRY));
-      return;
+  private boolean runs(String show) {
+    Job job = jobs.get(show);
+    return job != null && job.runs();
+  }
+
+  private void learnSize(WarmOrder order) {
+    try {
+      if (!claims.knows(order.show())) {
+        claims.learn(order.show());
+      }
+    } catch (HttpError e) {
+      noteSetback(order, new Answer.Failed(Answer.Reason.REFUSED, String.valueOf(e.getMessage())));
     }
-    long bytes = cache.showBytesOnDisk(List.of()).join().getOrDefault(whole.id(), 0L);
+  }
+
+  private Optional<Setback> setback(Claim claim) {
+    return claim.latest().flatMap(this::setback);
+  }
+
+  private Optional<Setback> setback(WarmOrder order) {
+    return Optional.ofNullable(setbacks.get(order.show())).filter(it -> it.order.sinceMs() >= order.sinceMs());
+  }
+
+  private void noteSetback(WarmOrder order, Answer.Failed failure) {
+    LOG.warn("the warming of show {} has stopped: {}", order.show(), failure.cause());
+    Duration rest = failure.reason() == Answer.Reason.DISK_FULL ? RETRY_IF_FULL : RETRY;
+    setbacks.put(order.show(), new Setback(order, failure, System.currentTimeMillis() + rest.toMillis()));
+  }
+
+  /** A refill does not make a show newer than it was. */
+  private void noteWarm(WarmOrder order, Manifest manifest) {
+    Optional<Warmed> before = fulfilment(order);
     warmed.add(
-        new WarmedShows.Warmed(whole.id().toString(), whole.title(), bytes, Instant.now(), true));
-    LOG.info("warmed show {}", whole.id());
+        new Warmed(
+            order.show(),
+            manifest.title(),
+            cache.showBytesOnDisk(List.of()).join().getOrDefault(manifest.id(), 0L),
+            before.map(Warmed::at).orElse(Instant.now()),
+            true,
+            before.map(Warmed::sinceMs).orElse(order.sinceMs())));
+    LOG.info("warmed show {}", order.show());
+  }
+
+  private Optional<Warmed> fulfilment(WarmOrder order) {
+    return warmed.find(order.show()).filter(it -> it.fulfils(order));
+  }
+
+  private static boolean isAmong(List<WarmOrder> orders, WarmOrder order) {
+    return orders.stream().anyMatch(it -> it.show().equals(order.show()) && it.givenMs() == order.givenMs());
   }
 }

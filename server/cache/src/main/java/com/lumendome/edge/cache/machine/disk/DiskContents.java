@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine.disk;
 
+import java.util.stream.Stream;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
@@ -36,7 +37,7 @@ final class DiskContents {
   /** For a disk that was mounted late, and files that could not be deleted. */
   private static final long SURVEY_EVERY_MS = 3_600_000;
 
-  /** A disk may be mounted at any time, and nothing tells of it. */
+  /** A disk may be mounted or emptied at any time, and nothing tells of it. */
   private static final long SPOT_CHECK_EVERY_MS = 30_000;
 
   private static final BitSet NONE = new BitSet(0);
@@ -58,6 +59,7 @@ final class DiskContents {
   private final int mostSeen;
   private long surveyAtMs = Long.MAX_VALUE;
   private long spotCheckAtMs;
+  private long listedAtMs;
   private boolean spotChecking;
   private boolean loaded;
   private boolean surveying;
@@ -93,6 +95,11 @@ final class DiskContents {
   /** Until then any file may be there. */
   boolean isSurveyed() {
     return surveyed;
+  }
+
+  /** Whether it has been silent for so long that what it holds should be fetched again. */
+  boolean isLost() {
+    return spotChecking && time.nowMs() - listedAtMs > SPOT_CHECK_EVERY_MS;
   }
 
   boolean hasBase(SegmentKey key) {
@@ -183,6 +190,7 @@ final class DiskContents {
     disk.list(
         show,
         there -> {
+          listedAtMs = time.nowMs();
           Set<ExtentName> names = there.stream().map(Extent::name).collect(Collectors.toSet());
           forgetAllBut(show, names);
           there.forEach(this::found);
@@ -218,7 +226,7 @@ final class DiskContents {
               () -> {
                 surveying = false;
                 surveyed = true;
-                ledger.keepLimit();
+                ledger.keepLimit(List.of());
               });
         });
   }
@@ -226,9 +234,10 @@ final class DiskContents {
   /** Looks at the few shows that cannot wait for the next survey. */
   private void spotCheck() {
     spotChecking = true;
+    listedAtMs = time.nowMs();
     spotCheckAtMs = time.nowMs() + SPOT_CHECK_EVERY_MS;
     disk.listShows(
-        there -> recheck(there.stream().filter(unwanted).iterator(), () -> spotChecking = false));
+        there -> recheck(Stream.concat(there.stream().filter(unwanted), ledger.pins.shows().stream()).iterator(), () -> spotChecking = false));
   }
 
   private void found(Extent extent) {

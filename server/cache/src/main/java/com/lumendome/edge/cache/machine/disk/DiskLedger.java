@@ -1,5 +1,9 @@
 package com.lumendome.edge.cache.machine.disk;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.Comparator;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
@@ -19,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows one disk's extents, and keeps them within its limit. A base layer stays as long as its
  * sharp tiles. Those without are spared while they take no more than their share, and a show's own
- * files go with its last extent.
+ * files go with its last extent. Pinned extents are in no order of eviction.
  */
 public final class DiskLedger {
   /** Of the default disk, enough for seven shows of two hours. */
   public static final double BASE_SHARE = 0.5;
+
+  /** The most that pins are meant to take. The rest is for the base layers in play. */
+  public static final double PINNED_SHARE = 0.97;
 
   /** An extent is judged as if it held at least so many viewers' tiles. */
   public static final int LEAST_VIEWERS = 2;
@@ -42,6 +49,8 @@ public final class DiskLedger {
     long sharpBytes;
   }
 
+  final PinnedExtents pins = new PinnedExtents();
+
   private final Map<Digest, Holding> shows = new LinkedHashMap<>();
   private final EvictionOrder<ExtentName> bases =
       new EvictionOrder<>(EvictionOrder.HALF_LIFE_MS, Double.POSITIVE_INFINITY);
@@ -51,8 +60,6 @@ public final class DiskLedger {
   private final int mostExtents;
 
   private long bytes;
-
-  private long reservedBytes;
 
   private int extents;
 
@@ -72,6 +79,11 @@ public final class DiskLedger {
 
   long freeBytes() {
     return Math.max(0, limitBytes - bytes);
+  }
+
+  /** What pins leave of this share of the limit. It may be negative. */
+  long unpinnedBytes(double share) {
+    return (long) (share * limitBytes) - pins.bytes();
   }
 
   Set<Digest> shows() {
@@ -143,6 +155,7 @@ public final class DiskLedger {
     if (before != null) {
       count(held, before, -1);
     }
+    pins.count(name, blockBytes(extent));
     if (isRanked(name)) {
       orderOf(name).add(name, extent.bytes(), before == null ? leastRankMs : rankMs(name));
     }
@@ -156,9 +169,10 @@ public final class DiskLedger {
     Extent extent = held == null ? null : held.extents.remove(name);
     if (held != null && extent != null) {
       count(held, extent, -1);
+      pins.remove(name);
       orderOf(name).remove(name);
       Extent base = name.kind() == Kind.SHARP ? find(name.as(Kind.BASE)) : null;
-      if (base != null) {
+      if (base != null && isRanked(base.name())) {
         bases.add(base.name(), base.bytes(), rankMs(name));
       }
       if (held.extents.isEmpty()) {
@@ -202,26 +216,45 @@ public final class DiskLedger {
     return all;
   }
 
-  /**
-   * Base layers are spared only as far as they leave so much to the shows that are being warmed.
-   */
-  void reserve(long byteCount) {
-    // Shows are judged by their mean rates, and files take whole blocks.
-    reservedBytes = byteCount + byteCount / 4;
+  /** An extent that loses its pin counts as viewed now. */
+  void pin(List<Pin> highestFirst, Predicate<ExtentName> isOwn, long nowMs) {
+    Set<Digest> changed = new LinkedHashSet<>(pins.shows());
+    pins.use(highestFirst, isOwn);
+    changed.addAll(pins.shows());
+    for (Digest show : changed) {
+      for (Extent extent : extentsOf(show)) {
+        ExtentName name = extent.name();
+        boolean wasPinned = pins.has(name);
+        pins.count(name, blockBytes(extent));
+        if (!isRanked(name)) {
+          orderOf(name).remove(name);
+        } else if (wasPinned) {
+          orderOf(name).add(name, extent.bytes(), (double) nowMs);
+        }
+      }
+    }
   }
 
-  void keepLimit() {
-    shrinkTo(limitBytes);
+  /** Of the pinned shows only the {@code displaced} go, and only when nothing else is left. */
+  void keepLimit(List<Digest> displaced) {
+    shrinkTo(limitBytes, displaced);
   }
 
   /** The disk has less room than the limit says, so the old must make way for the new. */
-  void giveUp(long byteCount) {
-    shrinkTo(Math.max(0, bytes - byteCount));
+  void giveUp(long byteCount, List<Digest> displaced) {
+    shrinkTo(Math.max(0, bytes - byteCount), displaced);
   }
 
-  private void shrinkTo(long mostBytes) {
+  boolean canEvict(List<Digest> displaced) {
+    return nextToGo(limitBytes, displaced) != null;
+  }
+
+  private void shrinkTo(long mostBytes, List<Digest> displaced) {
     while (bytes > mostBytes || extents > mostExtents) {
-      ExtentName next = nextToGo(mostBytes);
+      ExtentName next = nextToGo(mostBytes, displaced);
+      if (next == null) {
+        return;
+      }
       evict(next);
       ExtentName showFiles = ExtentName.ofShow(next.show());
       if (extentsOf(next.show()).size() == 1 && has(showFiles)) {
@@ -230,21 +263,27 @@ public final class DiskLedger {
     }
   }
 
-  private ExtentName nextToGo(long mostBytes) {
+  private @Nullable ExtentName nextToGo(long mostBytes, List<Digest> displaced) {
     ExtentName base = bases.first();
     ExtentName tiles = sharp.first();
-    if (tiles != null && (base == null || !givesWay(tiles, mostBytes))) {
-      return tiles;
+    if (base != null && (tiles == null || bases.presentBytes() > mostBytes * BASE_SHARE)) {
+      return base;
     }
-    return base != null ? base : ExtentName.ofShow(shows.keySet().iterator().next());
+    return tiles != null
+        ? tiles
+        : shows.keySet().stream()
+            .map(ExtentName::ofShow)
+            .filter(files -> has(files) && !pins.has(files))
+            .findFirst()
+            .or(() -> displaced.stream().flatMap(show -> leastUseful(show).stream()).findFirst())
+            .orElse(null);
   }
 
-  /** Base layers go if they are over their share, or if they would push out a warmed show. */
-  private boolean givesWay(ExtentName tiles, long mostBytes) {
-    long baseBytes = bases.presentBytes();
-    return baseBytes > mostBytes * BASE_SHARE
-        || (baseBytes > mostBytes - reservedBytes
-            && Objects.requireNonNull(find(tiles)).filled() != 0);
+  /** Sharp tiles before base layers, and a show's end before its start. */
+  private Optional<ExtentName> leastUseful(Digest show) {
+    return extentsOf(show).stream()
+        .map(Extent::name)
+        .max(Comparator.comparing(ExtentName::kind).thenComparingInt(ExtentName::stretch));
   }
 
   private void evict(ExtentName name) {
@@ -255,7 +294,7 @@ public final class DiskLedger {
   /** {@code sign} is 1 for an extent that has come, and -1 for one that has gone. */
   private void count(Holding held, Extent extent, int sign) {
     Kind kind = extent.name().kind();
-    long blockBytes = sign * Math.ceilDiv(extent.bytes(), BLOCK_BYTES) * BLOCK_BYTES;
+    long blockBytes = sign * blockBytes(extent);
     extents += sign;
     bytes += blockBytes;
     held.bytes += blockBytes;
@@ -269,7 +308,14 @@ public final class DiskLedger {
     }
   }
 
+  private static long blockBytes(Extent extent) {
+    return Math.ceilDiv(extent.bytes(), BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
   private boolean isRanked(ExtentName name) {
+    if (pins.has(name)) {
+      return false;
+    }
     return name.kind() == Kind.BASE ? !has(name.as(Kind.SHARP)) : name.kind() != Kind.SHOW_FILES;
   }
 

@@ -78,9 +78,6 @@ public final class DiskTier {
   /** Of that, what may come at once. All but the base layer in play must leave half of it. */
   private static final double OFFERED_BURST_S = 4;
 
-  /** A warming that is still wanted renews its room far more often. */
-  private static final long RESERVED_MS = 60_000;
-
   private static final long SUM_UP_EVERY_MS = 1_000;
 
   /** What every disk is run with. {@code inbox} takes a task to the cache's thread. */
@@ -94,7 +91,33 @@ public final class DiskTier {
     }
 
     boolean isWell() {
-      return !reader.isFailing() && !writer.isFailing();
+      return !reader.isFailing() && !writer.isFailing() && !contents.isLost();
+    }
+
+    /** Whether so many bytes more could be pinned here. */
+    boolean hasUnpinnedRoom(double bytes) {
+      return ledger().pins.bytes() == 0
+          || ledger().unpinnedBytes(DiskLedger.PINNED_SHARE) > writer.queuedBytes() + bytes;
+    }
+
+    boolean hasWhole(SegmentKey key) {
+      return ledger().isFilled(key, Kind.BASE) && ledger().isFilled(key, Kind.SHARP);
+    }
+
+    boolean pins(SegmentKey key) {
+      return ledger().pins.covers(ExtentName.of(key, Kind.BASE));
+    }
+
+    /** Whether pins that will not give way have taken all its room. */
+    boolean isClosedTo(SegmentKey key) {
+      return ledger().unpinnedBytes(1) <= 0
+          && !hasWhole(key)
+          && !ledger().canEvict(ledger().pins.displacedBy(key.show()));
+    }
+
+    int writeMerit(SegmentKey key) {
+      int room = hasUnpinnedRoom(0) ? 4 : isClosedTo(key) ? 0 : 2;
+      return (isWell() ? 8 : 0) + room + (has(key) ? 1 : 0);
     }
 
     /** A disk that fails is still better than one that has nothing. */
@@ -102,7 +125,7 @@ public final class DiskTier {
       if (!has(key)) {
         return isWell() ? 1 : 0;
       }
-      if (reader.isFailing()) {
+      if (reader.isFailing() || contents.isLost()) {
         return 2;
       }
       if (!key.isSegment() || !contents.hasBase(key)) {
@@ -132,7 +155,6 @@ public final class DiskTier {
   private volatile Map<Digest, Double> sharpShares = Map.of();
   private volatile Set<Digest> onFailingDisks = Set.of();
 
-  private long reservedUntilMs;
   private long sumUpAtMs;
 
   /** {@code fetchMs} is how long another source would take. */
@@ -173,9 +195,6 @@ public final class DiskTier {
       }
       if (!disk.reader.isSlow()) {
         disk.takeover.tick();
-      }
-      if (time.nowMs() >= reservedUntilMs) {
-        disk.ledger().reserve(0);
       }
       sum += disk.ledger().bytes();
     }
@@ -218,7 +237,7 @@ public final class DiskTier {
   /** The segments that are there with every tile. */
   public BitSet wholeOf(Digest show) {
     BitSet whole = new BitSet();
-    for (Disk disk : disks) {
+    for (Disk disk : answering()) {
       BitSet here = filled(disk, show, Kind.SHARP);
       here.and(filled(disk, show, Kind.BASE));
       whole.or(here);
@@ -229,7 +248,7 @@ public final class DiskTier {
   /** Of each show that has any there. */
   public Map<Digest, Long> showBytes() {
     Map<Digest, Long> sums = new HashMap<>();
-    for (Disk disk : disks) {
+    for (Disk disk : answering()) {
       disk.ledger().shows().forEach(it -> sums.merge(it, disk.ledger().bytesOf(it), Long::sum));
     }
     return sums;
@@ -276,9 +295,14 @@ public final class DiskTier {
     disks.forEach(disk -> disk.contents.unwanted = shows);
   }
 
-  public void reserve(long byteCount) {
-    reservedUntilMs = time.nowMs() + RESERVED_MS;
-    disks.forEach(disk -> disk.ledger().reserve(byteCount / disks.size()));
+  /** Sets the pins, which cover only the stretches that are this machine's to keep. */
+  public void pin(List<Pin> highestFirst, Predicate<ExtentName> isOwn) {
+    disks.forEach(disk -> disk.ledger().pin(highestFirst, isOwn, time.nowMs()));
+  }
+
+  /** What pins leave to everything else. */
+  public long unpinnedBytes() {
+    return disks.stream().mapToLong(it -> Math.max(0, it.ledger().unpinnedBytes(1))).sum();
   }
 
   /** Of the disk that would be asked. */
@@ -353,7 +377,7 @@ public final class DiskTier {
     boolean taken =
         where.which().sharp()
             ? fullShare < 0.5
-                && disk.ledger().admits(key, stretchBytes)
+                && admits(disk, key, stretchBytes)
                 && sharpBytes.take((double) Pieces.bytes(pieces), nowUs())
             : fullShare < 1;
     if (taken) {
@@ -418,7 +442,11 @@ public final class DiskTier {
     }
     Disk disk = toWrite(SegmentKey.of(where));
     if (areQueuesStuck()) {
-      waiter.failed().accept(DiskWriter.refusal(DiskPort.HUNG));
+      waiter.failed().accept(DiskWriter.GIVEN_UP);
+      return;
+    }
+    if (disk.isClosedTo(SegmentKey.of(where))) {
+      waiter.failed().accept(DiskWriter.refusal(Answer.Reason.DISK_FULL, "warmed shows fill it"));
       return;
     }
     // Each disk has the show's own files, so that it is of use without the others.
@@ -426,6 +454,18 @@ public final class DiskTier {
       disk.writer.write(catalog);
     }
     disk.writer.write(where, pieces, purpose, waiter);
+  }
+
+  private boolean admits(Disk disk, SegmentKey key, double stretchBytes) {
+    if (!disk.pins(key)) {
+      return disk.ledger().admits(key, stretchBytes);
+    }
+    // If the rest of the segment went to another disk, these tiles would be pinned twice.
+    return disks.size() == 1 || disk.hasUnpinnedRoom(stretchBytes);
+  }
+
+  private List<Disk> answering() {
+    return disks.stream().filter(it -> !it.contents.isLost()).toList();
   }
 
   /** How much is taken of a disk's queue, or of what may be offered at once. */
@@ -453,16 +493,16 @@ public final class DiskTier {
             >= MAX_ALL_QUEUED_BYTES;
   }
 
-  /** A stretch is on two disks only if the first failed for a while. */
+  /** A stretch is on two disks only if the first failed for a while, or pins have filled it. */
   private Disk toRead(SegmentKey key) {
     return best(key, disk -> disk.readMerit(key));
   }
 
   private Disk toWrite(SegmentKey key) {
     Disk holder = toRead(key);
-    return holder.isWell()
+    return holder.isWell() && (holder.hasUnpinnedRoom(0) || holder.hasWhole(key))
         ? holder
-        : best(key, it -> (it.isWell() ? 2 : 0) + (it.has(key) ? 1 : 0));
+        : best(key, it -> it.writeMerit(key));
   }
 
   /** Among equals, a show's stretches take the disks in turn, which spreads bytes and reads. */

@@ -32,6 +32,8 @@ final class DiskWriter {
   /** A crash forgets the viewings since, and nothing else. */
   static final long SAVE_EVERY_MS = 30_000;
 
+  static final Failed GIVEN_UP = refusal(Reason.REFUSED, DiskPort.HUNG.cause());
+
   /** What a queued write is counted as, on top of its bytes: it keeps an index in memory. */
   private static final int OVERHEAD_BYTES = 8_192;
 
@@ -103,7 +105,7 @@ final class DiskWriter {
     saveIndexSoon();
     saveIndex();
     while (!waiters.isEmpty()) {
-      waiters.pollFirstEntry().getValue().failed().accept(refusal(DiskPort.HUNG));
+      waiters.pollFirstEntry().getValue().failed().accept(GIVEN_UP);
     }
   }
 
@@ -133,7 +135,7 @@ final class DiskWriter {
     if (saveAtMs != Long.MAX_VALUE && contents.isLoaded()) {
       saveAtMs = Long.MAX_VALUE;
       List<Extent> all = ledger.snapshot(time.nowMs());
-      disk.saveIndex(all, queued((long) all.size() * Long.SIZE, Waiter.nobody()));
+      disk.saveIndex(all, queued((long) all.size() * Long.SIZE, List.of(), Waiter.nobody()));
     }
   }
 
@@ -142,8 +144,8 @@ final class DiskWriter {
     if (writingShows.add(show)) {
       Consumer<Answer> reply =
           queued(
-              new Answer.ShowFiles(catalog).bytes(),
-              Waiter.ifDone(written -> count(written, Purpose.PLAYED)));
+              new Answer.ShowFiles(catalog).bytes(), ledger.pins.displacedBy(show),
+              Waiter.ifDone(written -> count(show, written, Purpose.PLAYED)));
       disk.write(catalog, reply.andThen(_ -> writingShows.remove(show)));
     }
   }
@@ -161,21 +163,21 @@ final class DiskWriter {
     Consumer<Answer.Written> done =
         written -> {
           contents.saw(SegmentKey.of(where), written.stored());
-          count(written, purpose);
+          count(where.show(), written, purpose);
           takeWaiter(number).done().accept(bytes);
         };
     disk.write(
         where,
         pieces,
-        queued(bytes, new Waiter<>(done, failed -> takeWaiter(number).failed().accept(failed))));
+        queued(bytes, ledger.pins.displacedBy(where.show()), new Waiter<>(done, failed -> takeWaiter(number).failed().accept(failed))));
   }
 
   private Waiter<Long> takeWaiter(long write) {
     return Objects.requireNonNullElse(waiters.remove(write), Waiter.nobody());
   }
 
-  static Failed refusal(Failed ofDisk) {
-    return new Failed(Reason.REFUSED, "cannot write to the disk cache: " + ofDisk.cause());
+  static Failed refusal(Reason reason, String cause) {
+    return new Failed(reason, "cannot write to the disk cache: " + cause);
   }
 
   /** The new extents are as popular as the files were. */
@@ -185,14 +187,14 @@ final class DiskWriter {
           double rankMs = ledger.rankMs(ExtentName.of(key, Kind.SEGMENT_FILES));
           contents.saw(key, written.stored());
           written.extents().forEach(extent -> contents.wrote(extent, rankMs));
-          ledger.keepLimit();
+          ledger.keepLimit(List.of());
           saveIndexSoon();
           waiter.done().accept(written);
         };
-    disk.convert(key, queued(bytes, waiter.after(done)));
+    disk.convert(key, queued(bytes, List.of(), waiter.after(done)));
   }
 
-  private void count(Answer.Written written, Purpose purpose) {
+  private void count(Digest show, Answer.Written written, Purpose purpose) {
     for (Extent extent : written.extents()) {
       contents.wrote(extent, time.nowMs() + UNWATCHED_MS);
       if (purpose == Purpose.WARMED
@@ -201,19 +203,19 @@ final class DiskWriter {
         ledger.promote(extent.name(), time.nowMs());
       }
     }
-    ledger.keepLimit();
+    ledger.keepLimit(ledger.pins.displacedBy(show));
     saveIndexSoon();
   }
 
   /** Counts a write as queued, and returns what takes its reply. */
-  private Consumer<Answer> queued(long bytes, Waiter<Answer.Written> waiter) {
+  private Consumer<Answer> queued(long bytes, List<Digest> displaced, Waiter<Answer.Written> waiter) {
     int shortagesBefore = shortages;
     countQueued(bytes + OVERHEAD_BYTES);
     return answer -> {
       countQueued(-bytes - OVERHEAD_BYTES);
       if (answer.equals(DiskPort.HUNG)) {
         skip();
-        waiter.failed().accept(refusal(DiskPort.HUNG));
+        waiter.failed().accept(GIVEN_UP);
         return;
       }
       watch.answered();
@@ -224,11 +226,12 @@ final class DiskWriter {
         // A write that was queued before the last deletes says nothing of the room they made.
         if (failed.reason() == Reason.DISK_FULL && shortages == shortagesBefore) {
           shortages++;
-          ledger.giveUp(2 * (bytes + OVERHEAD_BYTES) + queuedBytes);
+          ledger.giveUp(2 * (bytes + OVERHEAD_BYTES) + queuedBytes, displaced);
         }
         skip();
         watch.health.failed(failed.cause());
-        waiter.failed().accept(refusal(failed));
+        boolean staysFull = failed.reason() == Reason.DISK_FULL && !ledger.canEvict(displaced);
+        waiter.failed().accept(refusal(staysFull ? Reason.DISK_FULL : Reason.REFUSED, failed.cause()));
       }
     };
   }

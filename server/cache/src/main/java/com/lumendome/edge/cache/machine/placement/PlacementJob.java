@@ -10,8 +10,10 @@ import java.util.function.Consumer;
 /** The placing of one show at this edge. Any thread may watch or cancel it. */
 public final class PlacementJob {
   public enum Kind {
-    /** The whole show, which pushes others out if need be. */
+    /** The whole show, which pushes others out if need be. What is on disk is read and checked. */
     ORDERED,
+    /** The same for only the segments that the disks lack. */
+    REFILL,
     /** The base layers that this edge owns for its region. */
     OWNED_BASES,
     /** The whole show, as the first to be evicted. */
@@ -29,7 +31,7 @@ public final class PlacementJob {
   /**
    * Nothing happens until it is given to the cache.
    *
-   * @param precedence of two jobs of one kind, the one with the lower goes first
+   * @param precedence of two ordered jobs, the one with the lower goes first
    * @param bytesPerSecond the most that it fetches; may be infinite
    * @param ended is told once why it has failed, or nothing if all is on disk. It must not block
    */
@@ -56,7 +58,15 @@ public final class PlacementJob {
   }
 
   public void cancel() {
-    fail(new Answer.Failed(Answer.Reason.REFUSED, "the warming was cancelled"));
+    cancel("the warming was cancelled");
+  }
+
+  public void cancel(String cause) {
+    fail(new Answer.Failed(Answer.Reason.REFUSED, cause));
+  }
+
+  boolean isOrdered() {
+    return kind == Kind.ORDERED || kind == Kind.REFILL;
   }
 
   void fail(Answer.Failed why) {

@@ -57,7 +57,7 @@ public final class Placer {
   public void start(PlacementJob job) {
     running.add(new ShowPlacement(job, shows, tools));
     running.sort(
-        Comparator.comparing((ShowPlacement it) -> it.job.kind)
+        Comparator.comparing((ShowPlacement it) -> !it.job.isOrdered())
             .thenComparingLong(it -> it.job.precedence));
   }
 
@@ -79,7 +79,7 @@ public final class Placer {
       start(pass.remove());
     }
     for (ShowPlacement placement : running) {
-      boolean goesOn = placement.job.kind == PlacementJob.Kind.ORDERED || hasTimeToSpare();
+      boolean goesOn = placement.job.isOrdered() || hasTimeToSpare();
       while (goesOn && hasRoom()) {
         goesOn = placement.step();
       }
@@ -98,7 +98,7 @@ public final class Placer {
   private void planPass() {
     pass.clear();
     double bytesPerSecond = UNORDERED_SHARE * limits.linkBytesPerSecond();
-    double roomBytes = OWNED_BASES_SHARE * limits.diskBytes();
+    double roomBytes = OWNED_BASES_SHARE * tools.disk().unpinnedBytes();
     for (Listed listed : catalogue) {
       roomBytes -= listed.baseBytes * tools.remotes().owners.shareOfRegion();
       if (roomBytes >= 0) {

@@ -28,7 +28,7 @@ final class ShowPlacement {
   private static final long RETRY_MS = 250;
 
   /** A busy site drops what nobody waits for, so one failure says little. */
-  private static final int TRIES_IF_MISSING = 20;
+  private static final int TRIES_IF_LASTING = 20;
 
   /** These sit out 25 s of throttling. */
   private static final int TRIES = 100;
@@ -92,12 +92,11 @@ final class ShowPlacement {
     IntStream.range(0, manifest.segments())
         .filter(it -> owners.owns(job.show, it, bases ? OwnerRank.REGION : OwnerRank.SITE))
         .forEach(own::set);
-    // An order goes over what is there too, or the rest of its show could push that out.
     BitSet held =
         switch (job.kind) {
           case ORDERED -> new BitSet();
           case OWNED_BASES -> tools.disk().basesOf(job.show);
-          case POPULAR -> tools.disk().wholeOf(job.show);
+          case REFILL, POPULAR -> tools.disk().wholeOf(job.show);
         };
     own.stream()
         .filter(it -> !held.get(it))
@@ -125,7 +124,7 @@ final class ShowPlacement {
       // One that fails is left to the next pass.
       loader.storeBase(segment, () -> waiter.done().accept(0L));
     } else {
-      SegmentWarming.start(loader, segment, job.kind == PlacementJob.Kind.ORDERED, tools, waiter);
+      SegmentWarming.start(loader, segment, job.isOrdered(), tools, waiter);
     }
   }
 
@@ -137,10 +136,12 @@ final class ShowPlacement {
         new Waiter<>(
             done,
             failed -> {
-              if (attempt < (failed.reason() == Answer.Reason.MISSING ? TRIES_IF_MISSING : TRIES)) {
+              boolean isFull = failed.reason() == Answer.Reason.DISK_FULL;
+              boolean lasts = isFull || failed.reason() == Answer.Reason.MISSING;
+              if (attempt < (lasts ? TRIES_IF_LASTING : TRIES)) {
                 tools.time().after(RETRY_MS, () -> persist(work, done, attempt + 1));
               } else {
-                job.fail(failed);
+                job.fail(isFull ? shortfall(failed.reason()).orElse(failed) : failed);
               }
             }));
   }
@@ -149,24 +150,24 @@ final class ShowPlacement {
     if (!waiting.isEmpty() || underWay > 0) {
       return;
     }
-    if (job.kind == PlacementJob.Kind.ORDERED) {
+    if (job.isOrdered()) {
       tools.disk().recheck(List.of(job.show), this::count);
     } else {
       job.end(Optional.empty());
     }
   }
 
-  /** Each segment has been written, but the later ones may have pushed the earlier ones out. */
+  /** Each segment has been written, but a disk may have lost some since. */
   private void count() {
+    job.end(shortfall(Answer.Reason.REFUSED));
+  }
+
+  private Optional<Answer.Failed> shortfall(Answer.Reason reason) {
     BitSet kept = tools.disk().wholeOf(job.show);
     kept.and(own);
-    if (!kept.equals(own)) {
-      job.fail(
-          new Answer.Failed(
-              Answer.Reason.DISK_FULL,
-              "its disk kept only %d of the show's %d segments. Make room on it, or raise cache_disk_mb"
-                  .formatted(kept.cardinality(), own.cardinality())));
-    }
-    job.end(Optional.empty());
+    String cause =
+        "its disk kept only %d of the show's %d segments".formatted(kept.cardinality(), own.cardinality())
+            + (reason == Answer.Reason.DISK_FULL ? ". Make room on it, or raise cache_disk_mb" : "");
+    return Optional.of(new Answer.Failed(reason, cause)).filter(_ -> !kept.equals(own));
   }
 }

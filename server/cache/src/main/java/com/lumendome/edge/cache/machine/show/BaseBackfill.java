@@ -51,7 +51,7 @@ public final class BaseBackfill {
   private final Supplier<Collection<ShowLoader>> shows;
   private final Map<Digest, BitSet> storedAtPlan = new HashMap<>();
   private final ShowLoader.Tools tools;
-  private final double roomBytes;
+  private final double mostBytes;
   private long planAtMs;
   private long fetchAtUs;
   private int longestLead;
@@ -61,7 +61,7 @@ public final class BaseBackfill {
       CacheLimits limits, ShowLoader.Tools tools, Supplier<Collection<ShowLoader>> shows) {
     this.tools = tools;
     this.shows = shows;
-    roomBytes = limits.diskBytes() * DISK_SHARE;
+    mostBytes = limits.diskBytes() * DISK_SHARE;
   }
 
   public void tick() {
@@ -82,6 +82,7 @@ public final class BaseBackfill {
   }
 
   private void plan() {
+    double roomBytes = Math.min(mostBytes, DISK_SHARE * tools.disk().unpinnedBytes() / DiskLedger.BASE_SHARE);
     List<Stretch> stretches = new ArrayList<>();
     for (ShowLoader loader : shows.get()) {
       NavigableSet<Integer> playheads = loader.playheads.segments();

@@ -315,6 +315,77 @@ class DiskTierTest {
     assertThat(queuedMb).isBetween(120L, 128L);
   }
 
+  @Test
+  void aPinnedShowOutstaysWhatIsPopularOrPlacedUntilItLosesItsPin() {
+    DiskTier tier = start(STRETCH_BYTES * 5 / 2);
+    Catalog pinned = show("pinned", 32);
+    pin(tier, pinned);
+    warm(tier, pinned);
+
+    IntStream.range(0, 3).forEach(_ -> play(tier, show("popular", 32)));
+    warm(tier, show("next", 32));
+    play(tier, show("scanned", 640));
+    assertThat(whole(tier, pinned)).isEqualTo(32);
+
+    pin(tier);
+    warm(tier, show("last", 96));
+    assertThat(whole(tier, pinned)).isZero();
+  }
+
+  @Test
+  void aPinnedShowGoesToTheDiskThatHasRoom() {
+    drives.add(new Drive());
+    DiskTier tier = start(STRETCH_BYTES * 33 / 10);
+    Catalog show = show("three stretches", 96);
+    pin(tier, show);
+
+    assertThat(whole(tier, warm(tier, show))).isEqualTo(96);
+    assertThat(drives).allMatch(drive -> drive.files.bytes() <= STRETCH_BYTES * 33 / 20);
+  }
+
+  @Test
+  void onAFullDiskAShowThatReplacesAnotherDoesNotEvictItself() {
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog old = warm(tier, show("old", 64));
+    Catalog next = show("next", 2);
+    tier.pin(
+        List.of(new Pin(next.manifest().id(), true), new Pin(old.manifest().id(), false)), _ -> true);
+    drives.getFirst().files.setRoom(drives.getFirst().files.bytes() + STRETCH_BYTES / 24);
+    List<Integer> confirmed = new ArrayList<>();
+
+    // A warming's tiles are offered as they come, before their segment is complete.
+    offer(tier, next, 0, Pieces.ALL);
+    pass(tier, 25);
+    offer(tier, next, 1, Pieces.ALL);
+    tier.complete(next, where(next, 0, Pieces.ALL), pieces(Pieces.ALL), Waiter.ifDone(_ -> confirmed.add(0)));
+    pass(tier, 25);
+
+    assertThat(confirmed).containsExactly(0);
+    assertThat(whole(tier, next)).isOne();
+    assertThat(whole(tier, old)).isEqualTo(32);
+  }
+
+  @Test
+  void aPinnedShowIsMissedOnADiskThatIsEmptiedOrHangs() {
+    drives.add(new Drive());
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog show = warm(tier, show("show", 64));
+    pin(tier, show);
+
+    drives.getFirst().files.empty();
+    drives.getLast().hangs = true;
+    pass(tier, 31_000);
+    assertThat(whole(tier, show)).isEqualTo(32);
+
+    pass(tier, 31_000);
+    assertThat(whole(tier, show)).isZero();
+    assertThat(whole(tier, warm(tier, show))).isEqualTo(64);
+  }
+
+  private static void pin(DiskTier tier, Catalog... shows) {
+    tier.pin(Arrays.stream(shows).map(it -> new Pin(it.manifest().id(), false)).toList(), _ -> true);
+  }
+
   /** As after a crash: what the disks had queued is lost. */
   private DiskTier start(long diskBytes) {
     drives.forEach(drive -> drive.work.clear());

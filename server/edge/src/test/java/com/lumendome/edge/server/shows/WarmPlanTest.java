@@ -1,0 +1,66 @@
+package com.lumendome.edge.server.shows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.edge.server.shows.WarmPlan.Claim;
+import com.lumendome.edge.server.shows.WarmedShows.Warmed;
+import com.lumendome.media.Digest;
+import com.lumendome.node.placement.WarmOrder;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The disk holds 100 bytes, 97 of them for pins. */
+class WarmPlanTest {
+  private static final String ID = Digest.ZERO.toString();
+  private static final long RECENT_MS = WarmOrder.RECENT.toMillis();
+
+  @Test
+  void aWarmShowKeepsItsRoomAndTheRestGoesByWhenShowsAreWanted() {
+    Claim warm = warmed(ordered("warm", 50, 1, 900, false));
+
+    assertThat(kept(9, ordered("late", 1, 2, 800, false), ordered("soon", 47, 3, 10, false), warm))
+        .containsExactly("warm", "soon");
+  }
+
+  @Test
+  void anOrderToReplaceDisplacesOnlyWhatCameBeforeIt() {
+    Claim replacing = ordered("replacing", 60, 2, 2, true);
+
+    assertThat(kept(9, warmed(ordered("before", 60, 1, 1, false)), replacing))
+        .containsExactly("replacing");
+    assertThat(kept(9, replacing, warmed(ordered("after", 60, 3, 3, false))))
+        .containsExactly("after");
+  }
+
+  @Test
+  void aReplacedShowThatIsOrderedAgainDoesNotTakeItsRoomBack() {
+    Claim once = warmed(ordered("old", 60, 1, 1, false));
+    Claim again = new Claim(ID, "old", 60, false, ordered("old", 60, 3, 3, false).orders(), once.warmed());
+
+    assertThat(kept(9, again, warmed(ordered("new", 60, 2, 2, true)))).containsExactly("new");
+  }
+
+  @Test
+  void aShowWithNoOrderIsKeptForTwelveHours() {
+    Claim cancelled = new Claim(ID, "gala", 60, true, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
+
+    assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
+    assertThat(kept(RECENT_MS, cancelled)).isEmpty();
+  }
+
+  private static List<String> kept(long nowMs, Claim... claims) {
+    return new WarmPlan(List.of(claims), 100, nowMs).kept().stream().map(Claim::title).toList();
+  }
+
+  private static Claim ordered(String title, long bytes, long givenMs, long byMs, boolean replace) {
+    WarmOrder order = new WarmOrder(ID, List.of(), givenMs, 0, byMs, 0, replace);
+    return new Claim(ID, title, bytes, false, List.of(order), null);
+  }
+
+  private static Claim warmed(Claim claim) {
+    long atMs = claim.orders().getFirst().givenMs();
+    Warmed warmed = new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs);
+    return new Claim(ID, claim.title(), claim.bytes(), true, claim.orders(), warmed);
+  }
+}
