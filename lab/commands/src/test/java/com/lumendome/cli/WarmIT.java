@@ -1,7 +1,5 @@
 package com.lumendome.cli;
 
-import java.time.ZoneOffset;
-import java.time.OffsetDateTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -28,6 +26,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -199,7 +199,8 @@ class WarmIT {
     String show = publish("encore", 40, 1);
     lumen(0, "warm", "encore");
     Path smaller = folder.resolve("smaller.yaml");
-    Files.writeString(smaller, Files.readString(file()).replace("cache_disk_mb: 100", "cache_disk_mb: 1"));
+    Files.writeString(
+        smaller, Files.readString(file()).replace("cache_disk_mb: 100", "cache_disk_mb: 1"));
 
     try (Node second = new Node(smaller, "s1", Role.EDGE)) {
       assertThatThrownBy(() -> new EdgeServer(second, new Auction(), null))

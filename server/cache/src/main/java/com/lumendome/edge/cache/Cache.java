@@ -1,10 +1,10 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.placement.OwnPart;
-import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.CacheMachine;
+import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
+import com.lumendome.edge.cache.machine.placement.OwnPart;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.Answer;

@@ -59,7 +59,14 @@ public final class WarmCommand implements Callable<Integer> {
   record Warming(int done, int total) {}
 
   /** A show that a site has warmed or is to warm, how much of it is there, and why no more. */
-  record Held(String id, String title, Instant warmed, int percent, @Nullable Boolean underWay, @Nullable String hindrance, @Nullable Boolean lacksRoom) {
+  record Held(
+      String id,
+      String title,
+      Instant warmed,
+      int percent,
+      @Nullable Boolean underWay,
+      @Nullable String hindrance,
+      @Nullable Boolean lacksRoom) {
     boolean isUnmet() {
       return Boolean.TRUE.equals(lacksRoom);
     }
@@ -68,7 +75,9 @@ public final class WarmCommand implements Callable<Integer> {
       if (hindrance != null) {
         return isUnmet() ? "no room" : Excerpt.of(hindrance);
       }
-      return Boolean.TRUE.equals(underWay) ? "under way" : warmed.truncatedTo(ChronoUnit.SECONDS).toString();
+      return Boolean.TRUE.equals(underWay)
+          ? "under way"
+          : warmed.truncatedTo(ChronoUnit.SECONDS).toString();
     }
   }
 
@@ -167,7 +176,9 @@ public final class WarmCommand implements Callable<Integer> {
   private WarmOrder order(String id, List<Member> sites) {
     long nowMs = System.currentTimeMillis();
     long fromMs =
-        at != null ? at.toInstant().toEpochMilli() : noWait ? 0 : nowMs + WarmOrder.HEAD_START.toMillis();
+        at != null
+            ? at.toInstant().toEpochMilli()
+            : noWait ? 0 : nowMs + WarmOrder.HEAD_START.toMillis();
     return new WarmOrder(
         id,
         only.isEmpty() ? List.of() : sites.stream().map(Member::id).toList(),
@@ -255,12 +266,7 @@ public final class WarmCommand implements Callable<Integer> {
     List<NodePoll.Answer<List<Held>>> answers = NodePoll.ask(sites, site -> held(client, site));
     for (NodePoll.Answer<List<Held>> answer : answers) {
       for (Held held : Objects.requireNonNullElse(answer.value(), List.<Held>of())) {
-        table.row(
-            answer.node().id(),
-            held.title,
-            held.percent + "%",
-            held.state(),
-            held.id);
+        table.row(answer.node().id(), held.title, held.percent + "%", held.state(), held.id);
         if (held.isUnmet()) {
           unmet.add(answer.node().id() + " cannot warm " + held.title + ": " + held.hindrance);
         }
@@ -338,7 +344,15 @@ public final class WarmCommand implements Callable<Integer> {
 
   private static String path(WarmOrder order, String route) {
     return "%s/%s%s?given_ms=%s&from_ms=%s&by_ms=%s&mbps=%s%s"
-        .formatted(PATH, order.show(), route, order.givenMs(), order.fromMs(), order.byMs(), order.mbps(), order.replace() ? "" : "&spare_recent=1");
+        .formatted(
+            PATH,
+            order.show(),
+            route,
+            order.givenMs(),
+            order.fromMs(),
+            order.byMs(),
+            order.mbps(),
+            order.replace() ? "" : "&spare_recent=1");
   }
 
   private List<Held> held(OperatorClient client, String site) throws IOException {

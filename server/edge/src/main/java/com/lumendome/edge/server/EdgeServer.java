@@ -51,6 +51,7 @@ import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -84,6 +85,9 @@ public final class EdgeServer {
     LinkTerms terms = plan.linkTerms();
     SiteConfig config = plan.config();
     WriteDispatcher outbox = new WriteDispatcher(config.wireBytesPerSecond());
+    // Claimed first, since a cache evicts as soon as it has opened, and the folder may be
+    // another's.
+    Path dataFolder = node.dataFolder();
     cache =
         node.own(
             new Cache(
@@ -133,10 +137,7 @@ public final class EdgeServer {
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
-    Warmer warmer =
-        new Warmer(
-            cache,
-            new WarmedShows(node.dataFolder().resolve("warmed.json")));
+    Warmer warmer = new Warmer(cache, new WarmedShows(dataFolder.resolve("warmed.json")));
     warmer.addTo(node.routes());
     node.own(
         new SitePlacement(

@@ -61,7 +61,10 @@ public final class SitePlacement implements AutoCloseable {
     this.log = log;
     this.cache = cache;
     timer.scheduleWithFixedDelay(
-        () -> warmer.follow(atMs -> orders(log, edge, atMs), log.caughtUp()), 0, 1, TimeUnit.SECONDS);
+        () -> warmer.follow(atMs -> orders(log, edge, atMs), log.caughtUp()),
+        0,
+        1,
+        TimeUnit.SECONDS);
     every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }

@@ -1,6 +1,5 @@
 package com.lumendome.edge.server.shows;
 
-import java.util.Objects;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.placement.OwnPart;
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
@@ -49,10 +49,13 @@ final class WarmClaims {
     Map<String, List<WarmOrder>> byShow = new LinkedHashMap<>();
     warmed.all().forEach(it -> byShow.put(it.id(), List.of()));
     byShow.putAll(
-        orders.stream().collect(Collectors.groupingBy(WarmOrder::show, LinkedHashMap::new, Collectors.toList())));
+        orders.stream()
+            .collect(
+                Collectors.groupingBy(WarmOrder::show, LinkedHashMap::new, Collectors.toList())));
     Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk(List.of()));
     List<Claim> claims = new ArrayList<>();
-    byShow.forEach((show, its) -> claims.add(claim(show, its, onDisk.getOrDefault(Digest.parse(show), 0L))));
+    byShow.forEach(
+        (show, its) -> claims.add(claim(show, its, onDisk.getOrDefault(Digest.parse(show), 0L))));
     return claims;
   }
 
@@ -62,10 +65,17 @@ final class WarmClaims {
     Manifest manifest = manifests.get(show);
     if (manifest != null && !orders.isEmpty()) {
       OwnPart own = Answers.await(cache.ownPart(manifest));
-      return new Claim(show, manifest.title(), Cache.diskBytes(manifest, own.segments()), own.isWhole(), orders, before);
+      return new Claim(
+          show,
+          manifest.title(),
+          Cache.diskBytes(manifest, own.segments()),
+          own.isWhole(),
+          orders,
+          before);
     }
     return before == null
         ? new Claim(show, "?", 0, false, orders, null)
-        : new Claim(show, before.title(), Math.min(before.bytes(), bytesOnDisk), false, orders, before);
+        : new Claim(
+            show, before.title(), Math.min(before.bytes(), bytesOnDisk), false, orders, before);
   }
 }

@@ -50,7 +50,11 @@ final class WarmPlan {
     }
 
     private long replacesBeforeMs() {
-      return orders.stream().filter(WarmOrder::replace).mapToLong(WarmOrder::sinceMs).max().orElse(NEVER);
+      return orders.stream()
+          .filter(WarmOrder::replace)
+          .mapToLong(WarmOrder::sinceMs)
+          .max()
+          .orElse(NEVER);
     }
 
     private long warmSinceMs(long nowMs) {
@@ -74,7 +78,8 @@ final class WarmPlan {
         claims.stream()
             .filter(it -> !it.orders.isEmpty() || (it.bytes > 0 && it.warmSinceMs(nowMs) != NEVER))
             .sorted(
-                Comparator.<Claim>comparingLong(it -> Math.max(it.replacesBeforeMs(), it.warmSinceMs(nowMs)))
+                Comparator.<Claim>comparingLong(
+                        it -> Math.max(it.replacesBeforeMs(), it.warmSinceMs(nowMs)))
                     .thenComparing(Claim::isWhole)
                     .reversed()
                     .thenComparingLong(Claim::byMs))
@@ -93,7 +98,9 @@ final class WarmPlan {
   }
 
   List<Pin> pins() {
-    return kept.stream().map(it -> new Pin(Digest.parse(it.show), it.replacesBeforeMs() != NEVER)).toList();
+    return kept.stream()
+        .map(it -> new Pin(Digest.parse(it.show), it.replacesBeforeMs() != NEVER))
+        .toList();
   }
 
   Optional<Claim> leftOut(String show) {
@@ -103,7 +110,8 @@ final class WarmPlan {
   /** Whether a later order was allowed to take its room. */
   boolean isReplaced(Claim claim) {
     long sinceMs = claim.latest().map(WarmOrder::sinceMs).orElse(NEVER);
-    return claim.bytes <= roomBytes() && kept.stream().anyMatch(it -> it.replacesBeforeMs() > sinceMs);
+    return claim.bytes <= roomBytes()
+        && kept.stream().anyMatch(it -> it.replacesBeforeMs() > sinceMs);
   }
 
   /** Why a claim is left out. */

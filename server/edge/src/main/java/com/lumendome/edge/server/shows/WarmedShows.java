@@ -1,12 +1,11 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.node.placement.WarmOrder;
-import java.util.Optional;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.placement.WarmOrder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +36,13 @@ public final class WarmedShows {
    * @param whole true if that was all of it. Version 0.4.0 did not check
    * @param orderedMs when its order came into force. Versions up to 0.6.0 did not note that
    */
-  record Warmed(String id, String title, long bytes, Instant at, @Nullable Boolean whole, @Nullable Long orderedMs) {
+  record Warmed(
+      String id,
+      String title,
+      long bytes,
+      Instant at,
+      @Nullable Boolean whole,
+      @Nullable Long orderedMs) {
     Warmed {
       Json.requirePresent(id, title, at);
       Digest.parse(id);

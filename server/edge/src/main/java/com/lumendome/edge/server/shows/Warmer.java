@@ -1,13 +1,12 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.media.Manifest;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
-import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.placement.WarmOrder;
@@ -51,11 +50,16 @@ public final class Warmer {
    * @param hindrance why it is not, although an order wants more of it
    * @param lacksRoom whether the operator must act on that
    */
-  record Standing(Claim claim, @Nullable Progress progress, @Nullable String hindrance, boolean lacksRoom) {}
+  record Standing(
+      Claim claim, @Nullable Progress progress, @Nullable String hindrance, boolean lacksRoom) {}
 
   /** {@code isNamed} unless its caller gave no time by which to know the order again. */
   private record Job(
-      WarmOrder order, boolean isNamed, int segments, PlacementJob work, CompletableFuture<Optional<Answer.Failed>> noted) {
+      WarmOrder order,
+      boolean isNamed,
+      int segments,
+      PlacementJob work,
+      CompletableFuture<Optional<Answer.Failed>> noted) {
     boolean runs() {
       return !noted.isDone();
     }
@@ -108,7 +112,10 @@ public final class Warmer {
     this.ordersAt = ordersAt;
     long nowMs = System.currentTimeMillis();
     setbacks.values().removeIf(it -> it.retryAtMs <= nowMs);
-    List<WarmOrder> orders = ordersAt.apply(nowMs).stream().filter(it -> caughtUp || fulfilment(it).isPresent()).toList();
+    List<WarmOrder> orders =
+        ordersAt.apply(nowMs).stream()
+            .filter(it -> caughtUp || fulfilment(it).isPresent())
+            .toList();
     for (WarmOrder order : orders) {
       if (caughtUp && setback(order).isEmpty()) {
         learnSize(order);
@@ -122,15 +129,15 @@ public final class Warmer {
   }
 
   private synchronized void carryOut(List<WarmOrder> orders, boolean caughtUp, long nowMs) {
-      running()
-          .filter(job -> caughtUp && isAmong(followed, job.order) && !isAmong(orders, job.order))
-          .forEach(job -> job.work.cancel());
-      followed = orders;
-      WarmPlan plan = plan(standing(followed), nowMs);
-      enforce(plan);
-      if (caughtUp) {
-        startWork(plan);
-      }
+    running()
+        .filter(job -> caughtUp && isAmong(followed, job.order) && !isAmong(orders, job.order))
+        .forEach(job -> job.work.cancel());
+    followed = orders;
+    WarmPlan plan = plan(standing(followed), nowMs);
+    enforce(plan);
+    if (caughtUp) {
+      startWork(plan);
+    }
   }
 
   /**
@@ -215,7 +222,9 @@ public final class Warmer {
   /** The part of a show that has never fitted is not kept, since it would fill the disk. */
   private WarmPlan planOf(List<Claim> all, long atMs) {
     return new WarmPlan(
-        all.stream().filter(it -> it.wasFulfilled() || setback(it).filter(Setback::isLackOfRoom).isEmpty()).toList(),
+        all.stream()
+            .filter(it -> it.wasFulfilled() || setback(it).filter(Setback::isLackOfRoom).isEmpty())
+            .toList(),
         cache.diskLimitBytes(),
         atMs);
   }
@@ -231,7 +240,10 @@ public final class Warmer {
   }
 
   private void enforce(WarmPlan plan) {
-    running().forEach(job -> plan.leftOut(job.order.show()).map(plan::lackOfRoom).ifPresent(job.work::cancel));
+    running()
+        .forEach(
+            job ->
+                plan.leftOut(job.order.show()).map(plan::lackOfRoom).ifPresent(job.work::cancel));
     if (!pins.equals(plan.pins())) {
       pins = plan.pins();
       cache.pin(pins);
@@ -242,7 +254,10 @@ public final class Warmer {
   private void startWork(WarmPlan plan) {
     List<Claim> due =
         plan.kept().stream()
-            .filter(it -> runs(it.show()) || (it.needsWork() && claims.knows(it.show()) && setback(it).isEmpty()))
+            .filter(
+                it ->
+                    runs(it.show())
+                        || (it.needsWork() && claims.knows(it.show()) && setback(it).isEmpty()))
             .sorted(Comparator.comparingLong(Claim::byMs))
             .toList();
     for (Claim claim : due.subList(0, Math.min(due.size(), MAX_JOBS))) {
@@ -280,7 +295,8 @@ public final class Warmer {
   private Job start(WarmOrder order, boolean isNamed, PlacementJob.Kind kind) {
     Manifest manifest = claims.manifest(order.show());
     // A site's machines share the rate as they share the show.
-    double share = Math.max(1.0, Answers.await(cache.ownPart(manifest)).segments()) / manifest.segments();
+    double share =
+        Math.max(1.0, Answers.await(cache.ownPart(manifest)).segments()) / manifest.segments();
     CompletableFuture<Optional<Answer.Failed>> ended = new CompletableFuture<>();
     PlacementJob work =
         new PlacementJob(
@@ -289,13 +305,7 @@ public final class Warmer {
             order.byMs(),
             order.mbps() > 0 ? order.mbps() * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
-    Job job =
-        new Job(
-            order,
-            isNamed,
-            manifest.segments(),
-            work,
-            new CompletableFuture<>());
+    Job job = new Job(order, isNamed, manifest.segments(), work, new CompletableFuture<>());
     ended.thenAcceptAsync(failure -> finish(job, manifest, failure), Thread::startVirtualThread);
     jobs.put(order.show(), job);
     cache.place(work);
@@ -305,7 +315,8 @@ public final class Warmer {
   /** Under the lock, so that no plan sees a job's end without what it has left. */
   private synchronized void finish(Job job, Manifest manifest, Optional<Answer.Failed> failure) {
     try {
-      failure.ifPresentOrElse(it -> noteSetback(job.order, it), () -> noteWarm(job.order, manifest));
+      failure.ifPresentOrElse(
+          it -> noteSetback(job.order, it), () -> noteWarm(job.order, manifest));
     } finally {
       job.noted.complete(failure);
     }
@@ -335,13 +346,15 @@ public final class Warmer {
   }
 
   private Optional<Setback> setback(WarmOrder order) {
-    return Optional.ofNullable(setbacks.get(order.show())).filter(it -> it.order.sinceMs() >= order.sinceMs());
+    return Optional.ofNullable(setbacks.get(order.show()))
+        .filter(it -> it.order.sinceMs() >= order.sinceMs());
   }
 
   private void noteSetback(WarmOrder order, Answer.Failed failure) {
     LOG.warn("the warming of show {} has stopped: {}", order.show(), failure.cause());
     Duration rest = failure.reason() == Answer.Reason.DISK_FULL ? RETRY_IF_FULL : RETRY;
-    setbacks.put(order.show(), new Setback(order, failure, System.currentTimeMillis() + rest.toMillis()));
+    setbacks.put(
+        order.show(), new Setback(order, failure, System.currentTimeMillis() + rest.toMillis()));
   }
 
   /** A refill does not make a show newer than it was. */
@@ -363,6 +376,7 @@ public final class Warmer {
   }
 
   private static boolean isAmong(List<WarmOrder> orders, WarmOrder order) {
-    return orders.stream().anyMatch(it -> it.show().equals(order.show()) && it.givenMs() == order.givenMs());
+    return orders.stream()
+        .anyMatch(it -> it.show().equals(order.show()) && it.givenMs() == order.givenMs());
   }
 }

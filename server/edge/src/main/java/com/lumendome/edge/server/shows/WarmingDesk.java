@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
 record WarmingDesk(Warmer warmer, Cache cache, WarmedShows warmed, LongSupplier wallClockMs) {
   /** A line of the list. See {@link Warmer.Standing}. */
   record Held(
-      String id, String title, Instant warmed, int percent, boolean underWay, @Nullable String hindrance, boolean lacksRoom) {}
+      String id,
+      String title,
+      Instant warmed,
+      int percent,
+      boolean underWay,
+      @Nullable String hindrance,
+      boolean lacksRoom) {}
 
   void addTo(Routes routes) {
     routes
@@ -30,9 +36,17 @@ record WarmingDesk(Warmer warmer, Cache cache, WarmedShows warmed, LongSupplier 
         .post(
             "/v1/warm/{show}",
             Access.OPERATOR,
-            request -> Response.json(warmer.progress(order(request), request.query("given_ms").isPresent())))
-        .get("/v1/warm/{show}/room", Access.OPERATOR, request -> Response.json(warmer.foresee(order(request))))
-        .post("/v1/warm/{show}/cancel", Access.OPERATOR, request -> Response.json(warmer.cancel(show(request))));
+            request ->
+                Response.json(
+                    warmer.progress(order(request), request.query("given_ms").isPresent())))
+        .get(
+            "/v1/warm/{show}/room",
+            Access.OPERATOR,
+            request -> Response.json(warmer.foresee(order(request))))
+        .post(
+            "/v1/warm/{show}/cancel",
+            Access.OPERATOR,
+            request -> Response.json(warmer.cancel(show(request))));
   }
 
   private static String show(Request request) {
@@ -58,7 +72,8 @@ record WarmingDesk(Warmer warmer, Cache cache, WarmedShows warmed, LongSupplier 
 
   private List<Held> list() {
     // A folder may have been emptied a moment ago.
-    Answers.await(cache.showBytesOnDisk(warmed.all().stream().map(it -> Digest.parse(it.id())).toList()));
+    Answers.await(
+        cache.showBytesOnDisk(warmed.all().stream().map(it -> Digest.parse(it.id())).toList()));
     List<Warmer.Standing> standings = warmer.standings();
     Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk(List.of()));
     List<Held> lines = new ArrayList<>();
@@ -71,7 +86,9 @@ record WarmingDesk(Warmer warmer, Cache cache, WarmedShows warmed, LongSupplier 
             new Held(
                 claim.show(),
                 claim.title(),
-                claim.warmed() != null ? claim.warmed().at() : Instant.ofEpochMilli(wallClockMs.getAsLong()),
+                claim.warmed() != null
+                    ? claim.warmed().at()
+                    : Instant.ofEpochMilli(wallClockMs.getAsLong()),
                 percent(standing, bytes),
                 underWay,
                 standing.hindrance(),

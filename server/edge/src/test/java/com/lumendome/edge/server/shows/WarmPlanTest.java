@@ -36,14 +36,17 @@ class WarmPlanTest {
   @Test
   void aReplacedShowThatIsOrderedAgainDoesNotTakeItsRoomBack() {
     Claim once = warmed(ordered("old", 60, 1, 1, false));
-    Claim again = new Claim(ID, "old", 60, false, ordered("old", 60, 3, 3, false).orders(), once.warmed());
+    Claim again =
+        new Claim(ID, "old", 60, false, ordered("old", 60, 3, 3, false).orders(), once.warmed());
 
     assertThat(kept(9, again, warmed(ordered("new", 60, 2, 2, true)))).containsExactly("new");
   }
 
   @Test
   void aShowWithNoOrderIsKeptForTwelveHours() {
-    Claim cancelled = new Claim(ID, "gala", 60, true, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
+    Claim cancelled =
+        new Claim(
+            ID, "gala", 60, true, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
 
     assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
     assertThat(kept(RECENT_MS, cancelled)).isEmpty();
@@ -60,7 +63,8 @@ class WarmPlanTest {
 
   private static Claim warmed(Claim claim) {
     long atMs = claim.orders().getFirst().givenMs();
-    Warmed warmed = new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs);
+    Warmed warmed =
+        new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs);
     return new Claim(ID, claim.title(), claim.bytes(), true, claim.orders(), warmed);
   }
 }

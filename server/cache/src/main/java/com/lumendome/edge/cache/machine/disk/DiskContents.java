@@ -1,6 +1,5 @@
 package com.lumendome.edge.cache.machine.disk;
 
-import java.util.stream.Stream;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
@@ -24,6 +23,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps one disk's ledger true. It starts from the saved index, which may be old, and then
@@ -237,7 +237,11 @@ final class DiskContents {
     listedAtMs = time.nowMs();
     spotCheckAtMs = time.nowMs() + SPOT_CHECK_EVERY_MS;
     disk.listShows(
-        there -> recheck(Stream.concat(there.stream().filter(unwanted), ledger.pins.shows().stream()).iterator(), () -> spotChecking = false));
+        there ->
+            recheck(
+                Stream.concat(there.stream().filter(unwanted), ledger.pins.shows().stream())
+                    .iterator(),
+                () -> spotChecking = false));
   }
 
   private void found(Extent extent) {

@@ -1,9 +1,5 @@
 package com.lumendome.edge.cache.machine.disk;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import java.util.Comparator;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
@@ -12,12 +8,15 @@ import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.media.Digest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

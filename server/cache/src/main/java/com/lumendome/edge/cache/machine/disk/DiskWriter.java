@@ -144,7 +144,8 @@ final class DiskWriter {
     if (writingShows.add(show)) {
       Consumer<Answer> reply =
           queued(
-              new Answer.ShowFiles(catalog).bytes(), ledger.pins.displacedBy(show),
+              new Answer.ShowFiles(catalog).bytes(),
+              ledger.pins.displacedBy(show),
               Waiter.ifDone(written -> count(show, written, Purpose.PLAYED)));
       disk.write(catalog, reply.andThen(_ -> writingShows.remove(show)));
     }
@@ -169,7 +170,10 @@ final class DiskWriter {
     disk.write(
         where,
         pieces,
-        queued(bytes, ledger.pins.displacedBy(where.show()), new Waiter<>(done, failed -> takeWaiter(number).failed().accept(failed))));
+        queued(
+            bytes,
+            ledger.pins.displacedBy(where.show()),
+            new Waiter<>(done, failed -> takeWaiter(number).failed().accept(failed))));
   }
 
   private Waiter<Long> takeWaiter(long write) {
@@ -208,7 +212,8 @@ final class DiskWriter {
   }
 
   /** Counts a write as queued, and returns what takes its reply. */
-  private Consumer<Answer> queued(long bytes, List<Digest> displaced, Waiter<Answer.Written> waiter) {
+  private Consumer<Answer> queued(
+      long bytes, List<Digest> displaced, Waiter<Answer.Written> waiter) {
     int shortagesBefore = shortages;
     countQueued(bytes + OVERHEAD_BYTES);
     return answer -> {
@@ -231,7 +236,9 @@ final class DiskWriter {
         skip();
         watch.health.failed(failed.cause());
         boolean staysFull = failed.reason() == Reason.DISK_FULL && !ledger.canEvict(displaced);
-        waiter.failed().accept(refusal(staysFull ? Reason.DISK_FULL : Reason.REFUSED, failed.cause()));
+        waiter
+            .failed()
+            .accept(refusal(staysFull ? Reason.DISK_FULL : Reason.REFUSED, failed.cause()));
       }
     };
   }

@@ -3,11 +3,11 @@ package com.lumendome.edge.cache.machine.disk;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.media.Digest;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
-import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Which of one disk's extents are pinned, and how much they take. */
 final class PinnedExtents {
@@ -58,6 +58,8 @@ final class PinnedExtents {
   /** The pinned shows that give way to this one, the first to go first. */
   List<Digest> displacedBy(Digest show) {
     int rank = ranked.indexOf(new Pin(show, true));
-    return rank < 0 ? List.of() : ranked.stream().skip(rank + 1L).map(Pin::show).toList().reversed();
+    return rank < 0
+        ? List.of()
+        : ranked.stream().skip(rank + 1L).map(Pin::show).toList().reversed();
   }
 }

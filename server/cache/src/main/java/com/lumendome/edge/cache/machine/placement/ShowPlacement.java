@@ -166,8 +166,11 @@ final class ShowPlacement {
     BitSet kept = tools.disk().wholeOf(job.show);
     kept.and(own);
     String cause =
-        "its disk kept only %d of the show's %d segments".formatted(kept.cardinality(), own.cardinality())
-            + (reason == Answer.Reason.DISK_FULL ? ". Make room on it, or raise cache_disk_mb" : "");
+        "its disk kept only %d of the show's %d segments"
+                .formatted(kept.cardinality(), own.cardinality())
+            + (reason == Answer.Reason.DISK_FULL
+                ? ". Make room on it, or raise cache_disk_mb"
+                : "");
     return Optional.of(new Answer.Failed(reason, cause)).filter(_ -> !kept.equals(own));
   }
 }

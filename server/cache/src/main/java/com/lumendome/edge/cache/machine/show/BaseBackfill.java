@@ -82,7 +82,8 @@ public final class BaseBackfill {
   }
 
   private void plan() {
-    double roomBytes = Math.min(mostBytes, DISK_SHARE * tools.disk().unpinnedBytes() / DiskLedger.BASE_SHARE);
+    double roomBytes =
+        Math.min(mostBytes, DISK_SHARE * tools.disk().unpinnedBytes() / DiskLedger.BASE_SHARE);
     List<Stretch> stretches = new ArrayList<>();
     for (ShowLoader loader : shows.get()) {
       NavigableSet<Integer> playheads = loader.playheads.segments();

@@ -349,15 +349,20 @@ class DiskTierTest {
     Catalog old = warm(tier, show("old", 64));
     Catalog next = show("next", 2);
     tier.pin(
-        List.of(new Pin(next.manifest().id(), true), new Pin(old.manifest().id(), false)), _ -> true);
+        List.of(new Pin(next.manifest().id(), true), new Pin(old.manifest().id(), false)),
+        _ -> true);
     drives.getFirst().files.setRoom(drives.getFirst().files.bytes() + STRETCH_BYTES / 24);
     List<Integer> confirmed = new ArrayList<>();
 
     // A warming's tiles are offered as they come, before their segment is complete.
-    offer(tier, next, 0, Pieces.ALL);
+    offer(tier, next, 0, Pieces.between(1, Pieces.IN_SEGMENT - 1));
     pass(tier, 25);
     offer(tier, next, 1, Pieces.ALL);
-    tier.complete(next, where(next, 0, Pieces.ALL), pieces(Pieces.ALL), Waiter.ifDone(_ -> confirmed.add(0)));
+    tier.complete(
+        next,
+        where(next, 0, Pieces.BASE_LAYER),
+        pieces(Pieces.BASE_LAYER),
+        Waiter.ifDone(_ -> confirmed.add(0)));
     pass(tier, 25);
 
     assertThat(confirmed).containsExactly(0);
@@ -383,7 +388,8 @@ class DiskTierTest {
   }
 
   private static void pin(DiskTier tier, Catalog... shows) {
-    tier.pin(Arrays.stream(shows).map(it -> new Pin(it.manifest().id(), false)).toList(), _ -> true);
+    tier.pin(
+        Arrays.stream(shows).map(it -> new Pin(it.manifest().id(), false)).toList(), _ -> true);
   }
 
   /** As after a crash: what the disks had queued is lost. */
