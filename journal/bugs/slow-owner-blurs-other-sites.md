@@ -8,6 +8,6 @@
 
 **Fix.** The [bounded wait for an owner](warm-waits-for-full-owner.md) ends sooner for a tile with a deadline: while an origin can still bring it, but not before the owner has had twice the time of a fetch.
 
-**Cost.** The origins send a second copy of what is late. SIMCOST
+**Cost.** The origins send a second copy of what is late.
 
 **Test.** `ThroughOwnersTest.aCrowdsTileLeavesASlowOwnerAndTheNextGoesRoundIt`.

@@ -113,9 +113,7 @@ public final class Warmer {
     long nowMs = System.currentTimeMillis();
     setbacks.values().removeIf(it -> it.retryAtMs <= nowMs);
     List<WarmOrder> orders =
-        ordersAt.apply(nowMs).stream()
-            .filter(it -> caughtUp || fulfilment(it).isPresent())
-            .toList();
+        inForce(nowMs).stream().filter(it -> caughtUp || fulfilment(it).isPresent()).toList();
     for (WarmOrder order : orders) {
       if (caughtUp && setback(order).isEmpty()) {
         learnSize(order);
@@ -187,8 +185,9 @@ public final class Warmer {
 
   /** Of each show that is ordered or was warmed. */
   synchronized List<Standing> standings() {
-    List<Claim> all = claims.of(standing(followed));
-    WarmPlan plan = planOf(all, System.currentTimeMillis());
+    long nowMs = System.currentTimeMillis();
+    List<Claim> all = claims.of(standing(inForce(nowMs)));
+    WarmPlan plan = planOf(all, nowMs);
     return all.stream().map(claim -> standingOf(claim, plan)).toList();
   }
 
@@ -208,6 +207,14 @@ public final class Warmer {
     return setback(claim)
         .map(it -> new Standing(claim, null, it.failure.cause(), it.isLackOfRoom()))
         .orElse(new Standing(claim, null, "waiting", false));
+  }
+
+  /** An order that its command has carried out need not wait for the end of its head start. */
+  private List<WarmOrder> inForce(long nowMs) {
+    Stream<WarmOrder> early =
+        ordersAt.apply(nowMs + WarmOrder.HEAD_START.toMillis()).stream()
+            .filter(it -> fulfilment(it).isPresent());
+    return Stream.concat(ordersAt.apply(nowMs).stream(), early).distinct().toList();
   }
 
   /** These orders of the log, and those that are being carried out, which it may not have. */
