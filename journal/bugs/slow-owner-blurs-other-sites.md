@@ -8,6 +8,6 @@
 
 **Fix.** The [bounded wait for an owner](warm-waits-for-full-owner.md) ends sooner for a tile with a deadline: while an origin can still bring it, but not before the owner has had twice the time of a fetch.
 
-**Cost.** The origins send a second copy of what is late.
+**Cost.** The origins send a second copy of what is late. In the simulator, the first attempt changed neither quality nor stalls in `scenarios/narrow`, and cost `cold-premiere` with wide origins 0.01 dB in its worst 5%. `NarrowOriginsTest` still finds no stall.
 
 **Test.** `ThroughOwnersTest.aCrowdsTileLeavesASlowOwnerAndTheNextGoesRoundIt`.
