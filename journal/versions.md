@@ -86,3 +86,18 @@ Each row is one real run at commit `306ade3`, on an idle machine of 32 cores. No
 - Of one site's lead, [prediction was worth 0.3 to 0.8 dB and the auction 0.9 to 1.6](rivals.md#the-lead-part-by-part).
 
 With the H.264 settings of 0.5.0, the footage scored 42.81 dB where it now scores 43.58.
+
+## 0.6.1 against 0.6.0
+
+`lumen run scenarios/full-site.yaml`, alternately at 61c8b74d and fe41b57c, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host was busy at first: the last column is how long its cores waited for the host's. Every promise held.
+
+| Version | `worst5_db` | Edge's cores | Slowest clearing, ms | Slowest regrant, ms | Median until ready to play, ms | Wait for the host, s |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 35.39 | 2.83 | 59 | 103 | 228 | 264 |
+| 0.6.1 | 35.65 | 2.65 | 27 | 109 | 250 | 156 |
+| 0.6.0 | 36.22 | 2.53 | 32 | 106 | 138 | 120 |
+| 0.6.1 | 36.05 | 2.52 | 21 | 85 | 201 | 51 |
+| 0.6.0 | 36.16 | 2.50 | 12 | 117 | 132 | 19 |
+| 0.6.1 | 36.19 | 2.58 | 16 | 94 | 173 | 13 |
+
+Viewers were ready later in each pair. Which fix costs that is not known.

@@ -13,3 +13,5 @@
 **Cost.** See [the slow owner](slow-owner-blurs-other-sites.md).
 
 **Test.** `ThroughOwnersTest.aWarmingLeavesAnOwnerThatStaysFullUnlessTheOriginsAreNarrow` and `aFewLatePingsDoNotBindAWarmingToAFullOwnerForLong`.
+
+**Still open.** On real processes the warming now finishes, but stood still for 9 s in two runs of two. A guess is that the joining crowd makes two pings late, which `Remotes.haveRoom` remembers for 10 s.
