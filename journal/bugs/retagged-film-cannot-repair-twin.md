@@ -1,0 +1,9 @@
+# A retagged film cannot repair its AV1 show
+
+**Found by** an independent model tester of the fixes of publishing.
+
+**How it showed.** Publish a film in H.264 and AV1. Give its file a title tag, and delete a pack of the AV1 show. Publish the file in H.264, which gives the same id, and then in AV1. That exits with 2 and says "Run the command without --codec first", which was just done. With the unchanged file, the show is repaired.
+
+**Cause.** `ShowCatalogue.filmToKeep` leaves the H.264 show its old film, since it has a twin. Before the encode, `Publication.requireH264Stays` compares that with the new file's digest, so the two never match.
+
+**Open.**
