@@ -55,3 +55,18 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | `FailoverTest`, `StandbyTest` and the deleted `OlderSitesTest` | Accepted, since the code for sites that cannot hedge is gone. A standby that welcomes unasked is no longer closed |
 | `DashboardIT`'s firework got four cores after it failed on two | Accepted, though it is easier: it judges the page, and no assertion changed. Why that run was starved is not known |
 | `FetchQueueTest`, `FillWindowTest`, `SteeringTest` and the rest | As strict, or changed with their mechanism |
+
+## A third check, of the changes since 61c8b74d
+
+This check is model-made too, by a model that wrote none of the changes. It read every changed test. None was deleted, and no seed changed.
+
+| Change | Verdict |
+|---|---|
+| `RunIT` crashes the steering run's host once its guests have seats, and runs for 30 s, not 11 | **Weaker, and accepted.** Steering may take 25 s where it had 7, and the crash no longer meets a move. A host that is short of CPU rightly takes guests late, and `CrashCountsTest` keeps the old times in the simulator. The exit status is no loss, since "Every promise held." implies 0 |
+| `BrowserViewerIT` freezes a site until the page has left it, not for 1.5 s, and warms the standbys first | **Weaker, and restored.** It passed with a page that ignored its standby's word, since blame moves the page after 1.5 s too. The freeze lasts 1.5 s again. The warming and the wait for a site that is not short of CPU stay |
+| `LateStartsTest` expects failure | As strict. The old bounds come first, and fail with another message |
+| `WaitingViewersTest` frees places by a rest, not by a closed socket | Accepted. A closed socket keeps its place for 5 s, and two new tests hold that from both sides |
+| `BrowserFrontDoorIT` repeats a request with `starts`, not `in_s` | Accepted, though it is a narrower promise: a storefront can no longer repeat one with `in_s` |
+| `ShowingClockTest`, `ShowCatalogueTest`, `MapEditionTest`, `RouterTest`, `LinkLeaseTest` and `ConversionsTest` expect other results | As exact. The behavior was meant to change |
+| `TraceStoresIT` starts the log for a delete by id, `WarmIT` cancels an order before it deletes files, and `BrowserPageIT` sets the device's clock fast too | Accepted. Each needs that to reach the same assertions |
+| The rest | As strict, or stricter |

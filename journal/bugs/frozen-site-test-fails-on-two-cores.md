@@ -6,7 +6,7 @@
 
 **Cause.** The test froze the site for 1.5 s in a cluster that had only just started. A page rightly gives a site that is short of CPU longer than that, and rightly dials when a cold standby is late. This was read from the code.
 
-**Fix.** The test warms the other sites, draws a small picture, and waits until the site is not short of CPU and the standby hears it. It then freezes the site until the page has moved. It still allows no dial, and now also requires the first bid on the standby's own socket.
+**Fix.** The test warms the other sites, draws a small picture, and waits until the site is not short of CPU and the standby hears it. The freeze still lasts 1.5 s, since a longer one passes even if the page ignores its standby. It still allows no dial, and now also requires the first bid on the standby's own socket.
 
 **Cost.** Two more viewings in the test.
 

@@ -319,12 +319,9 @@ class BrowserViewerIT {
             + " && window.standby?.readyState === WebSocket.OPEN && standby.said.includes('s1')");
     Object dials = browser.driver.executeScript("window.spare = standby; return dials");
 
-    cluster.freeze("s1");
-    try {
-      browser.awaitText("#site", "^s[23] \\(away\\)$");
-    } finally {
-      cluster.thaw("s1");
-    }
+    // Any longer, and blame alone would move the page, without the standby's word.
+    cluster.pause("s1", Duration.ofMillis(1_500));
+    browser.awaitText("#site", "^s[23] \\(away\\)$");
     assertThat(browser.driver.executeScript("return window.dialsAtMove")).isEqualTo(dials);
     browser.awaitText(tile(STAGE_TILE), "5");
     assertThat(browser.texts("#stalls, #state")).containsExactlyInAnyOrder("0", "playing");

@@ -65,17 +65,9 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
     node(id).destroy();
   }
 
-  /** Freezes a node until it is killed or thawed. */
+  /** Freezes a node until it is killed. */
   void freeze(String id) throws IOException, InterruptedException {
-    signal("STOP", id);
-  }
-
-  void thaw(String id) throws IOException, InterruptedException {
-    signal("CONT", id);
-  }
-
-  private void signal(String name, String id) throws IOException, InterruptedException {
-    new ProcessBuilder("sh", "-c", "kill -" + name + " " + node(id).pid()).start().waitFor();
+    new ProcessBuilder("sh", "-c", "kill -STOP " + node(id).pid()).start().waitFor();
   }
 
   /** Freezes a node for a while. */
