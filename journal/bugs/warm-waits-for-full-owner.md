@@ -10,6 +10,8 @@
 
 **Other ways.** The first attempt went by `Remotes.areNarrow`. It passed in virtual time and failed on real processes: two late pings on a busy machine make the origins count as narrow for five minutes. This rule now forgets such a queue after 10 s. What an origin states, or samples have measured, still holds for five minutes.
 
+Leaving after 3 s alone made twelve sites that warm at once take 1.63 copies from the origins, against 1.14, which `FeedingSitesTest` caught. Their owners are busy, but not stuck. So a warming bears for 8 s an owner that has lately fed it, or has not turned it away. Either condition alone gave 1.30 or 1.75.
+
 **Cost.** See [the slow owner](slow-owner-blurs-other-sites.md).
 
 **Test.** `ThroughOwnersTest.aWarmingLeavesAnOwnerThatStaysFullUnlessTheOriginsAreNarrow` and `aFewLatePingsDoNotBindAWarmingToAFullOwnerForLong`.

@@ -436,6 +436,7 @@ public final class SourceRace {
                 note(remote, failed);
               } else {
                 owed.served(request, fetch, !over);
+                order.servedBy(remote, time.nowMs());
               }
               take(remote, answer);
             });

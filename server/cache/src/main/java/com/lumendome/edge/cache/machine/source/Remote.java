@@ -42,6 +42,9 @@ public final class Remote {
   /** Of a site that has kept fetches waiting until they left it. */
   public final RefusalBackoff lateness = new RefusalBackoff();
 
+  /** When it last sent sharp tiles that had no deadline. */
+  public long fedWarmingAtMs = Long.MIN_VALUE / 2;
+
   /** That its fetches take now. */
   public int connections;
 
