@@ -6,4 +6,4 @@
 
 **Cause.** `RowEncoder` now gives each encoder `-timelimit`, which by its formula is about 4,000 s for 4K at 30 frames a second. If the inherited limit is lower, ffmpeg prints that line, and `Ffmpeg.finishCleanly` takes any line for a failure.
 
-**Open.**
+**Fix.** The limit is taken out again. It was only a second guard against [the encoder's loop](stereo-av1-publish-never-ends.md), whose cause is mended. No test shows this.

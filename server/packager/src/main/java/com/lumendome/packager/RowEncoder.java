@@ -17,10 +17,6 @@ import java.util.stream.IntStream;
  */
 record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition> renditions) {
 
-  // Far more CPU than any encoder needs, so that only one which loops is ended.
-  private static final int LEAST_CPU_LIMIT_S = 300;
-  private static final int PIXELS_A_CPU_SECOND = 50_000;
-
   /** The tiles, by rendition and then by column. */
   List<List<CodedTile>> encodeAndMeasure() throws IOException {
     List<List<byte[]>> coded = encode();
@@ -67,7 +63,6 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
     }
     Ffmpeg.Command command =
         Ffmpeg.ffmpeg()
-            .options("-timelimit %d", cpuLimitS())
             .options(second.input(row))
             .options("-filter_complex_threads 1 -filter_complex %s%s", graph, scales);
     for (int i = 0; i < renditions.size(); i++) {
@@ -83,12 +78,6 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
           encoder.split(stream, columns().size(), frames).stream().map(Chunks::join).toList());
     }
     return tiles;
-  }
-
-  private long cpuLimitS() {
-    long pixels =
-        (long) second.width() * second.width() / COLUMNS * second.eyes() * second.frameRate();
-    return LEAST_CPU_LIMIT_S + pixels * renditions.size() / PIXELS_A_CPU_SECOND;
   }
 
   /** Those that are encoded. Where the first is empty, it stands for all that are. */
