@@ -11,3 +11,5 @@
 **Rejected.** Refusing as soon as a newer key has signed elsewhere would stop an origin that merely gets its keys late, though its tickets are good.
 
 **Test.** `RetiredKeyTest`.
+
+**A second fault.** A site could note the retirement up to a second before a sound origin had read the same files, and that origin then refused a sale. It made `AccessTest` fail once. A sale now waits up to 3 s for the new keys.

@@ -8,7 +8,7 @@
 
 **Wrong guess.** It seemed that the encoder sought a factor beyond the last, to meet its cap. But the row ended at once with caps from 20 to 60,000 kbps, and looped with 71,000 to 80,000, which is the cap of a trial. At 3, 5, 30 and 60 frames a second it ended with that too. So the cap for one frame is too large, and probably overflows.
 
-**Fix.** The cap is at most 30,000 kbit a frame. A row's encoder also has a limit on its CPU time, of five minutes or more by its pixels, so that another such loop ends the publish with 3. No test reaches that limit.
+**Fix.** The cap is at most 30,000 kbit a frame.
 
 **Cost.** An AV1 film of two frames a second may get a new id.
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -141,6 +142,15 @@ public final class TicketOffice {
         : Optional.empty();
   }
 
+  /** Another node may have read the new keys a moment before this one. */
+  private Signing soundSigning() {
+    long untilNs = System.nanoTime() + Node.REFRESH_PERIOD.multipliedBy(3).toNanos();
+    while (faultOf(keyId(signing)).isPresent() && System.nanoTime() - untilNs < 0) {
+      LockSupport.parkNanos(Node.REFRESH_PERIOD.dividedBy(20).toNanos());
+    }
+    return signing;
+  }
+
   private void reportKey() {
     String part = "the signing of tickets";
     faultOf(keyId(signing))
@@ -209,7 +219,7 @@ public final class TicketOffice {
       throw new BadInputException("those tickets would have expired at " + expires);
     }
     Digest showId = Digest.parse(show.id());
-    Signing signer = signing;
+    Signing signer = soundSigning();
     String keyId = keyId(signer);
     Optional<String> fault = faultOf(keyId);
     if (fault.isPresent()) {
