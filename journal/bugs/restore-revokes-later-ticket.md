@@ -8,6 +8,6 @@
 
 **Fix.** The ticket of a viewer who was revoked before names the epoch of that revocation. All of that epoch came before the sale, and any backup with the revocation knows it. Entries from before a copy's first known epoch count as earlier too.
 
-**What is left.** If the restore has also lost a second revocation of that viewer, with its whole epoch, the first one still ends the ticket. Nothing in the log then tells it from one that came after the restore.
+**What was left.** If the restore has also lost a second revocation of that viewer, with its whole epoch, the first one still ends the ticket. Nothing in the log then tells it from one that came after the restore. [A later fix](lost-second-revocation.md) mended that.
 
 **Test.** `LogRestoreStoriesTest.aRevocationInTheBackupDoesNotEndALostTicket`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Giving such tickets the serial 0 makes good ones read as expired or cancelled. The list could not be a part of its own, since 0.6.0 refuses a snapshot with an unknown part; it is saved in the access part, whose reader skips unknown names.
 
-**Cost.** One more claim in a ticket, and a row for each election. A viewer who is watching with a lost ticket may hear "full" at the revocation, and "revoked" at the next dial. Tickets of 0.6.0 are judged as before.
+**Cost.** One more claim in a ticket, and a row for each election. A viewer who is watching with a lost ticket may hear "full" at the revocation, and "revoked" at the next dial. Tickets of 0.6.0 needed [a fix of their own](revoke-misses-lost-old-ticket.md).
 
 **Tests.** `LogRestoreStoriesTest.aRevocationEndsATicketWhoseSaleARestoreHasLost` and `aSiteThatIsCutOffConfirmsNoIndexThatARestoredLogUsesAgain`.

@@ -12,6 +12,6 @@
 
 **Cost.** After a rebuild those keys stay for 373 days, unless they are retired with `--idle-s 0`.
 
-**What is left.** A restored disk image begins no generation, and nothing on it tells it from a reboot. Keeping the keys after every reboot would mean that a cluster on one machine never retires one. So the manual has the operator rebuild the log after such a restore.
+**What was left.** A restored disk image begins no generation, and nothing on it tells it from a reboot. Keeping the keys after every reboot would mean that a cluster on one machine never retires one. So the manual had the operator rebuild the log after such a restore, until [a later fix](restored-image-lets-keys-retire.md).
 
 **Test.** `ControlLogIT.afterARebuildTheKeysThatCouldHaveSignedAreKeptForTheLongestAdvance`.

@@ -22,6 +22,7 @@ import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.RevocationKey;
+import com.lumendome.node.tickets.SaleEpochs;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -125,6 +126,24 @@ class ControlLogIT {
     start("registrar3");
     awaitStatus("registrar3 +registrar +ready");
     lumen("control", "rebuild", "cluster.yaml", "--from", "origin1", "--skip-silent").exitsWith(0);
+    assertThatAnOriginKeepsItsKeys();
+  }
+
+  @Test
+  void theSameAfterAStartFromDisksThatMayBeImages() throws Exception {
+    start("registrar3");
+    awaitStatus("(?s)(registrar[123] +registrar +ready.*){3}");
+    kill("registrar1", "registrar2", "registrar3");
+    for (String id : registrars.keySet()) {
+      // This ends the era of its seal, as a reboot does.
+      Files.createFile(cluster.dataFolder(id).resolve("restored"));
+    }
+    start("registrar1", "registrar2", "registrar3");
+    assertThatAnOriginKeepsItsKeys();
+    await().atMost(PATIENCE).until(() -> SaleEpochs.noteFirstNaming(log, "origin2").isEmpty());
+  }
+
+  private void assertThatAnOriginKeepsItsKeys() throws IOException {
     String key = new TicketIssuer(origin.keys(), InstantSource.system()).keyId();
     String waiting = new TicketKeys(origin.keys(), InstantSource.system()).add(Duration.ofHours(1));
     long aYearOnS = Instant.now().plus(Duration.ofDays(373)).getEpochSecond();

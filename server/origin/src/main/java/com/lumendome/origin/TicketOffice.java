@@ -17,9 +17,9 @@ import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
-import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.RetiredKeys;
+import com.lumendome.node.tickets.SaleEpochs;
 import com.lumendome.node.tickets.SaleOrder;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -107,7 +107,9 @@ public final class TicketOffice {
     node.onChange(_ -> office.followKeys());
     access.shareSecretsOf(() -> office.signing.passSecrets());
     access.keepChecking(office::reportKey);
-    access.keepAfterRestore(() -> List.copyOf(office.signing.passSecrets().keySet()));
+    access.keepAfterRestore(
+        () -> List.copyOf(office.signing.passSecrets().keySet()),
+        () -> office.keyId(office.signing));
     access.routes().reportSigningKeyWith(() -> office.keyId(office.signing));
     OrderRoom room = new OrderRoom(node.metrics());
     node.routes()
@@ -227,7 +229,6 @@ public final class TicketOffice {
     }
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
     long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
-    AccessState state = access.state();
     String cluster = access.log().clusterId();
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
@@ -251,10 +252,10 @@ public final class TicketOffice {
                       false,
                       cluster,
                       null,
-                      0,
+                      List.of(),
                       extras);
               return new Sold(
-                  signer.issuer().sign(state.withEpoch(ticket)),
+                  signer.issuer().sign(SaleEpochs.name(ticket, access.log())),
                   door.sitesFor(places.get(i), showId, opens.isAfter(now)));
             });
     issued.increment(sold.size());

@@ -150,8 +150,10 @@ public final class KeysCommand {
       return signer.get()
           + " does not sign with a newer key yet; see that its machine has the new keys";
     }
+    String ifLost =
+        survey.isKeptForLostSales(key) ? ", if a restore has lost the record of a sale" : "";
     return survey.mayHaveTickets(key)
-        ? "its tickets last until " + Instant.ofEpochSecond(survey.lastExpiryS(key))
+        ? "its tickets last until " + Instant.ofEpochSecond(survey.lastExpiryS(key)) + ifLost
         : "version 0.2 may have sold tickets with it, which last up to 7 days";
   }
 

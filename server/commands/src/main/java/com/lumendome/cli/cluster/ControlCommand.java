@@ -2,11 +2,8 @@ package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -65,8 +62,6 @@ public final class ControlCommand {
         spec.commandLine()
             .getOut()
             .println("The log works, at index " + log.readIndex().join() + ".");
-      } catch (HttpError refusal) {
-        throw refusal.status() == 400 ? new BadInputException(Causes.describe(refusal)) : refusal;
       }
       return ExitStatus.OK;
     }

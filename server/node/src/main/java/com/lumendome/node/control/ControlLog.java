@@ -50,6 +50,11 @@ public interface ControlLog extends Proposer {
     return false;
   }
 
+  /** Whether it also found fewer than two members that could tell their disks from images. */
+  default boolean startedUnsure() {
+    return false;
+  }
+
   /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
   void onChange(Runnable listener);
 }

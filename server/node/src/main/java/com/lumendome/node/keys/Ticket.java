@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
  * @param cluster whose control log gave the serials; empty in a ticket of an earlier release
- * @param epoch of that log at {@code viewerSerial}, or an earlier one; 0 if the ticket does not say
+ * @param epochs of that log at {@code viewerSerial}, and some earlier ones; none in one of 0.6.0
  */
 public record Ticket(
     String viewer,
@@ -34,7 +35,7 @@ public record Ticket(
     boolean lookalikesCount,
     String cluster,
     @Nullable OldSale oldSale,
-    long epoch,
+    List<Long> epochs,
     Extras extras) {
   /**
    * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
@@ -63,6 +64,7 @@ public record Ticket(
 
   public Ticket {
     checkViewer(viewer);
+    epochs = List.copyOf(epochs);
   }
 
   /** With no epoch and no extras. */
@@ -90,20 +92,20 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
-        0,
+        List.of(),
         Extras.NONE);
   }
 
   /** The ticket as it holds for a viewer who watches its twin. */
   public Ticket withTwin(Digest chosen) {
-    return with(chosen, epoch);
+    return with(chosen, epochs);
   }
 
-  public Ticket inEpoch(long named) {
+  public Ticket inEpochs(List<Long> named) {
     return with(show, named);
   }
 
-  private Ticket with(Digest chosen, long named) {
+  private Ticket with(Digest chosen, List<Long> named) {
 
     return new Ticket(
         viewer,

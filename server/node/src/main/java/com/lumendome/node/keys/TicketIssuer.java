@@ -90,7 +90,7 @@ public final class TicketIssuer {
                 .expirationTime(Date.from(ticket.expires()))
                 .claim(Tickets.CLUSTER_CLAIM, unlessEmpty(ticket.cluster()))
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
-                .claim(Tickets.EPOCH_CLAIM, unlessZero(ticket.epoch()))
+                .claim(Tickets.EPOCHS_CLAIM, ticket.epochs().isEmpty() ? null : ticket.epochs())
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
                     Tickets.EXACT_NAME_CLAIM,

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +31,7 @@ public final class Tickets {
   static final String VIEWER_SERIAL_CLAIM = "rev";
   static final String SHOW_SERIAL_CLAIM = "pub";
   static final String CLUSTER_CLAIM = "log";
-  static final String EPOCH_CLAIM = "epoch";
+  static final String EPOCHS_CLAIM = "epochs";
   static final String EXACT_NAME_CLAIM = "exact";
   static final String NEAR_CLAIM = "near";
   public static final String SHOWING_CLAIM = "showing";
@@ -156,12 +157,19 @@ public final class Tickets {
           !Ticket.isNormalForm(viewer) && claims.getClaim(EXACT_NAME_CLAIM) == null,
           Objects.requireNonNullElse(claims.getStringClaim(CLUSTER_CLAIM), ""),
           oldSale(claims),
-          Objects.requireNonNullElse(claims.getLongClaim(EPOCH_CLAIM), 0L),
+          epochs(claims),
           extras(claims));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);
     }
+  }
+
+  private static List<Long> epochs(JWTClaimsSet claims) throws ParseException {
+    return Objects.requireNonNullElse(claims.getListClaim(EPOCHS_CLAIM), List.of()).stream()
+        .filter(Long.class::isInstance)
+        .map(Long.class::cast)
+        .toList();
   }
 
   private static Ticket.@Nullable OldSale oldSale(JWTClaimsSet claims) throws ParseException {

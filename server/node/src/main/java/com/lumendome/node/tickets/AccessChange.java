@@ -20,6 +20,11 @@ import java.util.concurrent.CompletableFuture;
   @JsonSubTypes.Type(value = AccessChange.RegistrarMerged.class, name = "registrar-merged")
 })
 public sealed interface AccessChange {
+  /** Notes a number in the form of a sale, since release 0.6.0 keeps those under any name. */
+  static AccessChange noting(String name, long number) {
+    return new Sales(Map.of(name, new KeyUse("", number)), 0);
+  }
+
   default CompletableFuture<Outcome> proposeTo(Proposer log) {
     return log.propose(AccessState.KIND, Json.write(this));
   }

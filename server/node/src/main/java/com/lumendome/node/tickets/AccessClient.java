@@ -72,6 +72,11 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
           .findFirst();
     }
 
+    /** Whether the key's {@link #lastExpiryS} is only the worst that a restore could have lost. */
+    public boolean isKeptForLostSales(String keyId) {
+      return lastExpiriesS.getOrDefault(keyId, 0L) < lastExpiryS(keyId);
+    }
+
     public boolean mayHaveTickets(String keyId) {
       return signerOf(keyId).isPresent()
           || originTime.map(now -> now.getEpochSecond() < lastExpiryS(keyId)).orElse(true);

@@ -17,8 +17,10 @@ import com.lumendome.node.tickets.AccessChange.SiteDisk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,6 +48,9 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   /** Only a log that was rebuilt or restored skips so many, and it may have lost its last sales. */
   private static final long REBUILT_GAP = 1L << 32;
 
+  /** As many as the longest ticket has room to name. */
+  private static final int MOST_OVERWRITTEN = 8;
+
   private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
 
   /** All that is small, as a snapshot holds it. */
@@ -57,13 +62,18 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
       Set<String> usedSites,
       Set<String> mergedRegistrars,
       Map<String, Long> oldRunStartsMs,
-      @Nullable List<Ancestry.EpochSpan> epochs) {}
+      @Nullable List<Ancestry.EpochSpan> epochs,
+      @Nullable Set<Long> overwritten) {}
 
   private final Map<String, KeyUse> uses = new TreeMap<>();
   private final Set<String> usedSites = new TreeSet<>();
   private final Set<String> mergedRegistrars = new TreeSet<>();
   private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
   private final Ancestry ancestry = new Ancestry();
+
+  /** A serial from each of the last epochs with a revocation that a later epoch has repeated. */
+  private final NavigableSet<Long> overwritten = new TreeSet<>();
+
   private RevocationTable revocations = new RevocationTable();
   private TicketHorizon horizon = TicketHorizon.START;
   private long latestIndex;
@@ -117,8 +127,22 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
 
   private void raise(String key, long serial) {
     if (serial > horizon.floor()) {
+      noteOverwritten(revocations.serial(RevocationTable.digest(key)), serial);
       revocations.raise(key, serial);
       latestSerial = Math.max(latestSerial, serial);
+    }
+  }
+
+  private void noteOverwritten(long earlier, long later) {
+    if (earlier <= FIRST_SERIAL) {
+      return;
+    }
+    long epoch = epochOf(earlier);
+    if (epoch != epochOf(later) && overwritten.stream().noneMatch(it -> epochOf(it) == epoch)) {
+      overwritten.add(earlier);
+      if (overwritten.size() > MOST_OVERWRITTEN) {
+        overwritten.removeFirst();
+      }
     }
   }
 
@@ -162,27 +186,23 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     return ancestry;
   }
 
-  /**
-   * Gives a ticket that is being sold its epoch: that of the viewer's last revocation, or else of
-   * the sale. All of the earlier epoch came before the sale too, and a backup that has the
-   * revocation knows it.
-   */
-  public Ticket withEpoch(Ticket ticket) {
-    long revoked = revocationSerial(RevocationKey.covering(ticket));
-    long epoch =
-        revoked == 0 ? Ancestry.NO_EPOCH : epochOf(Math.min(revoked, ticket.viewerSerial()));
-    return ticket.inEpoch(epoch == Ancestry.NO_EPOCH ? epochOf(ticket.viewerSerial()) : epoch);
+  /** The serials of the revocations that a ticket under these keys follows. */
+  synchronized List<Long> revocationsBefore(List<Digest> keys) {
+    List<Long> serials = new ArrayList<>();
+    keys.stream().map(revocations::serial).filter(serial -> serial > 0).forEach(serials::add);
+    if (!serials.isEmpty()) {
+      serials.addAll(overwritten);
+    }
+    serials.add(horizon.floor());
+    return serials;
   }
 
-  private long epochOf(long serial) {
+  long epochOf(long serial) {
     return ancestry.nameOf(serial - FIRST_SERIAL).epoch();
   }
 
-  /**
-   * Up to which serial this copy's revocations are known to have come before a sale. That is less
-   * than the sale's {@link #serialOf own} if a restore has lost it, or this copy lags.
-   */
-  long precedingSerial(long epoch, long serial) {
+  /** Up to which serial this copy's entries are known to have come before that one, or to be it. */
+  long sharedUpTo(long epoch, long serial) {
     return serial <= FIRST_SERIAL
         ? serial
         : serialAt(ancestry.sharedUpTo(new Ancestry.EntryName(epoch, serial - FIRST_SERIAL)));
@@ -202,6 +222,11 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
 
   public synchronized KeyUse use(String keyOrShow) {
     return uses.getOrDefault(keyOrShow, KeyUse.NONE);
+  }
+
+  /** The highest number that was {@link AccessChange#noting noted} under this name, or 0. */
+  long noted(String name) {
+    return use(name).lastExpiryS();
   }
 
   /** By the id of a ticket key, or of a show. */
@@ -240,7 +265,8 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
                 usedSites,
                 mergedRegistrars,
                 oldRunStartsMs,
-                ancestry.spans()));
+                ancestry.spans(),
+                overwritten));
     out.writeInt(head.length);
     out.write(head);
     revocations.writeTo(out);
@@ -259,6 +285,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     mergedRegistrars.addAll(head.mergedRegistrars);
     oldRunStartsMs.putAll(head.oldRunStartsMs);
     ancestry.addAll(Objects.requireNonNullElse(head.epochs, List.of()));
+    overwritten.addAll(Objects.requireNonNullElse(head.overwritten, Set.of()));
     revocations = RevocationTable.readFrom(in);
   }
 }

@@ -45,6 +45,7 @@ public final class AccessUpkeep implements AutoCloseable {
   public static void installAtRegistrar(Node node, ControlLog log) {
     AccessUpkeep upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(LostSales.keepRevocations(log::startedCold));
+    upkeep.add(LostSales.noteUnsureStart(log::startedUnsure, log::index));
     upkeep.add(
         state ->
             state.mergedRegistrars().contains(node.id())

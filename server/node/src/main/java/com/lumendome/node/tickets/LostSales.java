@@ -2,14 +2,17 @@ package com.lumendome.node.tickets;
 
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.keys.TicketKeys;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * A log that was restored may have lost the record of its last sales, whose tickets may open a year
@@ -18,6 +21,9 @@ import java.util.function.Function;
 final class LostSales {
   /** Stands for tickets of any key, in a record that only keeps revocations. */
   private static final String ANY_KEY = "lost-sales";
+
+  private static final String UNSURE_AT = ANY_KEY + "-before";
+  private static final String KEPT_BY = ANY_KEY + "-kept-by-";
 
   private LostSales() {}
 
@@ -37,14 +43,43 @@ final class LostSales {
     };
   }
 
-  /** For an origin: keeps the keys that could have signed, once in each new generation. */
-  static List<AccessChange> keepKeys(ControlLog log, Collection<String> keyIds, Instant now) {
-    if (keysAreKept(log)) {
+  /** For a member. Tells the origins that the log began from disks that may have been images. */
+  static Function<AccessState, List<AccessChange>> noteUnsureStart(
+      BooleanSupplier startedUnsure, LongSupplier index) {
+    AtomicLong startIndex = new AtomicLong();
+    return state -> {
+      startIndex.compareAndSet(0, index.getAsLong());
+      return startedUnsure.getAsBoolean() && state.noted(UNSURE_AT) < startIndex.get()
+          ? List.of(AccessChange.noting(UNSURE_AT, startIndex.get()))
+          : List.of();
+    };
+  }
+
+  /**
+   * For an origin: keeps the keys with which it could have signed, once for each rebuild or unsure
+   * start. A key that was already replaced at the last one has signed nothing since. If it were
+   * kept again, a cluster that reboots each year would never retire it.
+   */
+  static List<AccessChange> keepKeys(
+      ControlLog log, String origin, Collection<String> keyIds, String signsWith, Instant now) {
+    long lossIndex = lastLossIndex(log);
+    AccessState state = log.part(AccessState.KIND);
+    if (state.noted(KEPT_BY + origin) >= lossIndex) {
       return List.of();
     }
     KeyUse longest = new KeyUse("", now.plus(TicketHorizon.LONGEST_TO_EXPIRY).getEpochSecond());
-    Map<String, KeyUse> uses = new HashMap<>(Map.of(noteFor(log), longest));
-    keyIds.forEach(id -> uses.put(idFor(id), longest));
+    KeyUse done = new KeyUse("", lossIndex);
+    Map<String, KeyUse> uses = new HashMap<>(Map.of(KEPT_BY + origin, done));
+    for (String id : keyIds) {
+      String replacedNote = "replaced-" + id + "-at-" + origin;
+      boolean replaced = TicketKeys.number(id) < TicketKeys.number(signsWith);
+      if (!replaced || state.noted(replacedNote) == 0) {
+        uses.put(idFor(id), longest);
+      }
+      if (replaced) {
+        uses.put(replacedNote, done);
+      }
+    }
     return List.of(new AccessChange.Sales(uses, TicketHorizon.MOST_HOURS));
   }
 
@@ -53,14 +88,13 @@ final class LostSales {
     return ANY_KEY + "-of-" + keyId;
   }
 
-  /** Until then the record does not tell how long a key's tickets last. */
-  static boolean keysAreKept(ControlLog log) {
-    return log.index() < LogPosition.GENERATION
-        || log.part(AccessState.KIND).use(noteFor(log)).lastExpiryS() > 0;
+  /** Until then the record does not tell how long the tickets of this origin's keys last. */
+  static boolean keysAreKept(ControlLog log, String origin) {
+    return log.part(AccessState.KIND).noted(KEPT_BY + origin) >= lastLossIndex(log);
   }
 
-  /** The id under which the record notes that this was done. Release 0.6.0 keeps any id. */
-  private static String noteFor(ControlLog log) {
-    return ANY_KEY + "-" + log.index() / LogPosition.GENERATION;
+  private static long lastLossIndex(ControlLog log) {
+    long rebuiltAt = log.index() / LogPosition.GENERATION * LogPosition.GENERATION;
+    return Math.max(rebuiltAt, log.part(AccessState.KIND).noted(UNSURE_AT));
   }
 }

@@ -51,7 +51,11 @@ public final class NodeAccess {
     reads = new SaleReads(log);
     clocks = node.own(new ClockExchange(node));
     upkeep = node.own(new AccessUpkeep(node, log));
-    upkeep.add(node.membership().isOrigin() ? this::countHours : this::noteDisk);
+    boolean isOrigin = node.membership().isOrigin();
+    if (isOrigin) {
+      upkeep.add(_ -> SaleEpochs.noteFirstNaming(log, node.id()));
+    }
+    upkeep.add(isOrigin ? this::countHours : this::noteDisk);
     upkeep.add(state -> RetiredKeys.notes(state, node.tickets()));
     if (node.membership().self().role() == Role.EDGE) {
       List<String> brought = FormerAddresses.noteStart(node.dataFolder(), node.membership().self());
@@ -62,7 +66,12 @@ public final class NodeAccess {
                   .<AccessChange>map(it -> new SiteDisk(it, false))
                   .toList());
     }
-    routes = new AccessRoutes(node, log, () -> informed() && LostSales.keysAreKept(log), clocks);
+    routes =
+        new AccessRoutes(
+            node,
+            log,
+            () -> informed() && (!isOrigin || LostSales.keysAreKept(log, node.id())),
+            clocks);
     node.metrics().gauge("lumen.access.entries", log, _ -> state().revocations());
     node.metrics()
         .gauge("lumen.access.serials", Tags.of("of", "viewers"), log, _ -> state().latestSerial());
@@ -152,9 +161,14 @@ public final class NodeAccess {
         });
   }
 
-  /** For an origin: the ids of its ticket keys, any of which may have signed. */
-  public void keepAfterRestore(Supplier<List<String>> keyIds) {
-    upkeep.add(_ -> LostSales.keepKeys(log, keyIds.get(), node.tickets().now()));
+  /**
+   * For an origin: the ids of its ticket keys, any of which may have signed, and of the one in use.
+   */
+  public void keepAfterRestore(Supplier<List<String>> keyIds, Supplier<String> signsWith) {
+    upkeep.add(
+        _ ->
+            LostSales.keepKeys(
+                log, node.id(), keyIds.get(), signsWith.get(), node.tickets().now()));
   }
 
   /** Runs the check each second, once this node has caught up. */

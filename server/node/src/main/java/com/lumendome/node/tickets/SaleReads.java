@@ -2,6 +2,7 @@ package com.lumendome.node.tickets;
 
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.keys.Ticket;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,7 +16,7 @@ public final class SaleReads {
   /** At this many they are all forgotten, and made again as needed. */
   private static final int MOST = 10_000;
 
-  private record SoldAt(long epoch, long serial) {}
+  private record SoldAt(List<Long> epochs, long serial) {}
 
   private final ControlLog log;
   private final Map<SoldAt, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
@@ -32,7 +33,7 @@ public final class SaleReads {
     return log.caughtUp()
         && reads
                 .compute(
-                    new SoldAt(ticket.epoch(), ticket.viewerSerial()),
+                    new SoldAt(ticket.epochs(), ticket.viewerSerial()),
                     (_, begun) ->
                         begun == null || begun.isCompletedExceptionally() ? log.read() : begun)
                 .state()

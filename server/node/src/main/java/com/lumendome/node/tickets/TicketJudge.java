@@ -5,7 +5,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
-import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.keys.NewerKeyException;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.Tickets;
@@ -116,7 +115,7 @@ public record TicketJudge(
     long serial = state.serialOf(ticket, cluster);
     boolean heardOfSale = hasRead || (!cluster.isEmpty() && serial <= heardUpTo);
     long revoked = state.revocationSerial(admitted.revocationKeys);
-    if (revoked > 0 && state.precedingSerial(ticket.epoch(), serial) < revoked) {
+    if (revoked > 0 && SaleEpochs.precedingSerial(state, ticket, serial) < revoked) {
       return Optional.of(
           heardOfSale || serial < revoked
               ? new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked)
@@ -138,7 +137,7 @@ public record TicketJudge(
       return cancellation(ticket, serial, heardOfSale && log.caughtUp());
     }
     return Optional.of(
-        ticket.showSerial() <= show.serial() || (heardOfSale && ticket.epoch() != Ancestry.NO_EPOCH)
+        ticket.showSerial() <= show.serial() || (heardOfSale && !ticket.epochs().isEmpty())
             ? new Denial(Kind.SHOW, "the show has been unpublished", ticket)
             : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
   }
@@ -154,7 +153,9 @@ public record TicketJudge(
       return Optional.empty();
     }
     Optional<Long> scheduledAt = showingOf(ticket).map(log.part(Showings.KIND)::indexOf);
-    if (scheduledAt.isPresent() && AccessState.serialAt(scheduledAt.get()) <= soldAtSerial) {
+    if (scheduledAt.isPresent()
+        && AccessState.serialAt(scheduledAt.get())
+            <= SaleEpochs.precedingSerial(log.part(AccessState.KIND), ticket, soldAtSerial)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -484,7 +484,7 @@ class TicketJudgeTest {
                 false,
                 log.clusterId(),
                 null,
-                0,
+                List.of(),
                 extras));
   }
 

@@ -49,6 +49,10 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private static final byte ENTRY = 2;
   private static final byte TERM = 3;
   private static final byte SEAL = 4;
+
+  /** A new block each time, since a full disk still takes a write over old bytes. */
+  private static final int PROBE_BYTES = 4_096;
+
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
 
   private interface Body {
@@ -104,9 +108,11 @@ public final class LogFile implements LogDisk, AutoCloseable {
     requireFile();
     FileChannel held = lock;
     if (held != null) {
-      held.write(ByteBuffer.allocate(1), 0);
+      held.write(ByteBuffer.allocate(PROBE_BYTES), 0);
       held.force(false);
+      held.truncate(0);
     }
+    witness.renewIfGone();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,19 +42,32 @@ final class SyncWitness {
 
   private final String folder;
   private final Path file;
+  private @Nullable Synced noted;
 
   SyncWitness(Path logFolder) {
     folder = logFolder.toAbsolutePath().normalize().toString();
     file = SHARED_MEMORY.resolve(PREFIX + Digest.of(folder.getBytes(UTF_8)));
   }
 
+  Path file() {
+    return file;
+  }
+
   boolean sawLaterThan(String era, long bytes) {
     return read(file).filter(last -> !last.era.equals(era) || last.bytes > bytes).isPresent();
   }
 
-  void note(String era, long bytes) {
+  /** When an ordinary user logs out, systemd deletes that user's shared memory. */
+  synchronized void renewIfGone() {
+    if (noted != null && Files.notExists(file)) {
+      note(noted.era, noted.bytes);
+    }
+  }
+
+  synchronized void note(String era, long bytes) {
+    noted = new Synced(folder, era, bytes);
     try {
-      String json = Json.MAPPER.writeValueAsString(new Synced(folder, era, bytes));
+      String json = Json.MAPPER.writeValueAsString(noted);
       Files.writeString(
           file,
           json + PADDING,

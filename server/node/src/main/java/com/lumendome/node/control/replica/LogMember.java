@@ -67,6 +67,7 @@ public final class LogMember extends LogReplica {
 
   private boolean hasVoted;
   private volatile boolean startedCold;
+  private volatile boolean startedUnsure;
 
   private String waitsBecause = "it is starting";
   private boolean logExists;
@@ -106,6 +107,11 @@ public final class LogMember extends LogReplica {
   @Override
   public boolean startedCold() {
     return startedCold;
+  }
+
+  @Override
+  public boolean startedUnsure() {
+    return startedUnsure;
   }
 
   @Override
@@ -383,6 +389,10 @@ public final class LogMember extends LogReplica {
     if (!hasVoted) {
       hasVoted = true;
       startedCold = index() > 0 && asked.where(node -> node.leader() != null).count() == 0;
+      startedUnsure =
+          startedCold
+              && trust != DiskTrust.OWN
+              && asked.where(node -> node.trust() == DiskTrust.OWN).count() < 2;
     }
     voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
     return self;

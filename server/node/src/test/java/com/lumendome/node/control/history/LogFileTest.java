@@ -1,9 +1,11 @@
 package com.lumendome.node.control.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Tally;
+import com.lumendome.testing.SmallFileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -132,5 +134,40 @@ class LogFileTest {
       file.rewrite(found.history(), 3);
     }
     assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
+  }
+
+  @Test
+  void aNoteOfTheLogsLengthThatWasDeletedIsWrittenAgain() throws IOException {
+    Path folder = sealedFolder();
+    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+      file.rewrite(file.load().history(), 3);
+      Path note = new SyncWitness(folder).file();
+      String text = Files.readString(note).strip();
+      Files.delete(note);
+
+      file.probe();
+      assertThat(note).content().startsWith(text);
+    }
+  }
+
+  @Test
+  void aProbeNoticesADiskThatHasFilledUp() throws IOException, InterruptedException {
+    SmallFileSystem.run(FillingUp.class, root, 1);
+  }
+
+  static final class FillingUp {
+    private FillingUp() {}
+
+    public static void main(String[] args) throws IOException {
+      Path filler = Path.of(args[0], "filler");
+      try (LogFile file = new LogFile(Path.of(args[0], "control"), "r1", "boot")) {
+        file.lock();
+        file.probe();
+        assertThatIOException().isThrownBy(() -> Files.write(filler, new byte[2 << 20]));
+        assertThatIOException().isThrownBy(file::probe);
+        Files.delete(filler);
+        file.probe();
+      }
+    }
   }
 }

@@ -180,9 +180,9 @@ class LogRestoreStoriesTest {
     tickets.revoke("ann").orThrow();
     world.run(100);
     Map<String, SimulatedDisk> backup = world.backUp(ALL, DiskTrust.UNSURE);
-    restartAllFrom(backup);
+    world.restartAllFrom(backup);
     TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
-    restartAllFrom(backup);
+    world.restartAllFrom(backup);
     assertThat(tickets.show("s1", lost)).isEmpty();
 
     world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
@@ -193,9 +193,9 @@ class LogRestoreStoriesTest {
   void oneMembersDiskFromAnAbandonedRestoreDoesNotReplaceTheLog() {
     world.run(100);
     Map<String, SimulatedDisk> originals = world.backUp(ALL, DiskTrust.OWN);
-    restartAllFrom(world.backUp(ALL, DiskTrust.LOST));
+    world.restartAllFrom(world.backUp(ALL, DiskTrust.LOST));
     SimulatedDisk abandoned = world.disks.get("r1");
-    restartAllFrom(originals);
+    world.restartAllFrom(originals);
     world.commit(1);
     world.restartOn("r1", abandoned);
     world.run(10_000);
@@ -212,10 +212,10 @@ class LogRestoreStoriesTest {
     SimulatedTickets tickets = new SimulatedTickets(world, SimulatedTickets.keysIn(folder));
     world.run(100);
     Map<String, SimulatedDisk> backup = world.backUp(ALL, seenAs);
-    restartAllFrom(backup);
+    world.restartAllFrom(backup);
     LongStream.range(0, 5).forEach(world::commit);
     TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
-    restartAllFrom(backup);
+    world.restartAllFrom(backup);
     assertThat(tickets.show("s1", lost)).isEmpty();
 
     world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
@@ -236,7 +236,7 @@ class LogRestoreStoriesTest {
     world.assertAllHave();
     assertThat(MEMBERS).noneMatch(id -> world.log(id).startedCold());
 
-    restartAllFrom(world.backUp(ALL, DiskTrust.UNSURE));
+    world.restartAllFrom(world.backUp(ALL, DiskTrust.UNSURE));
     assertThat(MEMBERS).filteredOn(id -> world.log(id).startedCold()).hasSizeGreaterThan(1);
   }
 
@@ -273,12 +273,6 @@ class LogRestoreStoriesTest {
       assertThat(world.log(id).part(AccessState.KIND).revocations()).isEqualTo(2);
     }
     assertThat(world.disks.get("registrar1").load().history().entries()).hasSizeLessThan(10);
-  }
-
-  private void restartAllFrom(Map<String, SimulatedDisk> backup) {
-    world.restore(backup);
-    ALL.forEach(world::start);
-    world.assertAllHave();
   }
 
   private void commitAndStopAll(long number) {

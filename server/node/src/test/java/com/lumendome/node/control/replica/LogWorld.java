@@ -108,6 +108,12 @@ final class LogWorld {
     backups.forEach((id, backup) -> disks.put(id, backup.backup(backup.trust())));
   }
 
+  void restartAllFrom(Map<String, SimulatedDisk> backup) {
+    restore(backup);
+    ALL.forEach(this::start);
+    assertAllHave();
+  }
+
   void start(String id) {
     Run run = new Run(id);
     SimulatedDisk disk = disks.computeIfAbsent(id, _ -> new SimulatedDisk());

@@ -3,22 +3,24 @@ package com.lumendome.node.control.replica;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.control.ControlLog;
-import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.Tickets;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.RevocationKey;
+import com.lumendome.node.tickets.SaleEpochs;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /**
  * Sells, revokes and judges tickets at the nodes of a {@link LogWorld}, with the sites' own judge.
@@ -41,6 +43,22 @@ final class SimulatedTickets {
 
   /** Empty if the origin cannot read the log. */
   Optional<TicketJudge.Admitted> sell(String viewer) {
+    return sell(viewer, Ticket.Extras.NONE, SaleEpochs::name);
+  }
+
+  TicketJudge.Admitted sellFor(Showing showing) {
+    Ticket.Extras extras =
+        new Ticket.Extras("", showing.name(), showing.startMs(), Optional.empty());
+    return sell("ann", extras, SaleEpochs::name).orElseThrow();
+  }
+
+  /** As release 0.6.0 does. */
+  TicketJudge.Admitted sellWithoutEpochs(String viewer) {
+    return sell(viewer, Ticket.Extras.NONE, (ticket, _) -> ticket).orElseThrow();
+  }
+
+  private Optional<TicketJudge.Admitted> sell(
+      String viewer, Ticket.Extras extras, BiFunction<Ticket, ControlLog, Ticket> naming) {
     LogReplica log = world.log("o1");
     if (!reads(log)) {
       return Optional.empty();
@@ -59,10 +77,9 @@ final class SimulatedTickets {
             false,
             log.clusterId(),
             null,
-            0,
-            Ticket.Extras.NONE);
-    return Optional.of(
-        judge(new MemoryLog()).admit(issuer.sign(log.part(AccessState.KIND).withEpoch(ticket))));
+            List.of(),
+            extras);
+    return Optional.of(judge(log).admit(issuer.sign(naming.apply(ticket, log))));
   }
 
   Outcome revoke(String viewer) {

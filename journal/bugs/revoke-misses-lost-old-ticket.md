@@ -1,0 +1,13 @@
+# After a restore from disk images, `revoke` missed tickets that 0.6.0 had sold
+
+**Found by** the model that [gave tickets epochs](restore-voids-revoke.md), which listed it as a limit.
+
+**Cause.** Such a ticket has only an index. If the image has lost its sale, that can be higher than a later revocation's.
+
+**Fix.** An origin notes in the log the index from which on its tickets name epochs. A ticket without any names its origin, so it was sold before that note, whatever index it claims.
+
+**Rejected.** One note for the whole cluster: in a rolling upgrade the other origins still sell such tickets, which would be dead from the start. A new note at each start, to allow a return to 0.6.0: it would bring revoked tickets back.
+
+**Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. An origin that is put back on 0.6.0 sells dead tickets to viewers who were revoked since its note.
+
+**Test.** `LostTicketStoriesTest.oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade`.
