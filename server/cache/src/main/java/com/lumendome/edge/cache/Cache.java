@@ -209,6 +209,11 @@ public final class Cache implements TileSource, AutoCloseable {
             machine.recheckDisk(checked, () -> waiter.done().accept(machine.showBytesOnDisk())));
   }
 
+  /** See {@link CacheMachine#worthOnDiskMs}. */
+  public CompletableFuture<Double> worthOnDiskMs(Digest show) {
+    return ask(waiter -> waiter.done().accept(machine.worthOnDiskMs(show)));
+  }
+
   public void place(PlacementJob job) {
     thread.execute(() -> machine.place(job));
   }

@@ -278,6 +278,11 @@ public final class CacheMachine implements TileSource {
     return disk.showBytes();
   }
 
+  /** See {@link DiskTier#worthMs}. */
+  public double worthOnDiskMs(Digest show) {
+    return disk.worthMs(show);
+  }
+
   /** See {@link DiskTier#heldShares}. */
   public Map<Digest, Double> heldShares() {
     return disk.heldShares();

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.shows;
 
+import java.util.function.Predicate;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
@@ -16,20 +17,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which shows a site keeps whole at one moment. It follows from the standing orders and from what
  * was warmed, so a restart comes to the same plan. An order to replace goes before all that is
- * older. Then come the shows that are warm, and then the others by when they are wanted.
+ * older. Then come the shows that are warm, in the disk's own order of eviction, and then the others by when they are wanted.
  */
 final class WarmPlan {
   /**
    * A show that is ordered, or was warmed.
    *
    * @param bytes what it takes if it is kept
+   * @param worthMs by its warming and its viewings, as the disk reckons it
    * @param orders those that stand
    */
   record Claim(
       String show,
       String title,
       long bytes,
-      boolean isWhole,
+      boolean isWhole, double worthMs,
       List<WarmOrder> orders,
       @Nullable Warmed warmed) {
     Optional<WarmOrder> latest() {
@@ -57,6 +59,11 @@ final class WarmPlan {
           .orElse(NEVER);
     }
 
+    /** Since when it has had a right to its room. */
+    private long sinceMs(long nowMs) {
+      return Math.max(replacesBeforeMs(), warmSinceMs(nowMs));
+    }
+
     private long warmSinceMs(long nowMs) {
       return warmed != null
               && (nowMs - WarmOrder.RECENT.toMillis() < warmed.at().toEpochMilli()
@@ -71,18 +78,15 @@ final class WarmPlan {
   private final List<Claim> kept = new ArrayList<>();
   private final List<Claim> leftOut = new ArrayList<>();
   private final long diskBytes;
+  private final long lastReplacementMs;
 
   WarmPlan(Collection<Claim> claims, long diskBytes, long nowMs) {
     this.diskBytes = diskBytes;
+    lastReplacementMs = claims.stream().mapToLong(Claim::replacesBeforeMs).max().orElse(NEVER);
     List<Claim> ranked =
         claims.stream()
             .filter(it -> !it.orders.isEmpty() || (it.bytes > 0 && it.warmSinceMs(nowMs) != NEVER))
-            .sorted(
-                Comparator.<Claim>comparingLong(
-                        it -> Math.max(it.replacesBeforeMs(), it.warmSinceMs(nowMs)))
-                    .thenComparing(Claim::isWhole)
-                    .reversed()
-                    .thenComparingLong(Claim::byMs))
+            .sorted(byRank(nowMs).reversed())
             .toList();
     long freeBytes = roomBytes();
     for (Claim claim : ranked) {
@@ -99,7 +103,7 @@ final class WarmPlan {
 
   List<Pin> pins() {
     return kept.stream()
-        .map(it -> new Pin(Digest.parse(it.show), it.replacesBeforeMs() != NEVER))
+        .map(it -> new Pin(Digest.parse(it.show), displaces(it)))
         .toList();
   }
 
@@ -125,6 +129,28 @@ final class WarmPlan {
             diskBytes >> 20,
             WarmOrder.RECENT.toHours(),
             kept.stream().map(Claim::title).distinct().sorted().collect(Collectors.joining(", ")));
+  }
+
+  /** An order that has been carried out loses this right to the next that has it. */
+  private boolean displaces(Claim claim) {
+    return claim.replacesBeforeMs() != NEVER
+        && (claim.replacesBeforeMs() >= lastReplacementMs || !claim.wasFulfilled());
+  }
+
+  /** Whether it displaces others, or was warmed after all that do. */
+  private boolean leads(Claim claim, long nowMs) {
+    return displaces(claim) || (lastReplacementMs != NEVER && claim.sinceMs(nowMs) >= lastReplacementMs);
+  }
+
+  /** The lowest first. A show that has begun to give way stays last, however much it is watched. */
+  private Comparator<Claim> byRank(long nowMs) {
+    Predicate<Claim> isWarm = it -> !leads(it, nowMs) && it.sinceMs(nowMs) != NEVER;
+    return Comparator.comparing((Claim it) -> leads(it, nowMs))
+        .thenComparing(it -> isWarm.test(it) && it.isWhole)
+        .thenComparingDouble(it -> isWarm.test(it) ? it.worthMs : Double.NEGATIVE_INFINITY)
+        .thenComparingLong(it -> it.sinceMs(nowMs))
+        .thenComparing(Claim::isWhole)
+        .thenComparing(Claim::byMs, Comparator.reverseOrder());
   }
 
   private long roomBytes() {

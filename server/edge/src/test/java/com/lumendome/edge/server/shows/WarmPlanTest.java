@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.shows;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
@@ -37,16 +39,35 @@ class WarmPlanTest {
   void aReplacedShowThatIsOrderedAgainDoesNotTakeItsRoomBack() {
     Claim once = warmed(ordered("old", 60, 1, 1, false));
     Claim again =
-        new Claim(ID, "old", 60, false, ordered("old", 60, 3, 3, false).orders(), once.warmed());
+        new Claim(ID, "old", 60, false, 0, ordered("old", 60, 3, 3, false).orders(), once.warmed());
 
     assertThat(kept(9, again, warmed(ordered("new", 60, 2, 2, true)))).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderToReplaceTakesTheRoomOfTheShowThatIsWatchedLeast(boolean allReplace) {
+    Claim popular = watched(warmed(ordered("popular", 40, 1, 1, allReplace)), true);
+    Claim idle = warmed(ordered("idle", 40, 2, 2, allReplace));
+
+    assertThat(kept(9, popular, idle, ordered("third", 40, 3, 3, true)))
+        .containsExactly("third", "popular");
+  }
+
+  @Test
+  void viewersDoNotBringAReplacedShowBack() {
+    Claim replaced = watched(warmed(ordered("replaced", 40, 2, 2, false)), false);
+    Claim stayed = warmed(ordered("stayed", 40, 1, 1, false));
+
+    assertThat(kept(9, replaced, stayed, warmed(ordered("third", 40, 3, 3, true))))
+        .containsExactly("third", "stayed");
   }
 
   @Test
   void aShowWithNoOrderIsKeptForTwelveHours() {
     Claim cancelled =
         new Claim(
-            ID, "gala", 60, true, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
+            ID, "gala", 60, true, 0, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
 
     assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
     assertThat(kept(RECENT_MS, cancelled)).isEmpty();
@@ -58,13 +79,17 @@ class WarmPlanTest {
 
   private static Claim ordered(String title, long bytes, long givenMs, long byMs, boolean replace) {
     WarmOrder order = new WarmOrder(ID, List.of(), givenMs, 0, byMs, 0, replace);
-    return new Claim(ID, title, bytes, false, List.of(order), null);
+    return new Claim(ID, title, bytes, false, 0, List.of(order), null);
+  }
+
+  private static Claim watched(Claim claim, boolean isWhole) {
+    return new Claim(ID, claim.title(), claim.bytes(), isWhole, 100, claim.orders(), claim.warmed());
   }
 
   private static Claim warmed(Claim claim) {
     long atMs = claim.orders().getFirst().givenMs();
     Warmed warmed =
         new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs);
-    return new Claim(ID, claim.title(), claim.bytes(), true, claim.orders(), warmed);
+    return new Claim(ID, claim.title(), claim.bytes(), true, (double) atMs, claim.orders(), warmed);
   }
 }

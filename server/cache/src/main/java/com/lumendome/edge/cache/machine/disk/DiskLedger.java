@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine.disk;
 
+import java.util.stream.DoubleStream;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Knows one disk's extents, and keeps them within its limit. A base layer stays as long as its
  * sharp tiles. Those without are spared while they take no more than their share, and a show's own
- * files go with its last extent. Pinned extents are in no order of eviction.
+ * files go with its last extent. Pinned extents are ranked like the rest, but spared.
  */
 public final class DiskLedger {
   /** Of the default disk, enough for seven shows of two hours. */
@@ -156,7 +157,7 @@ public final class DiskLedger {
     }
     pins.count(name, blockBytes(extent));
     if (isRanked(name)) {
-      orderOf(name).add(name, extent.bytes(), before == null ? leastRankMs : rankMs(name));
+      rank(extent, before == null ? leastRankMs : rankMs(name));
     }
     if (name.kind() == Kind.SHARP) {
       bases.remove(name.as(Kind.BASE));
@@ -172,7 +173,7 @@ public final class DiskLedger {
       orderOf(name).remove(name);
       Extent base = name.kind() == Kind.SHARP ? find(name.as(Kind.BASE)) : null;
       if (base != null && isRanked(base.name())) {
-        bases.add(base.name(), base.bytes(), rankMs(name));
+        rank(base, rankMs(name));
       }
       if (held.extents.isEmpty()) {
         shows.remove(name.show());
@@ -182,6 +183,11 @@ public final class DiskLedger {
 
   double rankMs(ExtentName name) {
     return orderOf(name).rankMs(name);
+  }
+
+  /** Of each of the show's extents of sharp tiles. The least is evicted first. */
+  DoubleStream worthsMs(Digest show) {
+    return extentsOf(show).stream().mapToDouble(it -> sharp.worthMs(it.name())).filter(Double::isFinite);
   }
 
   void promote(ExtentName name, long nowMs) {
@@ -215,21 +221,15 @@ public final class DiskLedger {
     return all;
   }
 
-  /** An extent that loses its pin counts as viewed now. */
-  void pin(List<Pin> highestFirst, Predicate<ExtentName> isOwn, long nowMs) {
+  void pin(List<Pin> highestFirst, Predicate<ExtentName> isOwn) {
     Set<Digest> changed = new LinkedHashSet<>(pins.shows());
     pins.use(highestFirst, isOwn);
     changed.addAll(pins.shows());
     for (Digest show : changed) {
       for (Extent extent : extentsOf(show)) {
         ExtentName name = extent.name();
-        boolean wasPinned = pins.has(name);
         pins.count(name, blockBytes(extent));
-        if (!isRanked(name)) {
-          orderOf(name).remove(name);
-        } else if (wasPinned) {
-          orderOf(name).add(name, extent.bytes(), (double) nowMs);
-        }
+        orderOf(name).spare(name, pins.has(name));
       }
     }
   }
@@ -311,10 +311,13 @@ public final class DiskLedger {
     return Math.ceilDiv(extent.bytes(), BLOCK_BYTES) * BLOCK_BYTES;
   }
 
+  private void rank(Extent extent, double leastRankMs) {
+    ExtentName name = extent.name();
+    orderOf(name).add(name, extent.bytes(), leastRankMs);
+    orderOf(name).spare(name, pins.has(name));
+  }
+
   private boolean isRanked(ExtentName name) {
-    if (pins.has(name)) {
-      return false;
-    }
     return name.kind() == Kind.BASE ? !has(name.as(Kind.SHARP)) : name.kind() != Kind.SHOW_FILES;
   }
 

@@ -254,6 +254,14 @@ public final class DiskTier {
     return sums;
   }
 
+  /** The mean worth of a show's sharp tiles in the {@link EvictionOrder}, which is a time. */
+  public double worthMs(Digest show) {
+    return answering().stream()
+        .flatMapToDouble(disk -> disk.ledger().worthsMs(show))
+        .average()
+        .orElse(Double.NEGATIVE_INFINITY);
+  }
+
   /** The share of each show's base layer that was there a second ago. Any thread may ask. */
   public Map<Digest, Double> heldShares() {
     return heldShares;
@@ -297,7 +305,7 @@ public final class DiskTier {
 
   /** Sets the pins, which cover only the stretches that are this machine's to keep. */
   public void pin(List<Pin> highestFirst, Predicate<ExtentName> isOwn) {
-    disks.forEach(disk -> disk.ledger().pin(highestFirst, isOwn, time.nowMs()));
+    disks.forEach(disk -> disk.ledger().pin(highestFirst, isOwn));
   }
 
   /** What pins leave to everything else. */

@@ -30,6 +30,7 @@ public final class EvictionOrder<K> {
   private final NavigableSet<Place<K>> order =
       new TreeSet<>(
           Comparator.<Place<K>>comparingDouble(Place::worthMs).thenComparingLong(Place::serial));
+  private final NavigableSet<Place<K>> spared = new TreeSet<>(order.comparator());
   private final Map<K, Place<K>> places = new HashMap<>();
   private final SequencedMap<K, Double> absentRanksMs = new LinkedHashMap<>();
   private final double lifeMs;
@@ -56,6 +57,12 @@ public final class EvictionOrder<K> {
     return place != null ? place.rankMs : absentRanksMs.getOrDefault(key, Double.NEGATIVE_INFINITY);
   }
 
+  /** What orders a present extent: its rank, less what its size costs. */
+  double worthMs(K key) {
+    Place<K> place = places.get(key);
+    return place != null ? place.worthMs : Double.NEGATIVE_INFINITY;
+  }
+
   /** Makes it present, with at least this rank. */
   public void add(K key, long bytes, double leastRankMs) {
     double rankMs = Math.max(leastRankMs, rankMs(key));
@@ -63,17 +70,22 @@ public final class EvictionOrder<K> {
     Place<K> before = places.put(key, place);
     if (before == null) {
       absentRanksMs.remove(key);
-    } else {
-      order.remove(before);
-      presentBytes -= before.bytes;
     }
-    presentBytes += bytes;
-    order.add(place);
+    enlist(place, before != null && unlist(before));
+  }
+
+  /** A spared extent is never the next to go, and its bytes do not count, but it keeps a rank. */
+  void spare(K key, boolean isSpared) {
+    Place<K> place = places.get(key);
+    if (place != null) {
+      unlist(place);
+      enlist(place, isSpared);
+    }
   }
 
   /** Makes it present, and the last to go. */
   public void promote(K key, long bytes, double nowMs) {
-    double topMs = order.isEmpty() ? nowMs : order.last().worthMs + LEAST_STEP_MS;
+    double topMs = Math.max(topMs(order), topMs(spared)) + LEAST_STEP_MS;
     add(key, bytes, Math.max(nowMs, topMs) + costMs(bytes));
   }
 
@@ -102,10 +114,24 @@ public final class EvictionOrder<K> {
   public void remove(K key) {
     Place<K> place = places.remove(key);
     if (place != null) {
-      order.remove(place);
-      presentBytes -= place.bytes;
+      unlist(place);
       remember(key, place.rankMs);
     }
+  }
+
+  private void enlist(Place<K> place, boolean isSpared) {
+    (isSpared ? spared : order).add(place);
+    presentBytes += isSpared ? 0 : place.bytes;
+  }
+
+  /** Returns whether it was spared. */
+  private boolean unlist(Place<K> place) {
+    presentBytes -= order.remove(place) ? place.bytes : 0;
+    return spared.remove(place);
+  }
+
+  private double topMs(NavigableSet<Place<K>> among) {
+    return among.isEmpty() ? Double.NEGATIVE_INFINITY : among.last().worthMs;
   }
 
   private double costMs(long bytes) {
