@@ -133,8 +133,48 @@ class ThroughOwnersTest {
     rig.pass(4_000);
     assertThat(tiles(rig.fromOrigins())).isEmpty();
 
-    rig.pass(20_000);
+    rig.pass(6_000);
     assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  @Test
+  void aWarmingDoesNotStayWithAFullOwnerForTheSakeOfATrickle() {
+    letTheNeighborOwnAll();
+    rig.neighbor.answers =
+        wanted ->
+            wanted instanceof Wanted.Tiles tiles && tiles.segment() == 3
+                ? PeerOutbox.refusal(FetchClass.BACKGROUND)
+                : CacheRig.truth(wanted);
+    rig.pass(2_000);
+
+    for (int segment = 3; segment < 7; segment++) {
+      rig.cache.warm(ID, segment, Waiter.nobody());
+      rig.pass(1_000);
+    }
+
+    assertThat(tiles(rig.fromOrigins())).isNotEmpty();
+  }
+
+  @Test
+  void aWarmingGoesBackToItsOwnerWhileTheOriginsTurnItAway() {
+    letTheNeighborOwnAll();
+    rig.neighbor.answers =
+        wanted ->
+            wanted instanceof Wanted.Tiles
+                ? PeerOutbox.refusal(FetchClass.BACKGROUND)
+                : CacheRig.truth(wanted);
+    rig.bothOrigins(origin -> origin.answers = rig.neighbor.answers);
+    rig.pass(2_000);
+    rig.cache.warm(ID, 3, Waiter.nobody());
+    rig.soon(() -> tiles(rig.fromOrigins()).isEmpty() ? null : true);
+    rig.pass(100);
+
+    rig.bothOrigins(origin -> origin.asked.clear());
+    rig.neighbor.asked.clear();
+    rig.pass(2_500);
+
+    assertThat(tiles(rig.fromOrigins())).isEmpty();
+    assertThat(tiles(rig.neighbor.asked)).isNotEmpty();
   }
 
   @Test

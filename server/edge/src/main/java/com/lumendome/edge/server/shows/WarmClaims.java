@@ -64,20 +64,29 @@ final class WarmClaims {
     Warmed before = warmed.find(show).orElse(null);
     Manifest manifest = manifests.get(show);
     double worthMs =
-        bytesOnDisk == 0 ? Double.NEGATIVE_INFINITY : Answers.await(cache.worthOnDiskMs(Digest.parse(show)));
+        bytesOnDisk == 0
+            ? Double.NEGATIVE_INFINITY
+            : Answers.await(cache.worthOnDiskMs(Digest.parse(show)));
     if (manifest != null && !orders.isEmpty()) {
       OwnPart own = Answers.await(cache.ownPart(manifest));
       return new Claim(
           show,
           manifest.title(),
           Cache.diskBytes(manifest, own.segments()),
-          own.isWhole(), worthMs,
+          own.isWhole(),
+          worthMs,
           orders,
           before);
     }
     return before == null
         ? new Claim(show, "?", 0, false, worthMs, orders, null)
         : new Claim(
-            show, before.title(), Math.min(before.bytes(), bytesOnDisk), orders.isEmpty() && bytesOnDisk >= before.bytes(), worthMs, orders, before);
+            show,
+            before.title(),
+            Math.min(before.bytes(), bytesOnDisk),
+            orders.isEmpty() && bytesOnDisk >= before.bytes(),
+            worthMs,
+            orders,
+            before);
   }
 }

@@ -1,6 +1,5 @@
 package com.lumendome.edge.server.shows;
 
-import java.util.function.Predicate;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
@@ -11,13 +10,15 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which shows a site keeps whole at one moment. It follows from the standing orders and from what
  * was warmed, so a restart comes to the same plan. An order to replace goes before all that is
- * older. Then come the shows that are warm, in the disk's own order of eviction, and then the others by when they are wanted.
+ * older. Then come the shows that are warm, in the disk's own order of eviction, and then the
+ * others by when they are wanted.
  */
 final class WarmPlan {
   /**
@@ -31,7 +32,8 @@ final class WarmPlan {
       String show,
       String title,
       long bytes,
-      boolean isWhole, double worthMs,
+      boolean isWhole,
+      double worthMs,
       List<WarmOrder> orders,
       @Nullable Warmed warmed) {
     Optional<WarmOrder> latest() {
@@ -102,9 +104,7 @@ final class WarmPlan {
   }
 
   List<Pin> pins() {
-    return kept.stream()
-        .map(it -> new Pin(Digest.parse(it.show), displaces(it)))
-        .toList();
+    return kept.stream().map(it -> new Pin(Digest.parse(it.show), displaces(it))).toList();
   }
 
   Optional<Claim> leftOut(String show) {
@@ -139,7 +139,8 @@ final class WarmPlan {
 
   /** Whether it displaces others, or was warmed after all that do. */
   private boolean leads(Claim claim, long nowMs) {
-    return displaces(claim) || (lastReplacementMs != NEVER && claim.sinceMs(nowMs) >= lastReplacementMs);
+    return displaces(claim)
+        || (lastReplacementMs != NEVER && claim.sinceMs(nowMs) >= lastReplacementMs);
   }
 
   /** The lowest first. A show that has begun to give way stays last, however much it is watched. */

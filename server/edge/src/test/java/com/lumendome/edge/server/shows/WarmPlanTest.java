@@ -1,7 +1,5 @@
 package com.lumendome.edge.server.shows;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
@@ -11,6 +9,8 @@ import com.lumendome.node.placement.WarmOrder;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disk holds 100 bytes, 97 of them for pins. */
 class WarmPlanTest {
@@ -67,7 +67,13 @@ class WarmPlanTest {
   void aShowWithNoOrderIsKeptForTwelveHours() {
     Claim cancelled =
         new Claim(
-            ID, "gala", 60, true, 0, List.of(), new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
+            ID,
+            "gala",
+            60,
+            true,
+            0,
+            List.of(),
+            new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
 
     assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
     assertThat(kept(RECENT_MS, cancelled)).isEmpty();
@@ -83,7 +89,8 @@ class WarmPlanTest {
   }
 
   private static Claim watched(Claim claim, boolean isWhole) {
-    return new Claim(ID, claim.title(), claim.bytes(), isWhole, 100, claim.orders(), claim.warmed());
+    return new Claim(
+        ID, claim.title(), claim.bytes(), isWhole, 100, claim.orders(), claim.warmed());
   }
 
   private static Claim warmed(Claim claim) {

@@ -1,6 +1,5 @@
 package com.lumendome.edge.cache.machine.disk;
 
-import java.util.stream.DoubleStream;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,7 +187,9 @@ public final class DiskLedger {
 
   /** Of each of the show's extents of sharp tiles. The least is evicted first. */
   DoubleStream worthsMs(Digest show) {
-    return extentsOf(show).stream().mapToDouble(it -> sharp.worthMs(it.name())).filter(Double::isFinite);
+    return extentsOf(show).stream()
+        .mapToDouble(it -> sharp.worthMs(it.name()))
+        .filter(Double::isFinite);
   }
 
   void promote(ExtentName name, long nowMs) {

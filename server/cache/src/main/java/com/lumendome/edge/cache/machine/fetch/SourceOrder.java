@@ -19,9 +19,6 @@ final class SourceOrder {
   /** Behind wide origins. A sound owner keeps an answer in its outbox for 2 s at most. */
   private static final long LONGEST_WAIT_MS = 3_000;
 
-  /** An owner that has fed a warming this lately, or taken its request, is not stuck. */
-  private static final long TURN_MS = 8_000;
-
   /** What an owner may do wrong, the least first. A fetch leaves it from some point on. */
   private enum Lapse {
     /** A fetch that leaves even then does not ask it at all. */
@@ -41,7 +38,6 @@ final class SourceOrder {
   private long waitsSinceMs = Long.MAX_VALUE;
   private long toldDueAtMs;
   private @Nullable Remote lastOwner;
-  private boolean wasTurnedAway;
 
   /** At the origins, during that wait. The owner's own fetch may stand behind it. */
   private long mostBacklogMs;
@@ -129,7 +125,6 @@ final class SourceOrder {
   private boolean hasWaitedEnough(long nowMs) {
     boolean isDue = fetch.need.dueAtMs() - nowMs <= remotes.patienceMs();
     return nowMs - waitsSinceMs >= Math.max(2 * remotes.patienceMs(), isDue ? 0 : LONGEST_WAIT_MS)
-        && !warmsOn(lastOwner, nowMs)
         && leavesLateOwners();
   }
 
@@ -191,22 +186,7 @@ final class SourceOrder {
         : rank;
   }
 
-  void servedBy(Remote source, long nowMs) {
-    if (fetch.sharp && !fetch.need.hasDeadline()) {
-      source.fedWarmingAtMs = nowMs;
-    }
-  }
-
-  /** When all sites warm at once, an owner is often busy, and yet serves each in turn. */
-  private boolean warmsOn(@Nullable Remote owner, long nowMs) {
-    boolean isInLine = !wasTurnedAway && nowMs >= waitsSinceMs && nowMs - waitsSinceMs < TURN_MS;
-    return owner != null
-        && !fetch.need.hasDeadline()
-        && (isInLine || nowMs - owner.fedWarmingAtMs < TURN_MS);
-  }
-
   void failedAt(Remote site, Answer.Reason reason, long nowMs) {
-    wasTurnedAway = true;
     if (reason == Answer.Reason.REFUSED) {
       refusals(site).refused(nowMs);
     }
@@ -217,7 +197,7 @@ final class SourceOrder {
   }
 
   private boolean goesRound(Remote owner, long nowMs) {
-    if (owner.lateness.holds(nowMs) && !warmsOn(owner, nowMs) && leavesLateOwners()) {
+    if (owner.lateness.holds(nowMs) && leavesLateOwners()) {
       return true;
     }
     return refusals(owner).holds(nowMs)

@@ -436,7 +436,6 @@ public final class SourceRace {
                 note(remote, failed);
               } else {
                 owed.served(request, fetch, !over);
-                order.servedBy(remote, time.nowMs());
               }
               take(remote, answer);
             });

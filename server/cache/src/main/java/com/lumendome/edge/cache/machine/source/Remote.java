@@ -42,9 +42,6 @@ public final class Remote {
   /** Of a site that has kept fetches waiting until they left it. */
   public final RefusalBackoff lateness = new RefusalBackoff();
 
-  /** When it last sent sharp tiles that had no deadline. */
-  public long fedWarmingAtMs = Long.MIN_VALUE / 2;
-
   /** That its fetches take now. */
   public int connections;
 
@@ -82,6 +79,7 @@ public final class Remote {
 
   private long pongAtMs;
   private long probedAtMs;
+  private long fullAtMs;
 
   Remote(String name, Kind kind, CachePorts ports, CacheTime time) {
     this.name = name;
@@ -143,6 +141,11 @@ public final class Remote {
     return Math.max(heardAtMs, pongAtMs) < atMs;
   }
 
+  /** Whether it has turned a fetch away for lack of room since then. */
+  boolean wasFullSince(long atMs) {
+    return fullAtMs >= atMs;
+  }
+
   private boolean hasServedSince(long atMs) {
     return heardAtMs >= atMs;
   }
@@ -155,6 +158,7 @@ public final class Remote {
         || failed.reason() == Reason.CROWDED_OUT
         || (failed.reason() == Reason.REFUSED && isSite())) {
       served(0);
+      fullAtMs = failed.reason() == Reason.CROWDED_OUT ? time.nowMs() : fullAtMs;
 
     } else if (failed.reason() == Reason.UNREACHABLE && isSite()) {
       // It may only be waiting for the same origins. Its ping says whether it is failing itself.

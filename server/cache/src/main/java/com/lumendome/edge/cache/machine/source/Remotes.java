@@ -67,6 +67,11 @@ public final class Remotes {
   /** A holder whose link viewers fill shows a queue more often than this. */
   private static final long QUEUE_REMEMBERED_MS = 10_000;
 
+  /**
+   * Holders that have shown no load for so long are idle. Full ones show some every second or two.
+   */
+  private static final long IDLE_AFTER_MS = 3_000;
+
   public final Owners owners;
   public final BaseBacklog backlog;
 
@@ -133,11 +138,13 @@ public final class Remotes {
   }
 
   /**
-   * Whether the holders seem able to stand in for an owner. A queue that only pings have shown is
-   * soon forgotten here, since a moment without CPU looks the same.
+   * Whether the holders seem able to stand in for an owner. Late pings are soon forgotten here,
+   * since a moment without CPU looks the same. A link that warmings fill shows only in refusals.
    */
   public boolean haveRoom() {
-    return !wereNarrowSince(time.nowMs() - QUEUE_REMEMBERED_MS)
+    long sinceMs = time.nowMs() - IDLE_AFTER_MS;
+    return !wereNarrowSince(sinceMs)
+        && holders.stream().noneMatch(it -> it.wasFullSince(sinceMs))
         && !wereBusySince(time.nowMs() - NARROW_REMEMBERED_MS)
         && Double.isInfinite(narrowBytesPerSecond())
         && !isCutOff();

@@ -340,13 +340,15 @@ class DiskTierTest {
     pin(tier, watched, idle);
     warm(tier, watched);
     warm(tier, idle);
-    assertThat(tier.worthMs(watched.manifest().id())).isLessThan(tier.worthMs(idle.manifest().id()));
+    assertThat(tier.worthMs(watched.manifest().id()))
+        .isLessThan(tier.worthMs(idle.manifest().id()));
 
     play(tier, watched);
     tier = start(100 * STRETCH_BYTES);
     pin(tier, watched, idle);
 
-    assertThat(tier.worthMs(watched.manifest().id())).isGreaterThan(tier.worthMs(idle.manifest().id()));
+    assertThat(tier.worthMs(watched.manifest().id()))
+        .isGreaterThan(tier.worthMs(idle.manifest().id()));
   }
 
   @Test
