@@ -1,0 +1,9 @@
+# The dashboard counts only one of two lost sites' viewers
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** Kill two sites at once that have three viewers each. All six played on at the third site, whose row said +3. When all six came from one site, it said +6.
+
+**Cause.** `FleetState.follow` caps a neighbor's count at what one site has lost, and `takeovers` keeps the larger of two losses, not their sum.
+
+**Open.**
