@@ -1,0 +1,9 @@
+# A site's new machine ignores an order that names the site
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** `warm encore oslo` warmed a site of two machines. One died, and `map apply` replaced it by one with a new id. After 75 s the site had the sharp tiles of 7 of 16 extents, while `warm` listed 100% and exited with 0. With an order that names no site, all 16 arrive.
+
+**Cause,** by reading. `WarmCommand.order` stores the ids of the site's machines at that moment, and not the site's id.
+
+**Open.**

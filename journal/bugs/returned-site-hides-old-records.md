@@ -1,0 +1,9 @@
+# A site that is removed and added again hides its old records from deletes
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A dead site was taken out of the map, and `viewings` named it and exited with 3. `map apply` then added it again at another address, where it started on an empty folder. Nobody had run `--forget-site`, yet `viewings` and `traces delete --viewer` exited with 0, and the viewer's record stayed on the old machine. After the same move in one `map apply`, both exit with 3.
+
+**Cause,** by reading. `MapRollOut.noteDisksLeftBehind` compares only the last map with the next, and the log's note of a used disk has no address.
+
+**Open.**
