@@ -3,6 +3,7 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.crowd.HistoryUploader;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginServer;
@@ -53,9 +54,17 @@ record Warmup(
 
   private void awaitReady(String node) throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(PATIENCE);
-    while (!operator.isReady(node)) {
-      if (Instant.now().isAfter(deadline)) {
-        throw new IOException(node + " was not ready within " + PATIENCE.toSeconds() + " s");
+    while (true) {
+      try {
+        operator.call(node, "GET", "/ready", new byte[0]);
+        return;
+      } catch (IOException | HttpError why) {
+        if (Instant.now().isAfter(deadline)) {
+          throw new IOException(
+              "%s was not ready within %d s: %s"
+                  .formatted(node, PATIENCE.toSeconds(), why.getMessage()),
+              why);
+        }
       }
       alarm.sleep(POLL);
     }

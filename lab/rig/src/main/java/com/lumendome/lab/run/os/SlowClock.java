@@ -1,7 +1,6 @@
 package com.lumendome.lab.run.os;
 
 import com.lumendome.media.BadInputException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +14,13 @@ import java.util.Locale;
  * @param epoch when the slowed wall clock agrees with the real one
  */
 public record SlowClock(double slowdown, Instant epoch) {
+  /**
+   * Not the build for threads, which blocks signals and takes a lock at each reading. The program
+   * faketime is not asked for the path: it fails if a killed process of the same id has left its
+   * semaphore behind.
+   */
+  private static final String LIBRARY = "/usr/$LIB/faketime/libfaketime.so.1";
+
   /** Whether this process's own clock is slowed. */
   public static boolean inEffect() {
     return System.getenv("FAKETIME") != null;
@@ -27,13 +33,13 @@ public record SlowClock(double slowdown, Instant epoch) {
     if (slowdown == 1) {
       return List.of();
     }
-    String library = library();
+    requireLibrary();
     Instant now = Instant.now();
     double offsetS = Duration.between(now, at(now)).toMillis() / 1e3;
     String clock = String.format(Locale.ROOT, "%+.3f x%s", offsetS, 1 / slowdown);
     return List.of(
         "env",
-        "LD_PRELOAD=" + library,
+        "LD_PRELOAD=" + LIBRARY,
         "FAKETIME=" + clock,
         "FAKETIME_CACHE_DURATION=" + Integer.MAX_VALUE);
   }
@@ -44,15 +50,11 @@ public record SlowClock(double slowdown, Instant epoch) {
         Math.round(Duration.between(epoch, real).toMillis() * (1 - 1 / slowdown)));
   }
 
-  /**
-   * The build for threads blocks signals and takes a lock at each reading, only to reload the
-   * setting safely.
-   */
-  private static String library() {
-    try {
-      return Tool.run(List.of(), "faketime -f +0 printenv LD_PRELOAD").strip();
-    } catch (UncheckedIOException e) {
-      throw new BadInputException("--slowdown needs the program faketime: " + e.getMessage(), e);
+  /** The loader only warns of a library that it cannot find. */
+  private static void requireLibrary() {
+    String warning = Tool.run(List.of("env", "LD_PRELOAD=" + LIBRARY), "exec true");
+    if (warning.contains("LD_PRELOAD")) {
+      throw new BadInputException("--slowdown needs the package faketime: " + warning.strip());
     }
   }
 }
