@@ -1,6 +1,7 @@
 package com.lumendome.node.http;
 
 import com.lumendome.node.net.Membership;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.FullHttpMessage;
@@ -22,13 +23,17 @@ final class BodyGate extends HttpObjectAggregator {
   /** Each piece keeps the whole buffer that it came in, until they are copied into one. */
   private static final int MAX_PIECES = 16;
 
+  /** Of such copies and pieces, before the whole body is copied. */
+  private static final int MAX_PARTS = 64;
+
   private final Supplier<Membership> membership;
   private final IntConsumer collected;
+  private int pieces;
 
   /** {@code collected} hears how many bytes of the body there are so far. */
   BodyGate(Supplier<Membership> membership, IntConsumer collected) {
     super(MAX_BYTES);
-    setMaxCumulationBufferComponents(MAX_PIECES);
+    setMaxCumulationBufferComponents(MAX_PARTS);
     this.membership = membership;
     this.collected = collected;
   }
@@ -36,6 +41,11 @@ final class BodyGate extends HttpObjectAggregator {
   @Override
   protected void aggregate(FullHttpMessage whole, HttpContent piece) throws Exception {
     super.aggregate(whole, piece);
+    if (++pieces % MAX_PIECES == 0) {
+      CompositeByteBuf body = (CompositeByteBuf) whole.content();
+      int newest = Math.min(MAX_PIECES, body.numComponents());
+      body.consolidate(body.numComponents() - newest, newest);
+    }
     collected.accept(whole.content().readableBytes());
   }
 
