@@ -77,7 +77,7 @@ class BrowserMessagesIT {
     cluster =
         LiveCluster.start(folder, 1, 1, file -> file.replace("security: tls", "security: plain"));
     new FfmpegDecoder(folder)
-        .run("-f lavfi -i testsrc2=384x192:r=10:d=8 -f lavfi -i sine=d=8 -f mp4");
+        .run("-f lavfi -i testsrc2=384x192:r=10:d=1 -f lavfi -i sine=d=1 -f mp4");
     CellFilm.publishDecoded(folder, "h264");
   }
 

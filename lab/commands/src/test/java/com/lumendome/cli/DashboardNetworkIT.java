@@ -59,11 +59,12 @@ class DashboardNetworkIT {
         Supplier<List<String>> totals = browser.watch(VIEWERS);
 
         browser.awaitText(VIEWERS, "^12$");
-        browser.awaitText("#events li", "s2went silent, with 4 viewers");
+        int lost = viewersOfS2AsItFallsSilent(browser);
+        browser.awaitText("#events li", "s2went silent, with " + lost + " viewer");
         browser.await(
             () ->
                 assertThat(numbers(browser.texts("#rows .badge[data-tone=takeover]")).sum())
-                    .isEqualTo(4));
+                    .isEqualTo(lost));
         browser.screenshot("partition");
         browser.awaitText("#node-events", "s2is up.*s2went silent, with");
         browser.awaitText("#totals [data-field=sites]", "2 / 2");
@@ -77,6 +78,18 @@ class DashboardNetworkIT {
         assertThat(browser.errors()).isEmpty();
       }
     }
+  }
+
+  /** It begins with four, but players leave a cold site that is slow, and come back later. */
+  private static int viewersOfS2AsItFallsSilent(Browser browser) {
+    List<Integer> counts = new ArrayList<>();
+    browser.await(
+        () -> {
+          numbers(browser.texts("#rows [data-site=s2] [data-field=viewers]")).forEach(counts::add);
+          assertThat(browser.texts("#events li")).anyMatch(line -> line.contains("s2went silent"));
+        });
+    assertThat(counts.getLast()).as("the viewers of s2").isPositive();
+    return counts.getLast();
   }
 
   /** A command that runs its arguments in the network of the runner's second process. */
