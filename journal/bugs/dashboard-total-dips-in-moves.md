@@ -10,6 +10,6 @@
 
 **Rejected.** Counting all who are joining would count a waiting viewer at each site that it tries. Lists of viewers would be exact, but are too large to poll.
 
-**Cost and limit.** The total follows the rows by one round. Past 60 edges, which are asked in turn, two sites' answers can be seconds apart, and the total can be off by the moves between them for that long.
+**Cost and limit.** The total follows the rows by one round. Past 60 edges, which are asked in turn, two sites' answers were at first seconds apart, and the total was off by the moves between them for that long. Now the neighbors of an edge whose count has changed are asked in the next round, which the median covers. That costs up to 60 more requests a round, and is enough for 120 edges however many change at once. In a larger fleet where more change, each row is as old as its turn.
 
-**Test.** `DashboardFiguresIT#theTotalStandsWhileABatchOfViewersMoves` and `FleetStateTest#viewersThatWaitForLongDoNotStandInForThoseThatLeft`.
+**Test.** `DashboardFiguresIT#theTotalStandsWhileABatchOfViewersMoves` and `FleetStateTest#viewersThatWaitForLongDoNotStandInForThoseThatLeft`; for large fleets, `PollPlanTest#anEdgeThatHasLostViewersHasItsNeighborAskedInTheNextRoundAndOnlyThen`.

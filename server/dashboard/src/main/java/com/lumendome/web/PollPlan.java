@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import com.lumendome.node.fleet.HeardSite;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +36,13 @@ final class PollPlan {
   /** A crashed edge's report is the oldest long before it counts as missing. */
   private static final int STALEST = 8;
 
-  static final int MOST = IN_TURN + WATCHED + DIFFERING + STALEST;
+  /**
+   * Of those beside an edge whose viewers have changed since they answered. Until both have
+   * answered, a viewer that moved between them counts twice, or not at all.
+   */
+  private static final int BESIDE_CHANGES = 60;
+
+  static final int MOST = IN_TURN + WATCHED + DIFFERING + STALEST + BESIDE_CHANGES;
 
   /** A report takes about this many rounds to catch up with an answer. */
   private static final int REPORT_LAG = 6;
@@ -49,10 +56,16 @@ final class PollPlan {
   /** Those whose reports said that they took no viewers, when they were last asked. */
   private final Set<String> closed = new HashSet<>();
 
+  /** The viewers of each edge, as known before the last round. */
+  private final Map<String, Integer> counted = new HashMap<>();
+
+  private Function<String, Stream<String>> nearby = _ -> Stream.empty();
   private long round;
 
-  /** Takes the fleet's edges. New ones go first. */
-  void follow(List<String> edges) {
+  /** Takes the fleet's edges, and those that each one's viewers may move to. New ones go first. */
+  void follow(List<String> edges, Function<String, Stream<String>> nearby) {
+    this.nearby = nearby;
+    counted.keySet().retainAll(Set.copyOf(edges));
     askedIn.keySet().retainAll(Set.copyOf(edges));
     edges.reversed().stream()
         .filter(id -> !askedIn.containsKey(id))
@@ -81,12 +94,33 @@ final class PollPlan {
           .limit(STALEST)
           .forEach(report -> chosen.add(report.id()));
     }
+    Set<String> outdated = besideChanges(readings);
+    askedIn.keySet().stream()
+        .filter(id -> outdated.contains(id) && !chosen.contains(id))
+        .limit(BESIDE_CHANGES)
+        .forEach(chosen::add);
     for (String id : chosen) {
       askedIn.putLast(id, round);
       closed.remove(id);
       Optional.ofNullable(reports.get(id)).filter(it -> !it.open()).ifPresent(_ -> closed.add(id));
     }
     return chosen;
+  }
+
+  private Set<String> besideChanges(Function<String, Reading> readings) {
+    Set<String> outdated = new HashSet<>();
+    askedIn.forEach(
+        (id, askedAt) -> {
+          int viewers = readings.apply(id).viewers();
+          Integer before = counted.put(id, viewers);
+          if (before != null && before != viewers) {
+            nearby
+                .apply(id)
+                .filter(it -> askedIn.getOrDefault(it, askedAt) < askedAt)
+                .forEach(outdated::add);
+          }
+        });
+    return outdated;
   }
 
   private Stream<String> notAskedFor(int rounds) {

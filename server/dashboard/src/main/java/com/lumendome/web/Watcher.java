@@ -130,7 +130,10 @@ final class Watcher implements AutoCloseable {
                 Collectors.toMap(
                     Member::id,
                     node -> Objects.requireNonNullElseGet(probes.get(node.id()), Probe::new)));
-    plan.follow(setup.cluster.sites().stream().map(SiteSpec::id).toList());
+    ClusterFile cluster = setup.cluster;
+    plan.follow(
+        cluster.sites().stream().map(SiteSpec::id).toList(),
+        id -> cluster.site(id).neighbors().stream());
   }
 
   private ClusterFile readIfChanged() {

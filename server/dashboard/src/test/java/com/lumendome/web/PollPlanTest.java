@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,34 +19,12 @@ class PollPlanTest {
   private final List<String> ids = IntStream.range(0, 1_200).mapToObj(n -> "s" + n).toList();
   private final Map<String, HeardSite> reports = new HashMap<>();
   private final PollPlan plan = new PollPlan();
-  private final Reading answer =
-      new Reading(
-          Health.UP,
-          null,
-          new Figures(
-              100,
-              0,
-              0,
-              ExperienceSums.NONE,
-              SteeringFigures.of(Json.MAPPER.createObjectNode(), List.of()),
-              2_000,
-              false,
-              1,
-              0,
-              0,
-              0,
-              null,
-              0,
-              new FillWatch.Totals(0, 0, 0, 0, null),
-              new int[72],
-              new float[72]),
-          null,
-          0);
+  private final Reading answer = with(100);
 
   @BeforeEach
   void askEveryEdgeOnce() {
     ids.forEach(id -> reports.put(id, new HeardSite(id, 1_000, true, 100)));
-    plan.follow(ids);
+    plan.follow(ids, id -> id.equals("s5") ? Stream.of("s900") : Stream.empty());
     assertThat(rounds(20)).hasSameSizeAs(ids);
   }
 
@@ -64,6 +44,40 @@ class PollPlanTest {
     assertThat(rounds(10)).hasSameSizeAs(ids);
     reports.clear();
     assertThat(rounds(20)).hasSameSizeAs(ids);
+  }
+
+  @Test
+  void anEdgeThatHasLostViewersHasItsNeighborAskedInTheNextRoundAndOnlyThen() {
+    assertThat(rounds(1)).contains("s5").doesNotContain("s900");
+    Function<String, Reading> moved = id -> id.equals("s5") ? with(90) : answer;
+
+    assertThat(plan.next(_ -> false, reports, moved)).contains("s900");
+    assertThat(plan.next(_ -> false, reports, moved)).doesNotContain("s900");
+  }
+
+  private static Reading with(int viewers) {
+    return new Reading(
+        Health.UP,
+        null,
+        new Figures(
+            viewers,
+            0,
+            0,
+            ExperienceSums.NONE,
+            SteeringFigures.of(Json.MAPPER.createObjectNode(), List.of()),
+            2_000,
+            false,
+            1,
+            0,
+            0,
+            0,
+            null,
+            0,
+            new FillWatch.Totals(0, 0, 0, 0, null),
+            new int[72],
+            new float[72]),
+        null,
+        0);
   }
 
   private Set<String> rounds(int count) {
